@@ -1,0 +1,3 @@
+module github.com/tessel-freight/tessel
+
+go 1.26

@@ -1,0 +1,53 @@
+// Package env names the machine that a process runs on: its disk, network and
+// clocks. Everything else reaches them through an Env, so that a simulation can
+// stand in for the machine while the product holds no fault hooks.
+package env
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Env is one machine.
+type Env struct {
+	FS    vfs.FS
+	Net   Network
+	Clock Clock
+}
+
+// Network opens TCP connections.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Clock tells the two kinds of time. Sleeping and timers use package time.
+type Clock interface {
+	// Now is the wall clock. It may jump either way, so it dates entries and
+	// fires timers but never measures a span.
+	Now() time.Time
+	// Uptime only rises, and keeps counting while the machine is suspended.
+	Uptime() time.Duration
+}
+
+// Real returns the machine that this process is running on.
+func Real() Env {
+	return Env{FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
+}
+
+type tcp struct{}
+
+func (tcp) Listen(address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+}
+
+func (tcp) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+type systemClock struct{}
+
+func (systemClock) Now() time.Time { return time.Now().Round(0) }
