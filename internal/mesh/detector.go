@@ -1,0 +1,110 @@
+package mesh
+
+import "time"
+
+const (
+	tick         = 10 * time.Millisecond
+	heartbeatGap = 50 * time.Millisecond
+	// troubleAfter is the silence at which a link is doubted and another is sought.
+	troubleAfter = 100 * time.Millisecond
+	// longestTick is the most silence that one tick may count. A tick later than
+	// this means that the process was frozen or starved, and could not have heard.
+	longestTick = 2 * tick
+)
+
+// detect counts silence, and drives heartbeats and redials, until Close.
+func (m *Mesh) detect() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	last := m.cfg.Env.Clock.Uptime()
+	for {
+		now := m.cfg.Env.Clock.Uptime()
+		m.advance(now - last)
+		last = now
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (m *Mesh) advance(elapsed time.Duration) {
+	counted := min(elapsed, longestTick)
+	for _, name := range m.advancePeers(elapsed, counted) {
+		m.log.Warn("a peer fell silent", "peer", name)
+	}
+}
+
+// advancePeers returns the peers that were heard until now.
+func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.awake += counted
+	for _, p := range m.peers {
+		p.listen(counted)
+		if !p.Silent && p.Silence >= SilenceLimit {
+			m.markSilent(p)
+			fallen = append(fallen, p.Name)
+		}
+		if p.link != nil {
+			p.link.keepAlive(elapsed)
+		}
+		if p.Silent && p.address == "" {
+			delete(m.peers, p.Name)
+			m.noteChange(p)
+		} else if m.dialDue(p) {
+			m.redial(p)
+		}
+	}
+	if len(m.changed) > 0 {
+		wake(m.news)
+	}
+	return fallen
+}
+
+// markSilent also drops the link, which may be a black hole. The caller holds the lock.
+func (m *Mesh) markSilent(p *peer) {
+	p.Silent = true
+	m.dropLink(p)
+	m.noteChange(p)
+	wake(m.news)
+}
+
+// listen accounts for one tick. Bytes from a peer that does not hear us do not
+// end its silence, and time that our reader spends in a handler does not add to it.
+func (p *peer) listen(span time.Duration) {
+	l := p.link
+	if l == nil {
+		p.Silence += span
+		return
+	}
+	if !l.waiting.Load() {
+		span = 0
+	}
+	l.unheard += span
+	p.Silence += span
+	if l.received.Swap(false) {
+		l.unheard = 0
+		if !l.peerDeaf.Load() {
+			p.Silence = 0
+		}
+	}
+}
+
+// keepAlive sends a heartbeat if the link is idle, or has news of our hearing.
+func (l *link) keepAlive(elapsed time.Duration) {
+	l.idle += elapsed
+	if l.out.wrote.Swap(false) {
+		l.idle = elapsed
+	}
+	beat := kindHearing
+	if l.unheard >= troubleAfter {
+		beat = kindDeaf
+	}
+	// Half a tick of slack keeps a slightly early tick from skipping its turn.
+	if beat != l.lastBeat || l.idle >= heartbeatGap-tick/2 {
+		l.lastBeat = beat
+		l.out.heartbeat(beat)
+	}
+}

@@ -1,0 +1,157 @@
+// Package mesh keeps the links between the processes of one site, and tells
+// which of them have fallen silent.
+//
+// Each pair of processes shares one connection. Frames on it arrive in order
+// and without gaps until Peer.Generation rises; the mesh never resends. A pair
+// that is cut apart tunnels its connection through a server that hears both.
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
+)
+
+const (
+	// MaxFrame is the largest frame that Send takes, in bytes.
+	MaxFrame = 32 << 20
+	// MaxQueued is how many bytes may wait to be written to one peer.
+	MaxQueued = 128 << 20
+	// MaxStatus is the largest status that SetStatus takes, in bytes.
+	MaxStatus = 1 << 20
+	// SilenceLimit is how long a peer may go unheard before it is silent.
+	SilenceLimit = 350 * time.Millisecond
+)
+
+// Channel tells which handler a frame is for.
+type Channel uint8
+
+// Config describes this process to its peers.
+type Config struct {
+	// Cluster must be the same on both ends of a link.
+	Cluster string
+	// Name is unique among the live processes of the site.
+	Name string
+	// Boot is the random id of this lifetime of the process.
+	Boot uint64
+	// Listener is nil on a worker. The mesh closes it.
+	Listener net.Listener
+	Env      env.Env
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// Mesh is one process's end of all its links. It is safe for concurrent use.
+type Mesh struct {
+	cfg      Config
+	log      *slog.Logger
+	handlers [256]func(from string, frame []byte)
+	onStream func(from string, stream io.ReadWriteCloser)
+	watchers []func(peer string)
+
+	ctx        context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+	news       chan struct{} // wakes the goroutine that calls the watchers
+	warnings   warnings
+
+	mu         sync.RWMutex
+	peers      map[string]*peer
+	status     []byte
+	changed    []string      // peers that the watchers have yet to hear about
+	awake      time.Duration // time since Start, less what was spent frozen
+	generation uint64        // the last one given to any peer
+	serial     uint64        // the last one given to any link
+}
+
+// New returns a mesh that does nothing until Start.
+func New(cfg Config) *Mesh {
+	m := &Mesh{cfg: cfg, log: cfg.Log, news: make(chan struct{}, 1), peers: map[string]*peer{}}
+	if m.log == nil {
+		m.log = slog.New(slog.DiscardHandler)
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	return m
+}
+
+// Handle sets the receiver of a channel's frames, before Start. It is called
+// for one frame of a peer at a time, in order, and owns the frame. While it
+// blocks, all of that peer's channels wait.
+func (m *Mesh) Handle(ch Channel, f func(from string, frame []byte)) { m.handlers[ch] = f }
+
+// HandleStreams sets the receiver of the streams that peers Dial, before
+// Start. Each call has its own goroutine, and must close the stream.
+func (m *Mesh) HandleStreams(f func(from string, stream io.ReadWriteCloser)) { m.onStream = f }
+
+// Watch adds a function, before Start, to be called after a peer's Boot,
+// Status, Silent or Generation changed, or it was forgotten. Calls come from
+// one goroutine that holds no lock; changes close together may share a call.
+func (m *Mesh) Watch(f func(peer string)) { m.watchers = append(m.watchers, f) }
+
+// Start begins to accept, dial and watch peers.
+func (m *Mesh) Start() {
+	m.goroutines.Go(m.detect)
+	m.goroutines.Go(m.tellWatchers)
+	if m.cfg.Listener != nil {
+		m.goroutines.Go(m.accept)
+	}
+}
+
+// Close ends all links and streams, and waits for handlers and watchers to
+// return, so they must not call it.
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	first := m.ctx.Err() == nil
+	m.stop()
+	m.mu.Unlock()
+	var err error
+	if first && m.cfg.Listener != nil {
+		err = m.cfg.Listener.Close()
+	}
+	m.goroutines.Wait()
+	return err
+}
+
+// Send queues a frame and takes ownership of it; the frame is only read. It
+// never blocks. It reports false if the frame was dropped, because there is no
+// link to the peer, the queue is full or the frame is over MaxFrame.
+func (m *Mesh) Send(to string, ch Channel, frame []byte) bool {
+	if len(frame) > MaxFrame {
+		m.warn("dropped a frame over the size limit", "peer", to, "limit", MaxFrame)
+		return false
+	}
+	l := m.linkTo(to)
+	if l == nil {
+		return false
+	}
+	if l.out.push(ch, frame) {
+		return true
+	}
+	// Watchers learn of this at the next tick, so one that resends cannot spin.
+	m.update(l, m.raiseGeneration)
+	m.warn("dropped frames because the queue to a peer is full", "peer", to, "limit", MaxQueued)
+	return false
+}
+
+// SetStatus sets what peers see in Peer.Status. It overtakes queued frames.
+// A status over MaxStatus is logged and ignored.
+func (m *Mesh) SetStatus(status []byte) {
+	if len(status) > MaxStatus {
+		m.warn("ignored a status over the size limit", "limit", MaxStatus)
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status = bytes.Clone(status)
+	for _, p := range m.peers {
+		if p.link != nil {
+			p.link.out.setStatus(m.status)
+		}
+	}
+}
