@@ -1,0 +1,20 @@
+package tesselv1
+
+// Receipt is the answer to the request that a saved entry handled.
+func (e *Entry) Receipt() *Receipt {
+	receipt := &Receipt{Status: Status_SAVED, Position: e.Position, Epoch: e.Epoch, Data: e.Request.GetData()}
+	if refused := e.Request.GetRefusal(); refused != nil {
+		receipt.Status, receipt.Refusal = Status_REFUSED, refused
+	}
+	for _, change := range e.Commitments {
+		if change.GetOpen() != nil {
+			receipt.Commitments = append(receipt.Commitments, change.Id)
+		}
+	}
+	return receipt
+}
+
+// Settled reports whether a commitment in this state can never change it again.
+func (s CommitmentState) Settled() bool {
+	return s == CommitmentState_FULFILLED || s == CommitmentState_CANCELLED
+}

@@ -1,0 +1,110 @@
+// Package kind is the untyped form of an application's code. The root package
+// builds it from typed definitions, and hosts run it.
+package kind
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Kind is the behaviour that the subjects of one kind share.
+type Kind interface {
+	Name() string
+	// New returns the state of a subject that has no events.
+	New() State
+	// Restore decodes a snapshot, upgrading an old version.
+	Restore(version uint32, data []byte) (State, error)
+}
+
+// State is one subject's state. A host calls it from one goroutine at a time,
+// and recovers its panics.
+type State interface {
+	// Decide fills out with what an input leads to, and leaves the state as it
+	// is. If it refuses, the host ignores out.
+	Decide(in *Input, out *Output) *tesselv1.Refusal
+	// Apply folds in one event of the entry at position. It may keep event.Data,
+	// but must not change it.
+	Apply(position uint64, event *tesselv1.Event) error
+	Snapshot() (version uint32, data []byte, err error)
+}
+
+// Input is one thing for a subject to decide on. Exactly one of Command,
+// Settled and Overdue is set.
+type Input struct {
+	Subject string
+	// Position is that of the journal's head, before this step.
+	Position uint64
+	Now      time.Time
+	// NewID returns the id for a new commitment.
+	NewID func() string
+
+	Command string
+	Data    []byte
+	// From is the subject that sent the command, if one did.
+	From string
+	// Timer is the name of the timer that sent the command, if one did.
+	Timer string
+	// Late says that the timer fired well after it was due.
+	Late bool
+
+	// Settled is a commitment that this step fulfils or cancels.
+	Settled *tesselv1.Commitment
+	// Overdue is a commitment whose deadline has passed.
+	Overdue *tesselv1.Commitment
+}
+
+// Output is a decision.
+type Output struct {
+	Reply  []byte
+	Events []*tesselv1.Event
+	Opens  []Open
+	// Cancels holds the ids of commitments that the subject no longer wants.
+	Cancels  []string
+	Messages []*tesselv1.Message
+	Timers   []*tesselv1.Timer
+}
+
+// Open is a new commitment.
+type Open struct {
+	ID      string
+	Promise *tesselv1.Promise
+}
+
+// Performer carries out one action of one kind in the outside world.
+type Performer interface {
+	// Do starts the action. Any Ending but NotSent spends the commitment's one start.
+	Do(ctx context.Context, c *tesselv1.Commitment) Result
+	// Check asks the outside system about a commitment in doubt. Failed means
+	// that it did not happen and now never can.
+	Check(ctx context.Context, c *tesselv1.Commitment) Result
+}
+
+// Result is what is known of an action.
+type Result struct {
+	Ending Ending
+	Reason string
+	Data   []byte
+}
+
+// Ending classifies a Result. Its zero value is the safe one.
+type Ending uint8
+
+// The ways in which an action can end.
+const (
+	// Unknown leaves the commitment in doubt.
+	Unknown Ending = iota
+	Done
+	// Failed means that the action definitely had no effect.
+	Failed
+	// NotSent means that nothing left the host, so the action may be tried again.
+	NotSent
+)
+
+// Hosted is a kind with the means to carry out its actions.
+type Hosted struct {
+	Kind Kind
+	// Performers is keyed by action name.
+	Performers map[string]Performer
+}

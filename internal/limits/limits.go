@@ -1,0 +1,48 @@
+// Package limits holds the sizes that several layers must agree on.
+package limits
+
+import "time"
+
+// Names.
+const (
+	SubjectBytes = 512
+	// LabelBytes bounds the name of a site, kind or host.
+	LabelBytes = 64
+	// NameBytes bounds a request id, a key, and the name of a command, event, action or timer.
+	NameBytes = 255
+	// ReasonBytes bounds a reason given by a handler, an operator or an outside system.
+	ReasonBytes = 4 << 10
+)
+
+// Sizes.
+const (
+	RequestBytes  = 1 << 20
+	EntryBytes    = 2 << 20
+	SnapshotBytes = 16 << 20
+	// PageBytes ends a page of a read, once it holds one item.
+	PageBytes = 1 << 20
+	PageItems = 10_000
+)
+
+// What one subject may have waiting.
+const (
+	// InboxItems and InboxBytes count requests and messages only.
+	InboxItems = 10_000
+	InboxBytes = 16 << 20
+	// Unsettled and UnsettledBytes count commitments that are open or in doubt.
+	Unsettled      = 10_000
+	UnsettledBytes = 4 << 20
+	Timers         = 1_000
+	TimerBytes     = 1 << 20
+	// OutboxItems and OutboxBytes count messages that are not yet delivered.
+	OutboxItems = 100_000
+	OutboxBytes = 64 << 20
+)
+
+// Spans.
+const (
+	// RequestMemory is the least time for which a shard remembers a request id.
+	RequestMemory = 24 * time.Hour
+	// QueueTime is the longest that a request may ask to wait in an inbox.
+	QueueTime = 24 * time.Hour
+)

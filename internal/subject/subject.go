@@ -1,0 +1,65 @@
+// Package subject parses subject ids and maps them to shards.
+package subject
+
+import (
+	"fmt"
+	"math/bits"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tessel-freight/tessel/internal/limits"
+)
+
+// ID is a subject's name for life: site/kind/name.
+type ID struct{ Site, Kind, Name string }
+
+// Parse checks and splits an id. The name is free-form text, slashes included.
+func Parse(id string) (ID, error) {
+	if len(id) > limits.SubjectBytes {
+		return ID{}, fmt.Errorf("subject id has %d bytes; the limit is %d", len(id), limits.SubjectBytes)
+	}
+	site, rest, _ := strings.Cut(id, "/")
+	kind, name, _ := strings.Cut(rest, "/")
+	if name == "" {
+		return ID{}, fmt.Errorf("subject id %q is not site/kind/name", id)
+	}
+	if err := CheckLabel("site", site); err != nil {
+		return ID{}, err
+	}
+	if err := CheckLabel("kind", kind); err != nil {
+		return ID{}, err
+	}
+	return ID{site, kind, name}, CheckText("subject name", name)
+}
+
+func (id ID) String() string { return id.Site + "/" + id.Kind + "/" + id.Name }
+
+// CheckLabel checks the name of a site, kind or host. what says which, for the error.
+func CheckLabel(what, label string) error {
+	if label == "" || len(label) > limits.LabelBytes || strings.ContainsFunc(label, outsideLabel) {
+		return fmt.Errorf("%s %q must be 1 to %d ASCII letters, digits, '-', '_' or '.'", what, label, limits.LabelBytes)
+	}
+	return nil
+}
+
+func outsideLabel(r rune) bool {
+	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '-' && r != '_' && r != '.'
+}
+
+// CheckText checks free-form text that identifies something. Stored keys rely
+// on it to hold no zero byte.
+func CheckText(what, text string) error {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return fmt.Errorf("%s %q must be UTF-8 without control characters", what, text)
+	}
+	return nil
+}
+
+// Shard maps a subject id, or a site-wide key, to one of count equal hash ranges.
+func Shard(id string, count int) uint32 {
+	shard, _ := bits.Mul64(xxhash.Sum64String(id), uint64(count))
+	return uint32(shard)
+}

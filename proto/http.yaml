@@ -1,0 +1,14 @@
+# The HTTP/JSON form of the public API.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: tessel.v1.Subjects.Send, post: "/v1/subjects/{subject=**}", body: "*"}
+    - {selector: tessel.v1.Subjects.Describe, get: "/v1/subjects/{subject=**}"}
+    - {selector: tessel.v1.Subjects.GetOutcome, get: "/v1/outcomes/{subject=**}"}
+    - {selector: tessel.v1.Subjects.ReadJournal, get: "/v1/journal/{subject=**}"}
+    - {selector: tessel.v1.Subjects.FollowJournal, get: "/v1/follow/{subject=**}"}
+    - {selector: tessel.v1.Subjects.ListCommitments, get: /v1/commitments}
+    - {selector: tessel.v1.Subjects.GetCommitment, get: "/v1/commitments/{id}/of/{subject=**}"}
+    - {selector: tessel.v1.Subjects.CancelCommitment, post: /v1/commitments/cancel, body: "*"}
+    - {selector: tessel.v1.Subjects.ResolveCommitment, post: /v1/commitments/resolve, body: "*"}
