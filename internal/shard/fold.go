@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Fold returns a commitment as it stands after a valid change, which entry holds.
+// c is nil for a change that opens it, and is never modified.
+func Fold(c *tesselv1.Commitment, subject string, change *tesselv1.CommitmentChange, entry *tesselv1.Entry) *tesselv1.Commitment {
+	if promise := change.GetOpen(); promise != nil {
+		return &tesselv1.Commitment{
+			Subject:        subject,
+			Id:             change.Id,
+			State:          tesselv1.CommitmentState_OPEN,
+			Promise:        promise,
+			IdempotencyKey: idempotencyKey(subject, change.Id, promise.Key),
+			OpenedAt:       entry.Position,
+			AwaitingKey:    promise.Key != "",
+		}
+	}
+	next := shallowCopy(c)
+	switch change := change.Change.(type) {
+	case *tesselv1.CommitmentChange_KeyGranted:
+		next.AwaitingKey = false
+	case *tesselv1.CommitmentChange_Release:
+		next.Release = &tesselv1.Release{Run: entry.Run, Epoch: entry.Epoch, Position: entry.Position}
+	case *tesselv1.CommitmentChange_HandBack:
+		next.Release = nil
+	case *tesselv1.CommitmentChange_Doubt:
+		next.State, next.Doubt = tesselv1.CommitmentState_IN_DOUBT, change.Doubt
+	case *tesselv1.CommitmentChange_Settle:
+		next.State, next.Settlement = change.Settle.GetState(), change.Settle
+	case *tesselv1.CommitmentChange_CancelRequested:
+		next.CancelRequested = true
+	case *tesselv1.CommitmentChange_Overdue:
+		next.Overdue = true
+	case *tesselv1.CommitmentChange_Contradict:
+		next.Contradiction = change.Contradict
+	}
+	return next
+}
+
+func idempotencyKey(subject, id, key string) string {
+	site, _, _ := strings.Cut(subject, "/")
+	if key != "" {
+		return site + "/k/" + key
+	}
+	return site + "/c/" + id
+}
+
+func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {
+	return &tesselv1.Commitment{
+		Subject:         c.Subject,
+		Id:              c.Id,
+		State:           c.State,
+		Promise:         c.Promise,
+		IdempotencyKey:  c.IdempotencyKey,
+		OpenedAt:        c.OpenedAt,
+		AwaitingKey:     c.AwaitingKey,
+		Release:         c.Release,
+		Doubt:           c.Doubt,
+		CancelRequested: c.CancelRequested,
+		Overdue:         c.Overdue,
+		Settlement:      c.Settlement,
+		Contradiction:   c.Contradiction,
+	}
+}
