@@ -250,8 +250,10 @@ type Receipt struct {
 	Refusal *Refusal `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The ids of the commitments that the step opened, in order.
 	Commitments []string `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
-	// Set if the request was queued without an id of its own.
+	// The id that a request without one was given, if it may be needed to look
+	// the request up or to retry it.
 	RequestId     string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Sequence      uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Receipt) GetRequestId() string {
 	return ""
 }
 
+func (x *Receipt) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // Refusal is the error of every call.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +423,7 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe9\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x85\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.tessel.v1.StatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -423,7 +432,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12 \n" +
 	"\vcommitments\x18\x06 \x03(\tR\vcommitments\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\tR\trequestId\"[\n" +
+	"request_id\x18\a \x01(\tR\trequestId\x12\x1a\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\"[\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +

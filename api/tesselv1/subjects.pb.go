@@ -145,7 +145,9 @@ type Routes struct {
 	// For each shard, its leader's index in servers, or -1.
 	Leaders []int32 `protobuf:"zigzag32,3,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
 	// The index of the server that is speaking, or -1.
-	Self          int32 `protobuf:"zigzag32,4,opt,name=self,proto3" json:"self,omitempty"`
+	Self int32 `protobuf:"zigzag32,4,opt,name=self,proto3" json:"self,omitempty"`
+	// Tells clusters apart, since an address may lead elsewhere from where a client stands.
+	Cluster       string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Routes) GetSelf() int32 {
 		return x.Self
 	}
 	return 0
+}
+
+func (x *Routes) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type GetOutcomeRequest struct {
@@ -1015,12 +1024,13 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
-	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\"d\n" +
+	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\"~\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\x11R\aleaders\x12\x12\n" +
-	"\x04self\x18\x04 \x01(\x11R\x04self\"h\n" +
+	"\x04self\x18\x04 \x01(\x11R\x04self\x12\x18\n" +
+	"\acluster\x18\x05 \x01(\tR\acluster\"h\n" +
 	"\x11GetOutcomeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +

@@ -30,6 +30,7 @@ const (
 	WrongState     Code = "wrong_state"
 	WrongCursor    Code = "wrong_cursor"
 	Fenced         Code = "fenced"
+	Forbidden      Code = "forbidden"
 	Internal       Code = "internal"
 )
 
