@@ -1,0 +1,129 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+const (
+	minServers = 3
+	maxShards  = 1024
+)
+
+// CheckWorker reports every mistake in a worker's settings.
+func CheckWorker(w Worker) error {
+	if w.self() != nil {
+		return errors.Join(w.check(), fmt.Errorf("name %q belongs to a server; a worker needs its own", w.Name))
+	}
+	return w.check()
+}
+
+// Complete returns the settings with their defaults filled in, or every mistake in them.
+func (s Server) Complete() (Server, error) {
+	mistakes := []error{s.check()}
+	if s.DataDir == "" {
+		mistakes = append(mistakes, errors.New("data_dir is not set"))
+	}
+	if self := s.self(); self != nil {
+		s.PeerListen = cmp.Or(s.PeerListen, self.Address)
+		mistakes = append(mistakes, s.checkListen("peer_listen", s.PeerListen))
+	} else if s.Name != "" {
+		mistakes = append(mistakes, fmt.Errorf("name %q is not among the servers", s.Name))
+	}
+	s.APIListen = cmp.Or(s.APIListen, DefaultAPI)
+	s.APIAdvertise = cmp.Or(s.APIAdvertise, s.APIListen)
+	mistakes = append(mistakes, cmp.Or(s.checkListen("api_listen", s.APIListen), checkReachable("api_advertise", s.APIAdvertise)))
+
+	s.Targets = maps.Clone(s.Targets)
+	for _, name := range slices.Sorted(maps.Keys(s.Targets)) {
+		target := s.Targets[name]
+		target.Timeout = cmp.Or(target.Timeout, DefaultTimeout)
+		s.Targets[name] = target
+		mistakes = append(mistakes, target.check(name))
+	}
+	return s, errors.Join(mistakes...)
+}
+
+func (p Process) self() *Member {
+	if i := slices.IndexFunc(p.Servers, func(m Member) bool { return m.Name == p.Name }); i >= 0 {
+		return &p.Servers[i]
+	}
+	return nil
+}
+
+func (p Process) check() error {
+	mistakes := []error{checkLabel("cluster", p.Cluster), checkLabel("site", p.Site), checkLabel("name", p.Name)}
+	if len(p.Servers) < minServers {
+		mistakes = append(mistakes, fmt.Errorf("servers lists %d; a site needs at least %d", len(p.Servers), minServers))
+	}
+	for i, m := range p.Servers {
+		mistakes = append(mistakes, checkLabel("a server's name", m.Name), checkReachable(fmt.Sprintf("the address of server %q", m.Name), m.Address))
+		if slices.ContainsFunc(p.Servers[:i], func(o Member) bool { return o.Name == m.Name || o.Address == m.Address }) {
+			mistakes = append(mistakes, fmt.Errorf("server %q repeats an earlier server's name or address", m.Name))
+		}
+	}
+	if p.Shards < 0 || p.Shards > maxShards {
+		mistakes = append(mistakes, fmt.Errorf("shards is %d; it must be from 1 to %d", p.Shards, maxShards))
+	}
+	return errors.Join(mistakes...)
+}
+
+func checkLabel(key, label string) error {
+	if label == "" {
+		return fmt.Errorf("%s is not set", key)
+	}
+	return subject.CheckLabel(key, label)
+}
+
+func (s Server) checkListen(key, address string) error {
+	host, err := hostOf(key, address)
+	if err != nil || s.InsecureNetwork || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
+		return err
+	}
+	return fmt.Errorf("%s %q reaches beyond loopback, and Tessel neither encrypts nor authenticates its traffic: "+
+		"whoever can connect can read and write everything. To accept that, set insecure_network: true", key, address)
+}
+
+func checkReachable(key, address string) error {
+	host, err := hostOf(key, address)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("%s must name a host that others can dial, not %q", key, address)
+	}
+	return err
+}
+
+func hostOf(key, address string) (string, error) {
+	host, port, _ := net.SplitHostPort(address)
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return "", fmt.Errorf("%s must be host:port with a port from 1 to 65535, not %q", key, address)
+	}
+	return host, nil
+}
+
+func (t Target) check(name string) error {
+	mistakes := []error{checkLabel("a target's name", name), checkURL(name, "url", t.URL)}
+	if t.CheckURL != "" {
+		mistakes = append(mistakes, checkURL(name, "check_url", t.CheckURL))
+	}
+	if t.Timeout < 0 {
+		mistakes = append(mistakes, fmt.Errorf("the timeout of target %q is negative", name))
+	}
+	return errors.Join(mistakes...)
+}
+
+// checkURL leaves the URL out of its error, since it may hold a password.
+func checkURL(target, key, text string) error {
+	if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("the %s of target %q must be an http:// or https:// URL", key, target)
+	}
+	return nil
+}

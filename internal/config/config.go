@@ -1,0 +1,79 @@
+// Package config reads and checks the settings of servers and workers. A flag
+// outranks the environment, which outranks the file.
+package config
+
+import (
+	"log/slog"
+	"os"
+	"time"
+)
+
+// Process holds the settings that servers and workers share.
+type Process struct {
+	// Cluster must be the same on every process, and never changes.
+	Cluster string `yaml:"cluster"`
+	// Site is the first part of the id of every subject here.
+	Site string `yaml:"site"`
+	// Name is unique among the site's processes.
+	Name string `yaml:"name"`
+	// Servers lists the site's founding servers, alike on every process.
+	Servers []Member `yaml:"servers"`
+	// Shards is fixed when the site is founded. 0 means the default.
+	Shards int `yaml:"shards,omitempty"`
+	// LogLevel defaults to info.
+	LogLevel slog.Level `yaml:"log_level"`
+	// Log, if set, replaces the log on standard error, and LogLevel with it.
+	Log *slog.Logger `yaml:"-"`
+}
+
+// Member is one of a site's servers.
+type Member struct {
+	Name string `yaml:"name"`
+	// Address is the host:port at which other servers and workers reach it.
+	Address string `yaml:"address"`
+}
+
+// Worker holds a worker's settings.
+type Worker = Process
+
+// Server holds a server's settings.
+type Server struct {
+	Process `yaml:",inline"`
+	DataDir string `yaml:"data_dir"`
+	// PeerListen defaults to this server's address in Servers.
+	PeerListen string `yaml:"peer_listen"`
+	// APIListen defaults to DefaultAPI.
+	APIListen string `yaml:"api_listen"`
+	// APIAdvertise is the address that clients are told. It defaults to APIListen.
+	APIAdvertise string `yaml:"api_advertise"`
+	// InsecureNetwork allows listening beyond loopback, although traffic is
+	// neither encrypted nor authenticated.
+	InsecureNetwork bool `yaml:"insecure_network"`
+	// Targets names the outside systems that the built-in kind may call.
+	Targets map[string]Target `yaml:"targets,omitempty"`
+}
+
+// Target is an outside system that takes commitments as HTTP calls.
+type Target struct {
+	URL string `yaml:"url"`
+	// CheckURL is asked about a call in doubt. Without it, only a late report
+	// or an operator settles one.
+	CheckURL string `yaml:"check_url,omitempty"`
+	// Timeout is how long a call may go unanswered before it is in doubt.
+	// It defaults to DefaultTimeout.
+	Timeout time.Duration `yaml:"timeout,omitempty"`
+}
+
+// Defaults.
+const (
+	DefaultAPI     = "127.0.0.1:7411"
+	DefaultTimeout = 30 * time.Second
+)
+
+// Logger returns the log that the settings ask for.
+func (p Process) Logger() *slog.Logger {
+	if p.Log != nil {
+		return p.Log
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.LogLevel}))
+}

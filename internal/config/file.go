@@ -1,0 +1,104 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// LoadServer reads a server's file, if path is not empty, applies the
+// environment and the flags, fills in defaults and checks the result.
+func LoadServer(path string, flags Flags) (Server, error) {
+	var s Server
+	if err := read(path, &s); err != nil {
+		return s, err
+	}
+	// A server must find the same data whichever folder it is started from.
+	if s.DataDir != "" && !filepath.IsAbs(s.DataDir) {
+		s.DataDir = filepath.Join(filepath.Dir(path), s.DataDir)
+	}
+	if err := override(s.settings(), flags); err != nil {
+		return s, err
+	}
+	return s.Complete()
+}
+
+// LoadWorker is LoadServer for a worker.
+func LoadWorker(path string, flags Flags) (Worker, error) {
+	var w Worker
+	if err := read(path, &w); err != nil {
+		return w, err
+	}
+	if err := override(w.settings(), flags); err != nil {
+		return w, err
+	}
+	return w, CheckWorker(w)
+}
+
+func read(path string, into any) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := yaml.NewDecoder(file)
+	decoder.KnownFields(true)
+	if err := decoder.Decode(into); err != nil && !errors.Is(err, io.EOF) {
+		return explain(path, err)
+	}
+	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
+		return fmt.Errorf("%s: holds more than one YAML document", path)
+	}
+	return nil
+}
+
+var unknownField = regexp.MustCompile(`field (.*) not found in type \S+$`)
+
+// explain words the decoder's errors without Go's terms, one to a line.
+func explain(path string, err error) error {
+	typeError, ok := errors.AsType[*yaml.TypeError](err)
+	if !ok {
+		return fmt.Errorf("%s: %s", path, strings.TrimPrefix(err.Error(), "yaml: "))
+	}
+	var mistakes []error
+	for _, text := range typeError.Errors {
+		mistakes = append(mistakes, fmt.Errorf("%s: %s", path, unknownField.ReplaceAllString(text, `unknown key "$1"`)))
+	}
+	return errors.Join(mistakes...)
+}
+
+// Format writes a Server or a Worker as a file would hold it.
+func Format(settings any) ([]byte, error) {
+	var out bytes.Buffer
+	encoder := yaml.NewEncoder(&out)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(settings), encoder.Close())
+	return out.Bytes(), err
+}
+
+// Redacted returns the settings with the passwords in their URLs hidden.
+func (s Server) Redacted() Server {
+	s.Targets = maps.Clone(s.Targets)
+	for name, t := range s.Targets {
+		t.URL, t.CheckURL = redact(t.URL), redact(t.CheckURL)
+		s.Targets[name] = t
+	}
+	return s
+}
+
+func redact(text string) string {
+	u, _ := url.Parse(text)
+	return u.Redacted()
+}

@@ -1,0 +1,97 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// EnvPrefix starts the name of every environment variable that Tessel reads.
+const EnvPrefix = "TESSEL_"
+
+// Setting is a key that the environment or a flag can override.
+type Setting struct {
+	Key, Help string
+	// Switch is true if the flag needs no value.
+	Switch bool
+	set    func(string) error
+}
+
+// Flag is the name of the setting's flag.
+func (s Setting) Flag() string { return strings.ReplaceAll(s.Key, "_", "-") }
+
+// Variable is the name of the setting's environment variable.
+func (s Setting) Variable() string { return EnvPrefix + strings.ToUpper(s.Key) }
+
+// Flags holds the values given on a command line, by key.
+type Flags map[string]string
+
+// ServerSettings lists what can be overridden on a server.
+func ServerSettings() []Setting { return new(Server).settings() }
+
+func (p *Process) settings() []Setting {
+	return []Setting{
+		text("cluster", "the cluster's name", &p.Cluster),
+		text("site", "the site's name", &p.Site),
+		text("name", "this process's name", &p.Name),
+		{Key: "servers", Help: "the site's servers, as NAME=HOST:PORT,...", set: p.setServers},
+		{Key: "shards", Help: "how many shards the site has", set: func(v string) (err error) {
+			p.Shards, err = strconv.Atoi(v)
+			return err
+		}},
+		{Key: "log_level", Help: "debug, info, warn or error", set: func(v string) error {
+			return p.LogLevel.UnmarshalText([]byte(v))
+		}},
+	}
+}
+
+func (s *Server) settings() []Setting {
+	return append(s.Process.settings(),
+		text("data_dir", "the folder for this server's data", &s.DataDir),
+		text("peer_listen", "where to listen for servers and workers", &s.PeerListen),
+		text("api_listen", "where to listen for clients (default "+DefaultAPI+")", &s.APIListen),
+		text("api_advertise", "the API address that clients are told", &s.APIAdvertise),
+		Setting{Key: "insecure_network", Help: "allow listening beyond loopback, unencrypted and unauthenticated", Switch: true,
+			set: func(v string) (err error) {
+				s.InsecureNetwork, err = strconv.ParseBool(v)
+				return err
+			}},
+	)
+}
+
+func text(key, help string, field *string) Setting {
+	return Setting{Key: key, Help: help, set: func(v string) error {
+		*field = v
+		return nil
+	}}
+}
+
+func (p *Process) setServers(list string) error {
+	p.Servers = nil
+	for item := range strings.SplitSeq(list, ",") {
+		name, address, ok := strings.Cut(strings.TrimSpace(item), "=")
+		if !ok {
+			return fmt.Errorf("%q is not NAME=HOST:PORT", item)
+		}
+		p.Servers = append(p.Servers, Member{name, address})
+	}
+	return nil
+}
+
+func override(settings []Setting, flags Flags) error {
+	for _, s := range settings {
+		source := "--" + s.Flag()
+		value, given := flags[s.Key]
+		if !given {
+			source, value = s.Variable(), os.Getenv(s.Variable())
+		}
+		if !given && value == "" {
+			continue
+		}
+		if err := s.set(value); err != nil {
+			return fmt.Errorf("%s: %w", source, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+// Package server runs a Tessel server inside your own program, so that it can
+// host your kinds beside the built-in one.
+//
+//	cfg, err := server.LoadConfig("tessel.yaml")
+//	if err != nil {
+//		return err
+//	}
+//	return server.Run(ctx, cfg, tractors, containers)
+package server
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/builtin"
+	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/launch"
+	"github.com/tessel-freight/tessel/internal/node"
+)
+
+type (
+	// Config holds a server's settings, which docs/configuration.md describes.
+	Config = config.Server
+	// Process is the part of Config that names the server and its site.
+	Process = config.Process
+	// Member is one of a site's servers.
+	Member = config.Member
+	// Target is an outside system that the built-in kind may call.
+	Target = config.Target
+)
+
+// LoadConfig reads a YAML file, applies TESSEL_* environment variables and
+// checks the result. With an empty path it uses the environment alone.
+func LoadConfig(path string) (Config, error) { return config.LoadServer(path, nil) }
+
+// Run serves until ctx ends, and then returns nil. It returns an error if the
+// server cannot start or go on.
+func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
+	cfg, err := cfg.Complete()
+	if err != nil {
+		return err
+	}
+	targets := map[string]builtin.Target{}
+	for name, target := range cfg.Targets {
+		targets[name] = builtin.Target(target)
+	}
+	own := node.Config{DataDir: cfg.DataDir, PeerListen: cfg.PeerListen, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise}
+	return launch.Run(ctx, cfg.Process, own, append([]tessel.Hostable{builtin.Log(targets)}, kinds...))
+}

@@ -1,0 +1,42 @@
+// Package worker hosts your kinds in a process that stores nothing and listens
+// nowhere. It dials the site's servers, which keep the journals.
+//
+//	cfg, err := worker.LoadConfig("worker.yaml")
+//	if err != nil {
+//		return err
+//	}
+//	return worker.Run(ctx, cfg, tractors, containers)
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/launch"
+	"github.com/tessel-freight/tessel/internal/node"
+)
+
+type (
+	// Config holds a worker's settings, which docs/configuration.md describes.
+	Config = config.Worker
+	// Member is one of a site's servers.
+	Member = config.Member
+)
+
+// LoadConfig reads a YAML file, applies TESSEL_* environment variables and
+// checks the result. With an empty path it uses the environment alone.
+func LoadConfig(path string) (Config, error) { return config.LoadWorker(path, nil) }
+
+// Run hosts the kinds until ctx ends, and then returns nil. It returns an
+// error if the worker cannot start or go on.
+func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
+	if err := config.CheckWorker(cfg); err != nil {
+		return err
+	}
+	if len(kinds) == 0 {
+		return errors.New("a worker needs at least one kind to host")
+	}
+	return launch.Run(ctx, cfg, node.Config{}, kinds)
+}
