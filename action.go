@@ -1,0 +1,152 @@
+package tessel
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+)
+
+// ActionType is the handle of an action of the kind with state S. Its payload is an A.
+type ActionType[S, A any] struct {
+	kind    *Kind[S]
+	schema  *schema[A]
+	settled func(*Decision, S, Outcome[A])
+	overdue func(*Decision, S, Owed[A])
+}
+
+// actionHandlers is an ActionType without its payload's type.
+type actionHandlers[S any] interface {
+	Name() string
+	handleSettled(*Decision, *S) error
+	handleOverdue(*Decision, *S) error
+}
+
+// Owed is a commitment to carry out an action.
+type Owed[A any] struct {
+	// ID is what [ActionType.Owe] returned.
+	ID      string
+	Payload A
+	// Key and Deadline are zero unless the commitment was given them.
+	Key      string
+	Deadline time.Time
+}
+
+// Outcome is how a commitment ended.
+type Outcome[A any] struct {
+	Owed[A]
+	// Fulfilled is false if the commitment was cancelled.
+	Fulfilled bool
+	// Basis is how the end is known, and By is the host or operator that said so.
+	Basis  Basis
+	By     string
+	Reason string
+	// Answer is what the performer returned.
+	Answer []byte
+}
+
+// Action defines something that a subject does in the outside world. settled
+// runs once for each commitment, in the step that fulfils or cancels it, and so
+// not while it is in doubt. It may be nil.
+func Action[S, A any](k *Kind[S], name string, settled func(d *Decision, state S, outcome Outcome[A]), options ...Option) *ActionType[S, A] {
+	a := &ActionType[S, A]{kind: k, schema: defineSchema[A](k, actionRole, name, options), settled: settled}
+	register(k, k.actions, a.schema, actionHandlers[S](a))
+	return a
+}
+
+// OnOverdue adds to the action's definition a handler that runs once if a
+// commitment is unsettled at its deadline. The commitment stays as it is.
+func (a *ActionType[S, A]) OnOverdue(handle func(d *Decision, state S, owed Owed[A])) *ActionType[S, A] {
+	if a.overdue != nil || a.kind.inUse.Load() {
+		a.kind.must(fmt.Errorf("%s takes one overdue handler, before the kind is first used", a.schema))
+	}
+	a.overdue = handle
+	return a
+}
+
+// Name is the name under which the action is stored.
+func (a *ActionType[S, A]) Name() string { return a.schema.name() }
+
+// OweOption adds a term to a commitment.
+type OweOption func(*tesselv1.Promise) error
+
+// Deadline marks the commitment overdue if it is still unsettled then. The zero time means none.
+func Deadline(by time.Time) OweOption {
+	return func(p *tesselv1.Promise) error {
+		if by.IsZero() {
+			return nil
+		}
+		p.Deadline = timestamppb.New(by)
+		return p.Deadline.CheckValid()
+	}
+}
+
+// Key claims an idempotency key for the whole site, across all kinds. Of the
+// commitments with one key, only one ever starts. The others are cancelled.
+func Key(key string) OweOption {
+	return func(p *tesselv1.Promise) error {
+		p.Key = key
+		return checkName("a key", key)
+	}
+}
+
+// Owe adds a commitment to a decision, and returns its id. The action starts
+// only after the decision is saved, and at most once.
+func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
+	data, _ := encodeOwn(d, a.schema, payload)
+	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data}}
+	for _, option := range options {
+		d.check(option(open.Promise))
+	}
+	d.out.Opens = append(d.out.Opens, open)
+	return open.ID
+}
+
+// Matches reports whether a commitment is for this action.
+func (a *ActionType[S, A]) Matches(c *Commitment) bool {
+	return a.schema.named(c.GetPromise().GetAction()) && checkSubject(c.Subject, a.kind.name) == nil
+}
+
+// Decode returns what a commitment to this action is for, upgraded to the current version.
+func (a *ActionType[S, A]) Decode(c *Commitment) (Owed[A], error) {
+	promise := c.GetPromise()
+	if !a.schema.named(promise.GetAction()) {
+		return Owed[A]{}, fmt.Errorf("commitment %q is for action %q, not %q", c.GetId(), promise.GetAction(), a.Name())
+	}
+	payload, err := a.schema.read(promise.Version, promise.Data)
+	owed := Owed[A]{ID: c.Id, Payload: payload, Key: promise.Key}
+	if promise.Deadline != nil {
+		owed.Deadline = promise.Deadline.AsTime()
+	}
+	return owed, err
+}
+
+func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
+	if a.settled == nil {
+		return nil
+	}
+	owed, err := a.Decode(d.in.Settled)
+	if err != nil {
+		return err
+	}
+	end := d.in.Settled.Settlement
+	a.settled(d, *state, Outcome[A]{
+		Owed: owed, Fulfilled: end.GetState() == Fulfilled,
+		Basis: end.GetBasis(), By: end.GetBy(), Reason: end.GetReason(), Answer: end.GetData(),
+	})
+	return nil
+}
+
+func (a *ActionType[S, A]) handleOverdue(d *Decision, state *S) error {
+	if a.overdue == nil {
+		return nil
+	}
+	owed, err := a.Decode(d.in.Overdue)
+	if err == nil {
+		a.overdue(d, *state, owed)
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package tessel
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/kind"
+)
+
+// Hostable is what servers and workers run: the result of [Kind.Bind], or a
+// [Kind] that has no actions.
+type Hostable interface {
+	Hosted() Hosted
+}
+
+// Hosted is a kind as the runtime sees it. Applications only pass it on.
+type Hosted = kind.Hosted
+
+// Binding pairs an action of the kind with state S and its performer.
+type Binding[S any] struct {
+	action    actionHandlers[S]
+	performer kind.Performer // nil if there is no Do
+}
+
+// With pairs the action with a performer, for [Kind.Bind].
+func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
+	if performer.Do == nil {
+		return Binding[S]{action: a}
+	}
+	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}}
+}
+
+// Bind gives each of the kind's actions a performer. It leaves the kind as it
+// is, so one program may bind it in several ways.
+func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
+	hosted := k.Unbound()
+	performers := map[string]kind.Performer{}
+	for _, b := range bindings {
+		switch {
+		case b.action == nil || k.actions[b.action.Name()] != b.action:
+			return nil, fmt.Errorf("tessel: kind %q is given a binding that is for none of its actions", k.name)
+		case b.performer == nil:
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has no Do", k.name, b.action.Name())
+		case performers[b.action.Name()] != nil:
+			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
+		}
+		performers[b.action.Name()] = b.performer
+	}
+	for _, stored := range slices.Sorted(maps.Keys(k.actions)) {
+		name := k.actions[stored].Name()
+		if hosted.Performers[stored] = performers[name]; performers[name] == nil {
+			return nil, fmt.Errorf("tessel: kind %q: action %q has no performer; give it one with Bind", k.name, name)
+		}
+	}
+	return boundKind(hosted), nil
+}
+
+type boundKind Hosted
+
+func (b boundKind) Hosted() Hosted { return Hosted(b) }
+
+// Hosted makes a kind without actions [Hostable]. It panics if the kind has any.
+func (k *Kind[S]) Hosted() Hosted {
+	bound, err := k.Bind()
+	if err != nil {
+		panic(err)
+	}
+	return bound.Hosted()
+}
+
+// Unbound returns the kind with a nil performer for each action, for a test
+// rig such as package tesseltest to fill in.
+func (k *Kind[S]) Unbound() Hosted {
+	k.inUse.Store(true)
+	performers := map[string]kind.Performer{}
+	for name := range k.actions {
+		performers[name] = nil
+	}
+	return Hosted{Kind: untypedKind[S]{k}, Performers: performers}
+}

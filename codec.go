@@ -1,0 +1,64 @@
+package tessel
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+)
+
+// codec turns a T into bytes and back.
+type codec[T any] struct {
+	role   role
+	binary bool
+}
+
+func newCodec[T any](r role) (codec[T], error) {
+	t := reflect.TypeFor[T]()
+	if t.Kind() == reflect.Pointer {
+		return codec[T]{role: r}, fmt.Errorf("use the type %v, not a pointer to it", t.Elem())
+	}
+	binary, err := binaryForm.covers(t, true)
+	if err == nil && !binary {
+		err = checkJSON(t, r.exact)
+	}
+	return codec[T]{role: r, binary: binary}, err
+}
+
+func (c codec[T]) encode(value *T) ([]byte, error) {
+	if c.binary {
+		return any(value).(encoding.BinaryMarshaler).MarshalBinary()
+	}
+	return json.Marshal(value)
+}
+
+func (c codec[T]) decode(data []byte) (value T, err error) {
+	switch {
+	case c.binary:
+		err = any(&value).(encoding.BinaryUnmarshaler).UnmarshalBinary(data)
+	case c.role.strict:
+		err = decodeStrictly(data, &value)
+	default:
+		err = json.Unmarshal(data, &value)
+	}
+	return value, err
+}
+
+// decodeStrictly takes no data as the zero value, so that a command with no
+// fields needs no body.
+func decodeStrictly(data []byte, value any) error {
+	if len(data) == 0 {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return err
+	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+		return errors.New("more data follows the JSON value")
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package tessel
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// Reader reads journals. A *client.Client is one.
+type Reader interface {
+	API() tesselv1.SubjectsClient
+}
+
+// Load builds a subject's state from its newest snapshot and the entries after
+// it, without waking the subject. The state is as of the returned position, and
+// includes all that was saved before the call. A subject with no journal has
+// the zero state at position 0.
+func (k *Kind[S]) Load(ctx context.Context, reader Reader, subject string) (value S, position uint64, err error) {
+	if err := checkSubject(subject, k.name); err != nil {
+		return value, 0, refusal.New(refusal.Invalid, "%v", err)
+	}
+	k.inUse.Store(true)
+	page, err := reader.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, FromSnapshot: true})
+	if refusal.Is(err, refusal.NotFound) {
+		return value, 0, nil
+	} else if err != nil {
+		return value, 0, err
+	}
+	f, head := k.startFold(page), page.Head
+	entries := page.Entries
+	if f.position != page.Snapshot.GetPosition() {
+		entries = nil // They follow a snapshot that is of no use.
+	}
+	for err = f.add(entries); err == nil && f.position < head; {
+		err = f.addPage(ctx, reader, subject)
+	}
+	if err != nil {
+		return value, 0, fmt.Errorf("load %s: %w", subject, err)
+	}
+	return f.state.value, f.position, nil
+}
+
+// fold is a state as of a position.
+type fold[S any] struct {
+	state    *state[S]
+	position uint64
+}
+
+// startFold starts at the page's snapshot if this code can use it, or else at the beginning.
+func (k *Kind[S]) startFold(page *tesselv1.JournalPage) *fold[S] {
+	if s := page.Snapshot; s != nil && crc32.Checksum(s.Data, crc32.MakeTable(crc32.Castagnoli)) == s.Checksum {
+		if restored, err := k.restore(s.Version, s.Data); err == nil {
+			return &fold[S]{restored, s.Position}
+		}
+	}
+	return &fold[S]{state: &state[S]{kind: k}}
+}
+
+func (f *fold[S]) addPage(ctx context.Context, reader Reader, subject string) error {
+	page, err := reader.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: f.position})
+	if err != nil {
+		return err
+	}
+	if len(page.Entries) == 0 {
+		return fmt.Errorf("the journal ends early, at position %d", f.position)
+	}
+	return f.add(page.Entries)
+}
+
+func (f *fold[S]) add(entries []*tesselv1.JournalEntry) error {
+	for _, linked := range entries {
+		if f.position++; linked.Entry.GetPosition() != f.position {
+			return fmt.Errorf("got position %d in place of %d", linked.Entry.GetPosition(), f.position)
+		}
+		for _, event := range linked.Entry.Events {
+			if err := f.state.Apply(f.position, event); err != nil {
+				return fmt.Errorf("position %d: %w", f.position, err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package tessel
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// untypedKind is a Kind as hosts see it.
+type untypedKind[S any] struct{ *Kind[S] }
+
+func (k untypedKind[S]) New() kind.State { return &state[S]{kind: k.Kind} }
+
+func (k untypedKind[S]) Restore(version uint32, data []byte) (kind.State, error) {
+	restored, err := k.restore(version, data)
+	if err != nil {
+		return nil, err
+	}
+	return restored, nil
+}
+
+func (k *Kind[S]) restore(version uint32, data []byte) (*state[S], error) {
+	value, err := k.snapshots.read(version, data)
+	if err != nil {
+		return nil, err
+	}
+	restored := &state[S]{kind: k, value: value}
+	if version == k.snapshots.version && !k.snapshots.binary {
+		// A field added without a new version would come back as zero, where
+		// the journal may say otherwise.
+		if _, again, err := restored.Snapshot(); err != nil || !bytes.Equal(again, data) {
+			return nil, fmt.Errorf("%s: the snapshot does not fit the type; raise the kind's Version when its state changes", k.snapshots)
+		}
+	}
+	return restored, nil
+}
+
+// state is one subject's typed state.
+type state[S any] struct {
+	kind  *Kind[S]
+	value S
+}
+
+// Value returns the S, for package tesseltest to compare.
+func (s *state[S]) Value() any { return s.value }
+
+func (s *state[S]) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	d := &Decision{kind: s.kind.name, in: in, out: out}
+	if err := s.handle(d); err != nil {
+		return finalRefusal(err)
+	}
+	if d.mistake != nil {
+		return refusal.New(refusal.HandlerFailed, "%v", d.mistake)
+	}
+	return nil
+}
+
+func (s *state[S]) handle(d *Decision) error {
+	switch {
+	case d.in.Settled != nil:
+		return s.handleAction(d, d.in.Settled, actionHandlers[S].handleSettled)
+	case d.in.Overdue != nil:
+		return s.handleAction(d, d.in.Overdue, actionHandlers[S].handleOverdue)
+	}
+	handle := s.kind.commands[d.in.Command]
+	if handle == nil {
+		return refusal.New(refusal.UnknownCommand, "kind %q has no command %q", s.kind.name, d.in.Command)
+	}
+	return handle(d, &s.value)
+}
+
+func (s *state[S]) handleAction(d *Decision, c *Commitment, handle func(actionHandlers[S], *Decision, *S) error) error {
+	action := s.kind.actions[c.Promise.GetAction()]
+	if action == nil {
+		return fmt.Errorf("kind %q has no action %q", s.kind.name, c.Promise.GetAction())
+	}
+	return handle(action, d, &s.value)
+}
+
+func (s *state[S]) Apply(_ uint64, event *tesselv1.Event) error {
+	apply := s.kind.events[event.Type]
+	if apply == nil {
+		return fmt.Errorf("kind %q has no event %q", s.kind.name, event.Type)
+	}
+	return apply(&s.value, event)
+}
+
+func (s *state[S]) Snapshot() (uint32, []byte, error) {
+	data, err := s.kind.snapshots.encode(&s.value)
+	return s.kind.snapshots.version, data, err
+}
