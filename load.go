@@ -3,9 +3,9 @@ package tessel
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -51,7 +51,7 @@ type fold[S any] struct {
 
 // startFold starts at the page's snapshot if this code can use it, or else at the beginning.
 func (k *Kind[S]) startFold(page *tesselv1.JournalPage) *fold[S] {
-	if s := page.Snapshot; s != nil && crc32.Checksum(s.Data, crc32.MakeTable(crc32.Castagnoli)) == s.Checksum {
+	if s := page.Snapshot; s != nil && chain.Checksum(s.Data) == s.Checksum {
 		if restored, err := k.restore(s.Version, s.Data); err == nil {
 			return &fold[S]{restored, s.Position}
 		}

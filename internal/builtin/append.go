@@ -1,0 +1,114 @@
+package builtin
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apijson"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// The two forms of the log's one command.
+const (
+	appendJSON  = "append"
+	appendProto = "append.proto"
+)
+
+func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	var request tesselv1.Append
+	var err error
+	switch {
+	case in.Settled != nil, in.Overdue != nil:
+		return nil
+	case in.Command == appendProto:
+		// A request's bytes never change, so the events may point into them.
+		err = request.UnmarshalVTUnsafe(in.Data)
+	case in.Command == appendJSON:
+		err = apijson.Unmarshal(in.Data, &request)
+	default:
+		return refusal.New(refusal.UnknownCommand, "a log has the commands %q and %q, not %q", appendJSON, appendProto, in.Command)
+	}
+	if err == nil {
+		err = s.kind.check(&request)
+	}
+	if err != nil {
+		return refusal.New(refusal.Invalid, "%s: %v", in.Command, err)
+	}
+	if want := request.ExpectedPosition; want != nil && (*want < s.lastEventAt || *want > in.Position) {
+		return refusal.New(refusal.WrongPosition, "expected position %d, but the last event is at %d and the head at %d", *want, s.lastEventAt, in.Position)
+	}
+	s.accept(in, &request, out)
+	return nil
+}
+
+func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
+	out.Events = request.Events
+	for _, call := range request.Commitments {
+		promise := &tesselv1.Promise{Action: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
+		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
+	}
+	count := s.events + uint64(len(request.Events))
+	if in.Command == appendProto {
+		out.Reply = binary.AppendUvarint(nil, count)
+	} else {
+		out.Reply = fmt.Appendf(nil, `{"events":%d}`, count)
+	}
+}
+
+func (l *logKind) check(request *tesselv1.Append) error {
+	if len(request.Events) == 0 && len(request.Commitments) == 0 {
+		return errors.New("it has no events and no commitments")
+	}
+	for i, event := range request.Events {
+		if err := checkEvent(event); err != nil {
+			return fmt.Errorf("events[%d]: %w", i, err)
+		}
+	}
+	for i, call := range request.Commitments {
+		if err := l.checkCall(call); err != nil {
+			return fmt.Errorf("commitments[%d]: %w", i, err)
+		}
+	}
+	return checkKnown(request)
+}
+
+func checkEvent(event *tesselv1.Event) error {
+	if event.Type == "" {
+		return errors.New("it has no type")
+	}
+	return errors.Join(checkName("type", event.Type), checkKnown(event))
+}
+
+func (l *logKind) checkCall(call *tesselv1.Call) error {
+	if l.targets[call.Target] == nil {
+		return fmt.Errorf("the server's config names no target %q", call.Target)
+	}
+	if call.Deadline != nil {
+		if err := call.Deadline.CheckValid(); err != nil {
+			return fmt.Errorf("deadline: %w", err)
+		}
+	}
+	return errors.Join(checkName("key", call.Key), checkKnown(call))
+}
+
+func checkName(what, name string) error {
+	if len(name) > limits.NameBytes {
+		return fmt.Errorf("its %s has %d bytes; the limit is %d", what, len(name), limits.NameBytes)
+	}
+	return subject.CheckText(what, name)
+}
+
+// checkKnown refuses a field from a newer API, which may be a condition that this code would ignore.
+func checkKnown(m proto.Message) error {
+	if len(m.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("it has an unknown field")
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package builtin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+const defaultTimeout = 10 * time.Second
+
+// Target is an outside system that the operator lets commitments call.
+type Target struct {
+	// URL is sent each commitment's body, by POST.
+	URL string
+	// CheckURL, if set, is asked about commitments in doubt.
+	CheckURL string
+	// Timeout bounds a call or a check, connecting included. 0 means 10 seconds.
+	Timeout time.Duration
+}
+
+// caller performs the commitments to one target.
+type caller struct {
+	target    Target
+	transport *http.Transport
+}
+
+func newCaller(target Target) *caller {
+	target.Timeout = cmp.Or(target.Timeout, defaultTimeout)
+	return &caller{target: target, transport: newTransport()}
+}
+
+func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
+	answer, sent, err := c.post(ctx, c.target.URL, commitment, commitment.Promise.GetData())
+	switch {
+	case err != nil && !sent:
+		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error())}
+	case err != nil:
+		return kind.Result{Reason: refusal.Clip(err.Error())}
+	}
+	return kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
+}
+
+// ending lists the refusals one by one, since other 4xx codes (408, 409, 423,
+// a proxy's 499) are also given while the action is under way.
+func ending(status int) kind.Ending {
+	switch status {
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden,
+		http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotAcceptable, http.StatusProxyAuthRequired,
+		http.StatusGone, http.StatusLengthRequired, http.StatusPreconditionFailed, http.StatusRequestEntityTooLarge,
+		http.StatusRequestURITooLong, http.StatusUnsupportedMediaType, http.StatusExpectationFailed,
+		http.StatusMisdirectedRequest, http.StatusUnprocessableEntity, http.StatusUpgradeRequired,
+		http.StatusPreconditionRequired, http.StatusTooManyRequests, http.StatusRequestHeaderFieldsTooLarge,
+		http.StatusUnavailableForLegalReasons:
+		return kind.Failed
+	}
+	if status >= 200 && status < 300 {
+		return kind.Done
+	}
+	return kind.Unknown
+}
+
+func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
+	if c.target.CheckURL == "" {
+		return kind.Result{Reason: "the target has no check URL"}
+	}
+	answer, _, err := c.post(ctx, c.target.CheckURL, commitment, nil)
+	if err != nil {
+		return kind.Result{Reason: refusal.Clip(err.Error())}
+	}
+	var verdict struct{ Outcome string }
+	if answer.status == http.StatusOK && json.Unmarshal(answer.body, &verdict) == nil {
+		switch verdict.Outcome {
+		case "done":
+			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.body}
+		case "closed":
+			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.body}
+		}
+	}
+	return kind.Result{Reason: fmt.Sprintf(`the check got %s, with no outcome of "done" or "closed"`, answer)}
+}
