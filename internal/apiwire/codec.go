@@ -1,0 +1,78 @@
+// Package apiwire holds what the two ends of the public API must agree on: the
+// gRPC codec, the form of errors, the bounds of a stream, and journal cursors.
+package apiwire
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/internal/limits"
+)
+
+const (
+	// Heartbeat is the longest that a server leaves a send stream quiet.
+	Heartbeat = 100 * time.Millisecond
+	// FollowHeartbeat is the longest that a server in touch with the shard leaves a follower without a page.
+	FollowHeartbeat = time.Second
+
+	// BatchItems bounds a batch of requests or receipts.
+	BatchItems = 4096
+	// BatchBytes ends a batch, once it holds one item.
+	BatchBytes = 256 << 10
+	// RequestMessageBytes bounds a gRPC message to a server, and an HTTP body.
+	RequestMessageBytes = 2 * limits.RequestBytes
+	// ReplyMessageBytes bounds a gRPC message from a server, such as a page with a snapshot.
+	ReplyMessageBytes = 4 * limits.SnapshotBytes
+	// WindowBytes is the HTTP/2 flow-control window. Fixing it spares a ping for each batch.
+	WindowBytes = 4 << 20
+)
+
+// Codec is gRPC's "proto" codec on the generated fast paths. It is passed to
+// each server and connection, so that the rest of the program keeps its own.
+type Codec struct{}
+
+type fastMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// Name is the content subtype.
+func (Codec) Name() string { return "proto" }
+
+// Marshal encodes a message.
+func (Codec) Marshal(v any) (mem.BufferSlice, error) {
+	switch m := v.(type) {
+	case fastMessage:
+		size := m.SizeVT()
+		if mem.IsBelowBufferPoolingThreshold(size) {
+			buffer := make(mem.SliceBuffer, size)
+			_, err := m.MarshalToSizedBufferVT(buffer)
+			return mem.BufferSlice{buffer}, err
+		}
+		pool := mem.DefaultBufferPool()
+		buffer := pool.Get(size)
+		_, err := m.MarshalToSizedBufferVT(*buffer)
+		return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+	case proto.Message:
+		encoded, err := proto.Marshal(m)
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	}
+	return nil, fmt.Errorf("%T is not a protobuf message", v)
+}
+
+// Unmarshal decodes into an empty message, which keeps no reference to data.
+func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	switch m := v.(type) {
+	case fastMessage:
+		return m.UnmarshalVT(buffer.ReadOnlyData())
+	case proto.Message:
+		return proto.Unmarshal(buffer.ReadOnlyData(), m)
+	}
+	return fmt.Errorf("%T is not a protobuf message", v)
+}

@@ -1,0 +1,28 @@
+package apiwire
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// Advance returns the read that continues after page, which answered read. It
+// refuses a page that skips or repeats a position.
+func Advance(read *tesselv1.ReadJournalRequest, page *tesselv1.JournalPage) (*tesselv1.ReadJournalRequest, error) {
+	next := read.CloneVT()
+	next.FromHead, next.FromSnapshot = false, false
+	switch {
+	case read.FromSnapshot && page.Snapshot != nil:
+		next.After, next.AfterHash = page.Snapshot.Position, page.Snapshot.Hash
+	case read.FromHead && len(page.Entries) > 0:
+		next.After = page.Entries[0].Entry.GetPosition() - 1
+	case read.FromHead:
+		next.After, next.AfterHash = page.Head, nil
+	}
+	for _, linked := range page.Entries {
+		if position := linked.Entry.GetPosition(); position != next.After+1 {
+			return nil, refusal.New(refusal.Internal, "the journal of %s came with position %d after %d", read.Subject, position, next.After)
+		}
+		next.After, next.AfterHash = next.After+1, linked.Hash
+	}
+	return next, nil
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+func firstRefusal(checks ...*tesselv1.Refusal) *tesselv1.Refusal { return cmp.Or(checks...) }
+
+// checkSend checks all but the subject.
+func checkSend(req *tesselv1.SendRequest) *tesselv1.Refusal {
+	const maxQueueSeconds = uint32(limits.QueueTime / time.Second)
+	switch {
+	case len(req.Data) > limits.RequestBytes:
+		return refusal.New(refusal.TooLarge, "data has %d bytes; the limit is %d", len(req.Data), limits.RequestBytes)
+	case req.QueueSeconds > maxQueueSeconds:
+		return refusal.New(refusal.Invalid, "queue_seconds is %d; the limit is %d", req.QueueSeconds, maxQueueSeconds)
+	case req.RequestId == "" && req.Sequence == 0:
+		return checkName("command", req.Command)
+	}
+	return firstRefusal(checkName("command", req.Command), checkName("request_id", req.RequestId))
+}
+
+// checkName checks a required piece of text that identifies something.
+func checkName(field, name string) *tesselv1.Refusal {
+	if name == "" {
+		return refusal.New(refusal.Invalid, "%s is required", field)
+	}
+	if len(name) > limits.NameBytes {
+		return refusal.New(refusal.Invalid, "%s has %d bytes; the limit is %d", field, len(name), limits.NameBytes)
+	}
+	if err := subject.CheckText(field, name); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return nil
+}
+
+func checkReason(reason string) *tesselv1.Refusal {
+	if len(reason) > limits.ReasonBytes || !utf8.ValidString(reason) {
+		return refusal.New(refusal.Invalid, "reason must be UTF-8 of at most %d bytes", limits.ReasonBytes)
+	}
+	return nil
+}
+
+func checkWish(req *tesselv1.CancelCommitmentRequest) *tesselv1.Refusal {
+	if req.By == "" {
+		return checkReason(req.Reason)
+	}
+	return firstRefusal(checkName("by", req.By), checkReason(req.Reason))
+}
+
+func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
+	if !req.State.Settled() {
+		return refusal.New(refusal.Invalid, "state must be FULFILLED or CANCELLED")
+	}
+	if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
+		return refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
+	}
+	return firstRefusal(checkName("by", req.By), checkReason(req.Reason))
+}
+
+func checkCursor(req *tesselv1.ReadJournalRequest) *tesselv1.Refusal {
+	if n := len(req.AfterHash); n != 0 && n != sha256.Size {
+		return refusal.New(refusal.Invalid, "after_hash has %d bytes; a hash has %d", n, sha256.Size)
+	}
+	return nil
+}
+
+func checkStates(states []tesselv1.CommitmentState) *tesselv1.Refusal {
+	for _, state := range states {
+		if _, known := tesselv1.CommitmentState_name[int32(state)]; !known || state == 0 {
+			return refusal.New(refusal.Invalid, "%v is not a state of a commitment", state)
+		}
+	}
+	return nil
+}

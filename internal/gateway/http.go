@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// newHTTPServer puts the checks that every route needs in front of routes.
+// There is no http.ServeMux on the way, since it would tidy subjects' names.
+func newHTTPServer(ctx context.Context, routes http.Handler, calls *gate, log *slog.Logger) *http.Server {
+	serve := func(w http.ResponseWriter, r *http.Request) error {
+		if err := checkOrigin(r); err != nil {
+			return err
+		}
+		if err := readBody(w, r); err != nil {
+			return err
+		}
+		routes.ServeHTTP(timedWriter{w}, r.WithContext(context.WithValue(r.Context(), requestKey{}, r)))
+		return nil
+	}
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			w.Header().Set("Cache-Control", "no-store")
+			if err := calls.pass(func() error { return serve(w, r) }); err != nil {
+				writeError(timedWriter{w}, err)
+			}
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+}
+
+// requestKey finds the *http.Request in a call's context.
+type requestKey struct{}
+
+// checkOrigin keeps other sites' pages from using a browser to reach the API.
+// The content type cannot do that job, since any is accepted.
+func checkOrigin(r *http.Request) error {
+	asWrite := http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}
+	if new(http.CrossOriginProtection).Check(&asWrite) != nil {
+		return refusal.New(refusal.Forbidden, "a browser may not call the API from another origin")
+	}
+	// A page can also point its own name at loopback, and so pass as the same origin.
+	fromBrowser := r.Header.Get("Origin") != "" || r.Header.Get("Sec-Fetch-Site") != ""
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	if fromBrowser && local != nil && apiwire.IsLoopback(local.String()) && !apiwire.IsLoopback(r.Host) {
+		return refusal.New(refusal.Forbidden, "a browser must call a server on loopback by a loopback address, not %.100q", r.Host)
+	}
+	return nil
+}
+
+// readBody takes in the whole body, within the limits of size and time.
+func readBody(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(transferTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, apiwire.RequestMessageBytes))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return refusal.New(refusal.TooLarge, "the body is over the limit of %d bytes", apiwire.RequestMessageBytes)
+	}
+	if err != nil {
+		return refusal.New(refusal.Invalid, "cannot read the body: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return nil
+}
+
+// timedWriter drops a client that stops reading.
+type timedWriter struct{ http.ResponseWriter }
+
+func (w timedWriter) Write(p []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
+	return w.ResponseWriter.Write(p)
+}
+
+func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// Connections and calls.
+const (
+	maxConnections = 8192
+	// maxCalls counts gRPC and HTTP calls under way, streams included.
+	maxCalls              = 16384
+	maxCallsPerConnection = 4096
+	maxHeaderBytes        = 32 << 10
+	maxPageTokenBytes     = 4 << 10
+
+	headerTimeout = 10 * time.Second
+	// transferTimeout bounds the reading of an HTTP body, and each write of an answer.
+	transferTimeout = 30 * time.Second
+	idleTimeout     = 2 * time.Minute
+)
+
+// Requests in flight.
+const (
+	maxRequests           = 256 << 10
+	maxRequestBytes       = 256 << 20
+	maxStreamRequests     = 64 << 10
+	maxStreamRequestBytes = 64 << 20
+	// A stream's requests are not read while this many bytes of receipts wait to be sent.
+	pauseReceiptBytes = 4 << 20
+	// maxReceiptBytes ends a stream, since requests already running can add to the wait.
+	maxReceiptBytes = 128 << 20
+)
+
+// Patience.
+const (
+	// readTimeout outlasts an election.
+	readTimeout = 3 * time.Second
+	// sendTimeout bounds a single Send whose handler does not finish.
+	sendTimeout = 30 * time.Second
+	// applyTimeout is how long a decision waits for the holder before it is called pending.
+	applyTimeout = time.Second
+)
+
+// load counts requests in flight, and their bytes.
+type load struct{ requests, bytes atomic.Int64 }
+
+// add counts one more request, unless that would pass a limit.
+func (l *load) add(size, requestLimit, byteLimit int64) bool {
+	requests, bytes := l.requests.Add(1), l.bytes.Add(size)
+	if requests > requestLimit || bytes > byteLimit {
+		l.remove(size)
+		return false
+	}
+	return true
+}
+
+func (l *load) remove(size int64) {
+	l.requests.Add(-1)
+	l.bytes.Add(-size)
+}
+
+// gate bounds the calls under way, and lets Close wait for them.
+type gate struct {
+	mu     sync.Mutex
+	count  int
+	closed bool
+	inside sync.WaitGroup
+}
+
+// pass runs call, unless there are too many.
+func (g *gate) pass(call func() error) error {
+	if err := g.enter(); err != nil {
+		return err
+	}
+	defer g.leave()
+	return call()
+}
+
+func (g *gate) enter() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return refusal.New(refusal.Unavailable, "the server is stopping")
+	}
+	if g.count == maxCalls {
+		return refusal.New(refusal.Overloaded, "the server has %d calls under way", maxCalls)
+	}
+	g.count++
+	g.inside.Add(1)
+	return nil
+}
+
+func (g *gate) leave() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.count--
+	g.inside.Done()
+}
+
+func (g *gate) close() {
+	g.mu.Lock()
+	g.closed = true
+	g.mu.Unlock()
+	g.inside.Wait()
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// GetOutcome says how an earlier request stands. A refused one is an answer, not an error.
+func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*tesselv1.Receipt, error) {
+	at, err := s.shardOf(req.Subject, checkName("request_id", req.RequestId))
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
+	switch outcome := answer.GetOutcome(); {
+	case err != nil:
+		return nil, err
+	case outcome.GetSuperseded():
+		return nil, refusal.New(refusal.Superseded, "lane %q has gone on past request %d, whose outcome is forgotten", req.RequestId, req.Sequence)
+	case outcome.GetReceipt() == nil:
+		return nil, refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId)
+	default:
+		return outcome.Receipt, nil
+	}
+}
+
+// Describe says who a subject is, what it did and what it owes.
+func (s *service) Describe(ctx context.Context, req *tesselv1.DescribeRequest) (*tesselv1.Description, error) {
+	at, err := s.shardOf(req.Subject)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: req}})
+	return answer.GetDescription(), err
+}
+
+// ReadJournal reads one page.
+func (s *service) ReadJournal(ctx context.Context, req *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+	at, err := s.shardOf(req.Subject, checkCursor(req))
+	if err != nil {
+		return nil, err
+	}
+	return at.journal(ctx, req, 0)
+}
+
+func (s shard) journal(ctx context.Context, req *tesselv1.ReadJournalRequest, wait time.Duration) (*tesselv1.JournalPage, error) {
+	answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, WaitMs: uint32(wait.Milliseconds())})
+	return answer.GetJournal(), err
+}
+
+// FollowJournal reads on for ever.
+func (s *service) FollowJournal(req *tesselv1.ReadJournalRequest, stream tesselv1.Subjects_FollowJournalServer) error {
+	return s.follow(stream.Context(), req, stream.Send)
+}
+
+// follow sends the first page at once. After that it rides out any outage, and
+// sends nothing meanwhile, so that a client can tell and try another server.
+func (s *service) follow(ctx context.Context, req *tesselv1.ReadJournalRequest, send func(*tesselv1.JournalPage) error) error {
+	at, err := s.shardOf(req.Subject, checkCursor(req))
+	if err != nil {
+		return err
+	}
+	page, err := at.journal(ctx, req, 0)
+	for err == nil {
+		if req, err = apiwire.Advance(req, page); err != nil {
+			return err
+		}
+		if err = send(page); err != nil {
+			return err
+		}
+		page, err = at.nextPage(ctx, req)
+	}
+	return err
+}
+
+func (s shard) nextPage(ctx context.Context, req *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+	const pause = 50 * time.Millisecond
+	for {
+		page, err := s.journal(ctx, req, apiwire.FollowHeartbeat)
+		if err == nil || !refusal.From(err).Retryable() || !sleep(ctx, pause) {
+			return page, err
+		}
+	}
+}

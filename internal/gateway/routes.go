@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// newRoutes makes the HTTP form of the services, as proto/http.yaml lays it out.
+func newRoutes(subjects *service) (*runtime.ServeMux, error) {
+	mux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{}),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+			writeError(w, err)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
+			writeRoutingError(w, r, status)
+		}),
+	)
+	calls := direct{}
+	calls.RegisterService(&tesselv1.Subjects_ServiceDesc, subjects)
+	return mux, errors.Join(
+		tesselv1.RegisterSubjectsHandlerClient(context.Background(), mux, tesselv1.NewSubjectsClient(calls)),
+		// This replaces the generated route, which wraps each page and has errors of its own form.
+		mux.HandlePath(http.MethodGet, "/v1/follow/{subject=**}", subjects.serveFollow),
+		mux.HandlePath(http.MethodGet, "/healthz", serveHealth),
+	)
+}
+
+func serveHealth(w http.ResponseWriter, _ *http.Request, _ map[string]string) {
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = io.WriteString(w, `{"status":"ok"}`+"\n")
+}
+
+// direct takes calls from the generated routes to a service, with no encoding in between.
+type direct map[string]func(ctx context.Context, req proto.Message) (any, error)
+
+func (d direct) RegisterService(desc *grpc.ServiceDesc, service any) {
+	for _, method := range desc.Methods {
+		d["/"+desc.ServiceName+"/"+method.MethodName] = func(ctx context.Context, req proto.Message) (any, error) {
+			return method.Handler(service, ctx, func(into any) error {
+				proto.Merge(into.(proto.Message), req)
+				return nil
+			}, nil)
+		}
+	}
+}
+
+func (d direct) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
+	r, req := ctx.Value(requestKey{}).(*http.Request), in.(proto.Message)
+	if err := cmp.Or(checkQuery(r, req), takeIdempotencyKey(r, req)); err != nil {
+		return err
+	}
+	reply, err := d[method](ctx, req)
+	if err == nil {
+		proto.Merge(out.(proto.Message), reply.(proto.Message))
+	}
+	return err
+}
+
+func (direct) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, refusal.New(refusal.Invalid, "this call is served only over gRPC")
+}
+
+// checkQuery refuses the parameters that grpc-gateway would ignore, such as a misspelt filter.
+func checkQuery(r *http.Request, req proto.Message) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return refusal.New(refusal.Invalid, "malformed query: %v", err)
+	}
+	fields := req.ProtoReflect().Descriptor().Fields()
+	for name := range query {
+		if r.Method != http.MethodGet {
+			return refusal.New(refusal.Invalid, "a %s takes its fields in the body, not %.100q in the query", r.Method, name)
+		}
+		if fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil {
+			return refusal.New(refusal.Invalid, "unknown query parameter %.100q", name)
+		}
+	}
+	return nil
+}
+
+func takeIdempotencyKey(r *http.Request, req proto.Message) error {
+	send, ok := req.(*tesselv1.SendRequest)
+	if !ok {
+		return nil
+	}
+	for _, key := range r.Header.Values("Idempotency-Key") {
+		if key == "" || (send.RequestId != "" && send.RequestId != key) {
+			return refusal.New(refusal.Invalid, "Idempotency-Key must not be empty, and must agree with request_id")
+		}
+		send.RequestId = key
+	}
+	return nil
+}
+
+// serveFollow writes one page a line. An error after the first page is the last line, as {"error": ...}.
+func (s *service) serveFollow(w http.ResponseWriter, r *http.Request, path map[string]string) {
+	req := &tesselv1.ReadJournalRequest{Subject: path["subject"]}
+	if err := runtime.PopulateQueryParameters(req, r.URL.Query(), utilities.NewDoubleArray([][]string{{"subject"}})); err != nil {
+		writeError(w, refusal.New(refusal.Invalid, "%v", err))
+		return
+	}
+	if err := checkQuery(r, req); err != nil {
+		writeError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	started := false
+	err := s.follow(r.Context(), req, func(page *tesselv1.JournalPage) error {
+		if err := (jsonMarshaler{}).NewEncoder(w).Encode(page); err != nil {
+			return err
+		}
+		started = true
+		return http.NewResponseController(w).Flush()
+	})
+	if !started {
+		writeError(w, err)
+		return
+	}
+	writeJSON(w, map[string]errorBody{"error": bodyOf(refusal.From(err))})
+}

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// Send runs one request.
+func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	named := req.RequestId != ""
+	answer := make(chan *tesselv1.Receipt, 1)
+	s.submit(req, new(load), func(receipt *tesselv1.Receipt) { answer <- receipt })
+	var receipt *tesselv1.Receipt
+	select {
+	case receipt = <-answer:
+	case <-ctx.Done():
+		receipt = refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run"))
+		if !named {
+			receipt = lane.Stamp(receipt, req.RequestId, req.Sequence)
+		}
+	}
+	if receipt.Status == tesselv1.Status_REFUSED || receipt.Status == tesselv1.Status_UNKNOWN {
+		return nil, apiwire.Failure{Receipt: receipt}
+	}
+	return receipt, nil
+}
+
+// submit checks a request, counts it against its stream and the server, gives it an id if it has none, and starts it.
+func (s *service) submit(req *tesselv1.SendRequest, stream *load, done func(*tesselv1.Receipt)) {
+	size := int64(req.SizeVT())
+	to, refused := s.admit(req, size, stream)
+	if refused != nil {
+		done(refusal.Receipt(refused))
+		return
+	}
+	if req.RequestId == "" {
+		done = s.identify(req, done)
+	}
+	to.backend.Send(req, func(receipt *tesselv1.Receipt) {
+		s.load.remove(size)
+		stream.remove(size)
+		done(receipt)
+	})
+}
+
+func (s *service) admit(req *tesselv1.SendRequest, size int64, stream *load) (*site, *tesselv1.Refusal) {
+	to, refused := s.siteOf(req.Subject)
+	if refused = firstRefusal(refused, checkSend(req)); refused != nil {
+		return nil, refused
+	}
+	if !stream.add(size, maxStreamRequests, maxStreamRequestBytes) {
+		return nil, refusal.New(refusal.Overloaded, "this stream has too many requests in flight")
+	}
+	if !s.load.add(size, maxRequests, maxRequestBytes) {
+		stream.remove(size)
+		return nil, refusal.New(refusal.Overloaded, "this server has too many requests in flight")
+	}
+	return to, nil
+}
+
+// identify gives req an id, and returns a done that tells the caller that id if it may be needed.
+func (s *service) identify(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) func(*tesselv1.Receipt) {
+	if req.QueueSeconds > 0 { // Plain text is easier to look up by hand.
+		name := lane.NewName()
+		req.RequestId = name
+		return func(receipt *tesselv1.Receipt) { done(lane.Stamp(receipt, name, 0)) }
+	}
+	id := s.lanes.Take()
+	req.RequestId, req.Sequence = id.Name, id.Sequence
+	return func(receipt *tesselv1.Receipt) {
+		if !s.lanes.Finish(id, receipt) {
+			receipt = lane.Stamp(receipt, id.Name, id.Sequence)
+		}
+		done(receipt)
+	}
+}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// service is the API behind both protocols. Its errors are refusals.
+type service struct {
+	tesselv1.UnimplementedSubjectsServer
+	home    *site
+	lanes   lane.Pool
+	load    load
+	running *sync.WaitGroup
+}
+
+// site is where the calls for one site go.
+type site struct {
+	name    string
+	shards  int
+	backend Backend
+}
+
+// shard is where the calls for one subject go.
+type shard struct {
+	backend Backend
+	id      uint32
+}
+
+// site is the one place that decides where a call goes.
+func (s *service) site(name string) (*site, *tesselv1.Refusal) {
+	if name != s.home.name {
+		return nil, refusal.New(refusal.UnknownSite, "this server belongs to site %q, and knows no site %.100q", s.home.name, name)
+	}
+	return s.home, nil
+}
+
+// siteOf checks a subject's id and finds its site.
+func (s *service) siteOf(id string) (*site, *tesselv1.Refusal) {
+	parsed, err := subject.Parse(id)
+	if err != nil {
+		return nil, refusal.New(refusal.Invalid, "%v", err)
+	}
+	return s.site(parsed.Site)
+}
+
+// shardOf finds a subject's shard, if none of the call's checks failed.
+func (s *service) shardOf(id string, checks ...*tesselv1.Refusal) (shard, error) {
+	at, refused := s.siteOf(id)
+	if refused = firstRefusal(refused, firstRefusal(checks...)); refused != nil {
+		return shard{}, refused
+	}
+	return shard{at.backend, subject.Shard(id, at.shards)}, nil
+}
+
+// query gives up if the shard does not answer soon.
+func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(q.WaitMs)*time.Millisecond)
+	defer cancel()
+	answer, err := s.backend.Query(ctx, s.id, q)
+	if err == nil {
+		return answer, nil
+	}
+	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok {
+		return nil, refused
+	}
+	return nil, refusal.New(refusal.Unavailable, "shard %d did not answer: %v", s.id, err)
+}
+
+// sleep reports whether all of the time passed before ctx ended.
+func sleep(ctx context.Context, span time.Duration) bool {
+	select {
+	case <-time.After(span):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// SendStream runs many requests on two goroutines: one reads, and this one writes.
+func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
+	out := newOutbox()
+	defer out.fail(context.Canceled)
+	s.running.Go(func() {
+		if err := s.readRequests(stream, out); !errors.Is(err, io.EOF) {
+			out.fail(err)
+		}
+		out.finish()
+	})
+	if err := s.writeReceipts(stream, out); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
+	inFlight := new(load)
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if n := len(batch.Requests); n != len(batch.Tags) || n > apiwire.BatchItems {
+			return refusal.New(refusal.Invalid, "a batch has %d requests and %d tags; it needs one tag for each of at most %d requests",
+				n, len(batch.Tags), apiwire.BatchItems)
+		}
+		if err := out.expect(len(batch.Requests)); err != nil {
+			return err
+		}
+		for i, req := range batch.Requests {
+			tag := batch.Tags[i]
+			s.submit(req, inFlight, func(receipt *tesselv1.Receipt) { out.put(tag, receipt) })
+		}
+	}
+}
+
+// writeReceipts sends whatever has gathered while it was last sending, so batching adds no wait.
+func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
+	heartbeat := time.NewTicker(apiwire.Heartbeat * 4 / 5)
+	defer heartbeat.Stop()
+	var told *tesselv1.Routes
+	for beat := true; ; {
+		batch, err := out.take()
+		if err != nil {
+			return err
+		}
+		if routes := s.home.backend.Routes(); routes != told {
+			batch.Routes, told = routes, routes
+		}
+		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {
+			if err := stream.Send(batch); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-out.ready:
+			beat = false
+		case <-heartbeat.C:
+			beat = true
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}
