@@ -50,7 +50,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []string) {
 		if p.link != nil {
 			p.link.keepAlive(elapsed)
 		}
-		if p.Silent && p.address == "" {
+		if p.forgettable() {
 			delete(m.peers, p.Name)
 			m.noteChange(p)
 		} else if m.dialDue(p) {
@@ -61,6 +61,20 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []string) {
 		wake(m.news)
 	}
 	return fallen
+}
+
+// forgettable keeps a peer while one of its frames is in a handler, so that the
+// frames of its next link cannot overlap that one.
+func (p *peer) forgettable() bool {
+	if !p.Silent || p.address != "" {
+		return false
+	}
+	select {
+	case <-p.drained:
+		return true
+	default:
+		return !p.met
+	}
 }
 
 // markSilent also drops the link, which may be a black hole. The caller holds the lock.

@@ -103,8 +103,8 @@ func (m *Mesh) Start() {
 	}
 }
 
-// Close ends all links and streams, and waits for handlers and watchers to
-// return, so they must not call it.
+// Close ends all links and streams, and drops queued frames. It waits for
+// handlers and watchers to return, so they must not call it.
 func (m *Mesh) Close() error {
 	m.mu.Lock()
 	first := m.ctx.Err() == nil
