@@ -13,9 +13,11 @@ import (
 
 // Env is one machine.
 type Env struct {
-	FS    vfs.FS
-	Net   Network
-	Clock Clock
+	// Machine tells this machine from others, even from a clone of its disk.
+	Machine string
+	FS      vfs.FS
+	Net     Network
+	Clock   Clock
 }
 
 // Network opens TCP connections.
@@ -35,7 +37,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

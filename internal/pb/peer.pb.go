@@ -31,10 +31,13 @@ type Presence struct {
 	Kinds []string `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	// The term of each shard that it leads.
 	Leads map[uint32]uint64 `protobuf:"bytes,4,rep,name=leads,proto3" json:"leads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The hosts that it does not hear.
-	Silent []string `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`
+	// The other processes that it hears.
+	Hears []string `protobuf:"bytes,5,rep,name=hears,proto3" json:"hears,omitempty"`
 	// It takes no more subjects.
-	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Earlier lifetimes of this process that have certainly stopped, since it
+	// holds the lock on their data folder.
+	StoppedBoots  []uint64 `protobuf:"fixed64,7,rep,packed,name=stopped_boots,json=stoppedBoots,proto3" json:"stopped_boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,9 +100,9 @@ func (x *Presence) GetLeads() map[uint32]uint64 {
 	return nil
 }
 
-func (x *Presence) GetSilent() []string {
+func (x *Presence) GetHears() []string {
 	if x != nil {
-		return x.Silent
+		return x.Hears
 	}
 	return nil
 }
@@ -111,73 +114,27 @@ func (x *Presence) GetDraining() bool {
 	return false
 }
 
-// ShardTraffic is a frame between a shard's leader and those who use it.
-type ShardTraffic struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Asks          []*Ask                 `protobuf:"bytes,1,rep,name=asks,proto3" json:"asks,omitempty"`
-	Replies       []*Reply               `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardTraffic) Reset() {
-	*x = ShardTraffic{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardTraffic) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardTraffic) ProtoMessage() {}
-
-func (x *ShardTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+func (x *Presence) GetStoppedBoots() []uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardTraffic.ProtoReflect.Descriptor instead.
-func (*ShardTraffic) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ShardTraffic) GetAsks() []*Ask {
-	if x != nil {
-		return x.Asks
+		return x.StoppedBoots
 	}
 	return nil
 }
 
-func (x *ShardTraffic) GetReplies() []*Reply {
-	if x != nil {
-		return x.Replies
-	}
-	return nil
-}
-
+// Ask goes to a shard's leader.
 type Ask struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// An encoded Command, or else a query.
-	Command       []byte `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
-	Query         *Query `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Query         *Query `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +146,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,21 +159,14 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Ask) GetTag() uint64 {
+func (x *Ask) GetTicket() *Ticket {
 	if x != nil {
-		return x.Tag
+		return x.Ticket
 	}
-	return 0
-}
-
-func (x *Ask) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
+	return nil
 }
 
 func (x *Ask) GetCommand() []byte {
@@ -233,9 +183,72 @@ func (x *Ask) GetQuery() *Query {
 	return nil
 }
 
-type Reply struct {
+// Ticket ties a Reply to its Ask.
+type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Counted from a random start, so that a reply to an earlier lifetime of the
+	// process matches nothing.
+	Tag           uint64 `protobuf:"fixed64,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Round         uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ticket) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Ticket) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Ticket) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+type Reply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With neither of these, the server could not answer: ask the leader again.
 	Result        *Result `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	Answer        *Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
@@ -273,11 +286,11 @@ func (*Reply) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Reply) GetTag() uint64 {
+func (x *Reply) GetTicket() *Ticket {
 	if x != nil {
-		return x.Tag
+		return x.Ticket
 	}
-	return 0
+	return nil
 }
 
 func (x *Reply) GetResult() *Result {
@@ -294,71 +307,10 @@ func (x *Reply) GetAnswer() *Answer {
 	return nil
 }
 
-// RequestTraffic is a frame of requests on their way to their subjects' holders.
-type RequestTraffic struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Forwards []*Forward             `protobuf:"bytes,1,rep,name=forwards,proto3" json:"forwards,omitempty"`
-	Returns  []*Return              `protobuf:"bytes,2,rep,name=returns,proto3" json:"returns,omitempty"`
-	// Subjects that have work waiting for the receiver.
-	Wake          []string `protobuf:"bytes,3,rep,name=wake,proto3" json:"wake,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RequestTraffic) Reset() {
-	*x = RequestTraffic{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RequestTraffic) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RequestTraffic) ProtoMessage() {}
-
-func (x *RequestTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RequestTraffic.ProtoReflect.Descriptor instead.
-func (*RequestTraffic) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RequestTraffic) GetForwards() []*Forward {
-	if x != nil {
-		return x.Forwards
-	}
-	return nil
-}
-
-func (x *RequestTraffic) GetReturns() []*Return {
-	if x != nil {
-		return x.Returns
-	}
-	return nil
-}
-
-func (x *RequestTraffic) GetWake() []string {
-	if x != nil {
-		return x.Wake
-	}
-	return nil
-}
-
+// Forward is a request on its way to its subject's holder.
 type Forward struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Tag     uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Ticket  *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Request *tesselv1.SendRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The shard's leader has chosen the receiver to run the subject.
 	Placed        bool `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
@@ -368,7 +320,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +332,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,14 +345,14 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Forward) GetTag() uint64 {
+func (x *Forward) GetTicket() *Ticket {
 	if x != nil {
-		return x.Tag
+		return x.Ticket
 	}
-	return 0
+	return nil
 }
 
 func (x *Forward) GetRequest() *tesselv1.SendRequest {
@@ -418,16 +370,18 @@ func (x *Forward) GetPlaced() bool {
 }
 
 type Return struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Receipt       *tesselv1.Receipt      `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ticket  *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Receipt *tesselv1.Receipt      `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// In place of a receipt: the host that the leader has chosen.
+	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Return) Reset() {
 	*x = Return{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +393,7 @@ func (x *Return) String() string {
 func (*Return) ProtoMessage() {}
 
 func (x *Return) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,14 +406,14 @@ func (x *Return) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Return.ProtoReflect.Descriptor instead.
 func (*Return) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Return) GetTag() uint64 {
+func (x *Return) GetTicket() *Ticket {
 	if x != nil {
-		return x.Tag
+		return x.Ticket
 	}
-	return 0
+	return nil
 }
 
 func (x *Return) GetReceipt() *tesselv1.Receipt {
@@ -469,46 +423,51 @@ func (x *Return) GetReceipt() *tesselv1.Receipt {
 	return nil
 }
 
+func (x *Return) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
 var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x96\x02\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb9\x02\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
 	"apiAddress\x12\x14\n" +
 	"\x05kinds\x18\x03 \x03(\tR\x05kinds\x129\n" +
-	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\tR\x06silent\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\x1a8\n" +
+	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x14\n" +
+	"\x05hears\x18\x05 \x03(\tR\x05hears\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
+	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"h\n" +
-	"\fShardTraffic\x12'\n" +
-	"\x04asks\x18\x01 \x03(\v2\x13.tessel.cluster.AskR\x04asks\x12/\n" +
-	"\areplies\x18\x02 \x03(\v2\x15.tessel.cluster.ReplyR\areplies\"t\n" +
-	"\x03Ask\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
-	"\acommand\x18\x03 \x01(\fR\acommand\x12+\n" +
-	"\x05query\x18\x04 \x01(\v2\x15.tessel.cluster.QueryR\x05query\"y\n" +
-	"\x05Reply\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +
+	"\x03Ask\x12.\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\x12+\n" +
+	"\x05query\x18\x03 \x01(\v2\x15.tessel.cluster.QueryR\x05query\"F\n" +
+	"\x06Ticket\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\"\x97\x01\n" +
+	"\x05Reply\x12.\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
-	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\"\x8b\x01\n" +
-	"\x0eRequestTraffic\x123\n" +
-	"\bforwards\x18\x01 \x03(\v2\x17.tessel.cluster.ForwardR\bforwards\x120\n" +
-	"\areturns\x18\x02 \x03(\v2\x16.tessel.cluster.ReturnR\areturns\x12\x12\n" +
-	"\x04wake\x18\x03 \x03(\tR\x04wake\"e\n" +
-	"\aForward\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
+	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\"\x83\x01\n" +
+	"\aForward\x12.\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.tessel.v1.SendRequestR\arequest\x12\x16\n" +
-	"\x06placed\x18\x03 \x01(\bR\x06placed\"H\n" +
-	"\x06Return\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12,\n" +
-	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceiptB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x06placed\x18\x03 \x01(\bR\x06placed\"|\n" +
+	"\x06Return\x12.\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12,\n" +
+	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
+	"\x05place\x18\x03 \x01(\tR\x05placeB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_peer_proto_rawDescOnce sync.Once
@@ -522,35 +481,34 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),             // 0: tessel.cluster.Presence
-	(*ShardTraffic)(nil),         // 1: tessel.cluster.ShardTraffic
-	(*Ask)(nil),                  // 2: tessel.cluster.Ask
+	(*Ask)(nil),                  // 1: tessel.cluster.Ask
+	(*Ticket)(nil),               // 2: tessel.cluster.Ticket
 	(*Reply)(nil),                // 3: tessel.cluster.Reply
-	(*RequestTraffic)(nil),       // 4: tessel.cluster.RequestTraffic
-	(*Forward)(nil),              // 5: tessel.cluster.Forward
-	(*Return)(nil),               // 6: tessel.cluster.Return
-	nil,                          // 7: tessel.cluster.Presence.LeadsEntry
-	(tesselv1.HostClass)(0),      // 8: tessel.v1.HostClass
-	(*Query)(nil),                // 9: tessel.cluster.Query
-	(*Result)(nil),               // 10: tessel.cluster.Result
-	(*Answer)(nil),               // 11: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 12: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 13: tessel.v1.Receipt
+	(*Forward)(nil),              // 4: tessel.cluster.Forward
+	(*Return)(nil),               // 5: tessel.cluster.Return
+	nil,                          // 6: tessel.cluster.Presence.LeadsEntry
+	(tesselv1.HostClass)(0),      // 7: tessel.v1.HostClass
+	(*Query)(nil),                // 8: tessel.cluster.Query
+	(*Result)(nil),               // 9: tessel.cluster.Result
+	(*Answer)(nil),               // 10: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil), // 11: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),     // 12: tessel.v1.Receipt
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	8,  // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	7,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	2,  // 2: tessel.cluster.ShardTraffic.asks:type_name -> tessel.cluster.Ask
-	3,  // 3: tessel.cluster.ShardTraffic.replies:type_name -> tessel.cluster.Reply
-	9,  // 4: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	10, // 5: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
-	11, // 6: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 7: tessel.cluster.RequestTraffic.forwards:type_name -> tessel.cluster.Forward
-	6,  // 8: tessel.cluster.RequestTraffic.returns:type_name -> tessel.cluster.Return
-	12, // 9: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	13, // 10: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	7,  // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	6,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	2,  // 2: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	8,  // 3: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 4: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	9,  // 5: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	10, // 6: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 7: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	11, // 8: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 9: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	12, // 10: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -571,7 +529,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

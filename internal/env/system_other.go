@@ -2,9 +2,15 @@
 
 package env
 
-import "time"
+import (
+	"crypto/rand"
+	"time"
+)
 
 var started = time.Now()
 
 // Other systems are for development only: this clock stops during a suspend.
 func (systemClock) Uptime() time.Duration { return time.Since(started) }
+
+// machine never claims to be the same machine twice, which is the safe side.
+func machine() string { return rand.Text() }

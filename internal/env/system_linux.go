@@ -1,6 +1,9 @@
 package env
 
 import (
+	"crypto/rand"
+	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,4 +16,13 @@ func (systemClock) Uptime() time.Duration {
 		panic("env: CLOCK_BOOTTIME is unavailable: " + err.Error())
 	}
 	return time.Duration(now.Nano())
+}
+
+// machine is the kernel's id for this boot: anything on disk could be cloned.
+func machine() string {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return rand.Text()
+	}
+	return strings.TrimSpace(string(id))
 }

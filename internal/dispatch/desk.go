@@ -1,0 +1,195 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+const (
+	firstBackoff = 5 * time.Millisecond
+	maxBackoff   = 40 * time.Millisecond
+	patrolEvery  = 100 * time.Millisecond
+	// searchTime is how long a request looks for its holder before it is
+	// queued or refused. It outlasts a failover.
+	searchTime = 700 * time.Millisecond
+	// workTime is how long a request waits for a holder that has it.
+	workTime = 5 * time.Second
+)
+
+// desk keeps the open requests for one shard's subjects. The gateway bounds how many there are.
+type desk struct {
+	*Dispatcher
+	shard uint32
+
+	mu   sync.Mutex
+	tag  uint64
+	open map[uint64]*journey
+}
+
+// journey is one request, from its arrival to its receipt.
+type journey struct {
+	req   *tesselv1.SendRequest
+	done  func(*tesselv1.Receipt)
+	began time.Duration
+	hop   hop
+	// at is where the request is now. If it is zero, the request waits for retryAt.
+	at      roster.Link
+	retryAt time.Duration
+	backoff time.Duration
+	// why is what the latest attempt came to.
+	why *tesselv1.Refusal
+	// mayHaveRun rules out the answer "refused".
+	mayHaveRun bool
+}
+
+// hop names one sending of one request.
+type hop struct {
+	tag   uint64
+	round uint32
+}
+
+// leg is a hop that has been decided under the desk's lock, to be sent outside it.
+type leg struct {
+	hop    hop
+	req    *tesselv1.SendRequest
+	to     string
+	placed bool
+}
+
+func (d *desk) accept(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	j := &journey{req: req, done: done, began: d.Clock.Uptime()}
+	d.mu.Lock()
+	d.tag++
+	j.hop.tag = d.tag
+	d.open[d.tag] = j
+	// The view is read under the lock, so a review after any change sees this request.
+	next := d.aim(j, d.Roster.View().Leaders[d.shard].Link, false)
+	d.mu.Unlock()
+	d.send(next)
+}
+
+// aim starts a journey's next hop, or parks it if there is nowhere to go.
+func (d *desk) aim(j *journey, to roster.Link, placed bool) leg {
+	if to.Name == "" {
+		d.park(j, nil)
+		return leg{}
+	}
+	j.at = to
+	j.hop.round++
+	return leg{j.hop, j.req, to.Name, placed}
+}
+
+func (d *desk) park(j *journey, why *tesselv1.Refusal) {
+	j.at, j.why = roster.Link{}, why
+	j.hop.round++
+	j.backoff = min(max(2*j.backoff, firstBackoff), maxBackoff)
+	j.retryAt = d.Clock.Uptime() + j.backoff
+	d.parked.Ring()
+}
+
+func (d *desk) send(l leg) {
+	switch l.to {
+	case "":
+	case d.Roster.Name():
+		hop := l.hop
+		if next := d.arrive(l.req, l.placed, func(receipt *tesselv1.Receipt) { d.answered(hop, receipt) }); next != "" {
+			d.redirected(hop, next)
+		}
+	default:
+		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed}
+		if !d.Mesh.Send(l.to, roster.ForwardChannel, pb.Encode(&forward)) {
+			d.answered(l.hop, refusal.Receipt(refusal.New(refusal.Moving, "%s cannot be reached", l.to)))
+		}
+	}
+}
+
+func (d *desk) redirected(h hop, host string) {
+	var next leg
+	d.mu.Lock()
+	if j := d.open[h.tag]; j != nil && j.hop == h {
+		next = d.aim(j, d.Roster.View().Link(host), true)
+	}
+	d.mu.Unlock()
+	d.send(next)
+}
+
+func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
+	// A final answer counts even if it is to a hop that was given up.
+	final := receipt.Position > 0 || !receipt.Refusal.Retryable()
+	d.mu.Lock()
+	j := d.open[h.tag]
+	if j == nil || !final && j.hop != h {
+		d.mu.Unlock()
+		return
+	}
+	if receipt.Status == tesselv1.Status_UNKNOWN {
+		j.doubt()
+	}
+	if !final && (receipt.Status == tesselv1.Status_UNKNOWN || refusal.Is(receipt.Refusal, refusal.Moving)) {
+		d.park(j, receipt.Refusal)
+		d.mu.Unlock()
+		return
+	}
+	delete(d.open, h.tag)
+	d.mu.Unlock()
+	if final {
+		j.done(receipt)
+	} else {
+		j.why = receipt.Refusal
+		d.giveUp(j)
+	}
+}
+
+func (j *journey) doubt() {
+	j.mayHaveRun = true
+	if !j.req.Retry {
+		j.req = j.req.CloneVT()
+		j.req.Retry = true
+	}
+}
+
+// review sends again what is lost or has waited enough, and ends what is out of time.
+func (d *desk) review() {
+	var legs []leg
+	var late []*journey
+	d.mu.Lock()
+	view := d.Roster.View()
+	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
+	for tag, j := range d.open {
+		parked, age := j.at.Name == "", now-j.began
+		if !parked {
+			if age < workTime && j.at == view.Link(j.at.Name) {
+				continue
+			}
+			j.why = refusal.New(refusal.Unavailable, "%s did not answer", j.at.Name)
+			j.doubt()
+		}
+		switch {
+		case age >= searchTime:
+			delete(d.open, tag)
+			late = append(late, j)
+		case leader.Name == "":
+			// The next view or patrol comes back to it.
+			j.at = roster.Link{}
+		case parked && now < j.retryAt:
+			d.parked.Ring()
+		default:
+			legs = append(legs, d.aim(j, leader, false))
+		}
+	}
+	d.mu.Unlock()
+	slices.SortFunc(legs, func(a, b leg) int { return cmp.Compare(a.hop.tag, b.hop.tag) })
+	for _, l := range legs {
+		d.send(l)
+	}
+	for _, j := range late {
+		d.giveUp(j)
+	}
+}

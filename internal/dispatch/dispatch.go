@@ -1,0 +1,165 @@
+// Package dispatch takes a request from the server that received it to the
+// host of its subject, and sends it again when that host changes.
+//
+// The shard's leader knows the holder, and chooses one for a vacant subject.
+// Usually all three are the same server, and nothing crosses the network.
+package dispatch
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Host runs this process's subjects; see package host.
+type Host interface {
+	Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
+	Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool
+	Wake(subject string)
+}
+
+// Leader is the shards that this process leads.
+type Leader interface {
+	// Authority returns nil if this process does not lead the shard.
+	Authority(shard uint32, subject string) (*pb.Authority, error)
+	Submit(shard uint32, command []byte, done func(*pb.Result)) bool
+}
+
+// Commander changes any shard; see package route.
+type Commander interface {
+	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
+}
+
+// Config is a dispatcher's surroundings.
+type Config struct {
+	// Mesh must not have started.
+	Mesh   *mesh.Mesh
+	Roster *roster.Roster
+	Host   Host
+	Leader Leader
+	Shards Commander
+	Clock  env.Clock
+}
+
+// Dispatcher plays every part in a request's path: origin, leader and holder.
+type Dispatcher struct {
+	Config
+	tasks *wait.Group
+	desks []*desk
+	// parked rings when a request has to wait for another attempt.
+	parked wait.Bell
+}
+
+// New starts a dispatcher.
+func New(cfg Config) *Dispatcher {
+	d := &Dispatcher{Config: cfg, tasks: wait.NewGroup(), parked: wait.NewBell()}
+	for shard := range cfg.Roster.View().Leaders {
+		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), tag: rand.Uint64() >> 1, open: map[uint64]*journey{}})
+	}
+	cfg.Mesh.Handle(roster.ForwardChannel, d.forwarded)
+	cfg.Mesh.Handle(roster.ReturnChannel, d.returned)
+	cfg.Mesh.Handle(roster.WakeChannel, func(_ string, id []byte) { d.Host.Wake(string(id)) })
+	d.tasks.Go(d.watch)
+	return d
+}
+
+// Close stops the dispatcher. Requests under way get no answer.
+func (d *Dispatcher) Close() { d.tasks.Stop() }
+
+// Send runs a valid request that has an id. done is called once, and must not block.
+func (d *Dispatcher) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	d.desks[subject.Shard(req.Subject, len(d.desks))].accept(req, done)
+}
+
+// Wake has a subject with work pending run somewhere, if this process leads its shard.
+func (d *Dispatcher) Wake(id string) {
+	switch host, refused := d.place(id); {
+	case refused != nil:
+	case host == d.Roster.Name():
+		d.Host.Wake(id)
+	default:
+		d.Mesh.Send(host, roster.WakeChannel, []byte(id))
+	}
+}
+
+// watch looks over the open requests whenever one may need another attempt.
+func (d *Dispatcher) watch(ctx context.Context) {
+	patrol := time.NewTicker(patrolEvery)
+	defer patrol.Stop()
+	var retry <-chan time.Time
+	_, changed := d.Roster.Watch()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.parked:
+			if retry == nil {
+				retry = time.After(firstBackoff)
+			}
+			continue
+		case <-retry:
+			retry = nil
+		case <-patrol.C:
+		case <-changed:
+			_, changed = d.Roster.Watch()
+		}
+		for _, desk := range d.desks {
+			desk.review()
+		}
+	}
+}
+
+// arrive is a request's arrival at a leader or a holder. It ends with a
+// receipt, or else with the host to go to next.
+func (d *Dispatcher) arrive(req *tesselv1.SendRequest, placed bool, done func(*tesselv1.Receipt)) (next string) {
+	if !placed {
+		if d.Host.Offer(req, done) {
+			return ""
+		}
+		host, refused := d.place(req.Subject)
+		if refused != nil {
+			done(refusal.Receipt(refused))
+			return ""
+		}
+		if host != d.Roster.Name() {
+			return host
+		}
+	}
+	d.Host.Handle(req, done)
+	return ""
+}
+
+func (d *Dispatcher) forwarded(from string, frame []byte) {
+	forward := new(pb.Forward)
+	if forward.UnmarshalVT(frame) != nil || forward.Request == nil {
+		return
+	}
+	reply := func(receipt *tesselv1.Receipt, place string) {
+		d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place}))
+	}
+	if next := d.arrive(forward.Request, forward.Placed, func(receipt *tesselv1.Receipt) { reply(receipt, "") }); next != "" {
+		reply(nil, next)
+	}
+}
+
+func (d *Dispatcher) returned(_ string, frame []byte) {
+	back := new(pb.Return)
+	if back.UnmarshalVT(frame) != nil || back.Ticket == nil || int(back.Ticket.Shard) >= len(d.desks) {
+		return
+	}
+	desk, hop := d.desks[back.Ticket.Shard], hop{back.Ticket.Tag, back.Ticket.Round}
+	if back.Receipt != nil {
+		desk.answered(hop, back.Receipt)
+	} else {
+		desk.redirected(hop, back.Place)
+	}
+}

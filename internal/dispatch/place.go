@@ -1,0 +1,71 @@
+package dispatch
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// place is the leader's answer to where a subject runs. A wrong answer costs
+// an attempt: the shard lets only one host write.
+func (d *Dispatcher) place(id string) (host string, _ *tesselv1.Refusal) {
+	shard := subject.Shard(id, len(d.desks))
+	authority, err := d.Leader.Authority(shard, id)
+	if err != nil {
+		return "", refusal.New(refusal.Unavailable, "%v", err)
+	}
+	if authority == nil {
+		return "", refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
+	}
+	view := d.Roster.View()
+	if holder := authority.Holder.GetHost(); holder != nil {
+		if !view.Hears(holder) {
+			return "", refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)
+		}
+		return holder.Name, nil
+	}
+	parsed, err := subject.Parse(id)
+	if err != nil {
+		return "", refusal.New(refusal.Invalid, "%v", err)
+	}
+	if pin := authority.PinnedTo; pin != "" {
+		if member := view.Heard[pin]; member.Runs(parsed.Kind) && !member.Draining {
+			return pin, nil
+		}
+		// The receiving end of a move is gone, so any host may have the subject.
+		unpin := &pb.Takeover{Subject: id, Epoch: authority.Epoch, Reason: pin + " cannot take it"}
+		d.Leader.Submit(shard, pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}}), func(*pb.Result) {})
+		return "", refusal.New(refusal.Moving, "%s", unpin.Reason)
+	}
+	if host = choose(view, d.Roster.Name(), id, parsed.Kind); host == "" {
+		return "", refusal.New(refusal.NoHost, "no running host has the kind %q", parsed.Kind)
+	}
+	return host, nil
+}
+
+// choose picks the host for a vacant subject: the leader if it can, which saves
+// a hop. Otherwise it ranks the hosts by a hash, so that concurrent requests
+// agree. A draining host is the last resort.
+func choose(view *roster.View, leader, id, kind string) (host string) {
+	if own := view.Heard[leader]; own.Runs(kind) && !own.Draining {
+		return leader
+	}
+	var best uint64
+	for name, member := range view.Heard {
+		if !member.Runs(kind) {
+			continue
+		}
+		rank := xxhash.Sum64String(name+"\x00"+id) >> 1
+		if !member.Draining {
+			rank |= 1 << 63
+		}
+		if host == "" || rank > best {
+			host, best = name, rank
+		}
+	}
+	return host
+}

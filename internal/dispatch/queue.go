@@ -1,0 +1,57 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// queueTime is how long a request waits to be saved in an inbox.
+const queueTime = time.Second
+
+// giveUp ends a request that found no host to run it: in the inbox if its
+// caller asked for that, and otherwise with the reason.
+func (d *desk) giveUp(j *journey) {
+	if j.why == nil {
+		j.why = refusal.New(refusal.Unavailable, "shard %d has no leader that this server can reach", d.shard)
+	}
+	if j.req.QueueSeconds == 0 || refusal.Is(j.why, refusal.Overloaded) {
+		j.done(j.failure(j.why))
+		return
+	}
+	d.tasks.Go(func(ctx context.Context) { j.done(d.enqueue(ctx, j)) })
+}
+
+// enqueue is safe even if an attempt did run, because the shard knows the request's id.
+func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
+	ctx, cancel := context.WithTimeout(ctx, queueTime)
+	defer cancel()
+	post := &pb.Post{Subject: j.req.Subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
+		Id:      &tesselv1.RequestID{Name: j.req.RequestId, Sequence: j.req.Sequence},
+		Command: j.req.Command,
+		Data:    j.req.Data,
+		Expires: timestamppb.New(d.Clock.Now().Add(time.Duration(j.req.QueueSeconds) * time.Second)),
+	}}}}
+	result, err := d.Shards.Command(ctx, d.shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
+	switch {
+	case err != nil:
+		return j.failure(refusal.From(err))
+	case result.Receipt != nil:
+		return result.Receipt
+	default:
+		return j.failure(result.Refusal)
+	}
+}
+
+// failure never says that a request did not run when it may have.
+func (j *journey) failure(why *tesselv1.Refusal) *tesselv1.Receipt {
+	if j.mayHaveRun && why.Retryable() && !refusal.Is(why, refusal.Unknown) {
+		why = refusal.New(refusal.Unknown, "an attempt went unanswered, and then: %v", why)
+	}
+	return refusal.Receipt(why)
+}

@@ -1,0 +1,129 @@
+// Package node wires the parts of one process together: a server, or a worker
+// that hosts subjects and stores nothing.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/dispatch"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/replica"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/route"
+)
+
+// lease is how long after asking its shard a server or worker may start an
+// action, and so how long a successor holds its own actions back.
+const lease = 500 * time.Millisecond
+
+// Node is a running process.
+type Node struct {
+	cfg  Config
+	boot uint64
+
+	mesh       *mesh.Mesh
+	roster     *roster.Roster
+	replicas   *replica.Set
+	router     *route.Router
+	host       *host.Host
+	dispatcher *dispatch.Dispatcher
+
+	failed chan error
+	// closers run in reverse.
+	closers []func() error
+	close   func() error
+}
+
+// Start starts a process's parts. It does not wait for the rest of the site.
+func Start(cfg Config) (*Node, error) {
+	cfg.Shards = cmp.Or(cfg.Shards, DefaultShards)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, boot: rand.Uint64() | 1, failed: make(chan error, 1)}
+	n.close = sync.OnceValue(func() (err error) {
+		for _, closer := range slices.Backward(n.closers) {
+			err = errors.Join(err, closer())
+		}
+		return err
+	})
+	start := n.startWorker
+	if cfg.isServer() {
+		start = n.startServer
+	}
+	if err := start(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Failed delivers the error after which the process cannot go on, such as a lost disk.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Close stops the process's parts at once. To the rest of the site it is a crash.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) fail(err error) {
+	select {
+	case n.failed <- err:
+	default:
+	}
+}
+
+func (n *Node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
+
+func (n *Node) onStop(stop func()) {
+	n.onClose(func() error {
+		stop()
+		return nil
+	})
+}
+
+func (n *Node) startWorker() error {
+	n.assemble(nil, &pb.Presence{Class: tesselv1.HostClass_WORKER})
+	n.mesh.Start()
+	return nil
+}
+
+// assemble makes the parts that servers and workers share.
+func (n *Node) assemble(peers net.Listener, presence *pb.Presence) {
+	cfg := &n.cfg
+	for _, hosted := range cfg.Kinds {
+		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
+	}
+	n.mesh = mesh.New(mesh.Config{
+		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
+		Name:    cfg.Name, Boot: n.boot, Listener: peers, Env: cfg.Env, Log: cfg.Log,
+	})
+	n.onClose(n.mesh.Close)
+	addresses := map[string]string{}
+	for _, server := range cfg.Servers {
+		addresses[server.Name] = server.Address
+	}
+	n.mesh.SetPeers(addresses)
+	n.roster = roster.New(roster.Config{Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Mesh: n.mesh})
+	n.replicas = replica.NewSet(cfg.Shards)
+	n.router = route.New(n.mesh, n.roster, n.replicas)
+	n.host = host.New(host.Config{
+		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
+		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: cfg.Env.Clock, Log: cfg.Log,
+	})
+	n.dispatcher = dispatch.New(dispatch.Config{
+		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.replicas, Shards: n.router, Clock: cfg.Env.Clock,
+	})
+	n.onStop(n.router.Close)
+	n.onStop(n.host.Close)
+	n.onStop(n.dispatcher.Close)
+}

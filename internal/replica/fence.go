@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+const (
+	// fenceRecheck catches a run that registered after it fell silent, and a fence that was turned down.
+	fenceRecheck = 200 * time.Millisecond
+	// loneFenceAfter is how long the leader puts up with a host that others hear and it does not.
+	loneFenceAfter = 2 * time.Second
+)
+
+// fenceSilentRuns ends each run whose host has restarted, or is silent to this
+// server and to another. A needless fence costs time, never a right answer.
+func (r *Replica) fenceSilentRuns(ctx context.Context, _ *tenure) {
+	recheck := time.NewTicker(fenceRecheck)
+	defer recheck.Stop()
+	unheardSince := map[uint64]time.Duration{}
+	for {
+		view, changed := r.Roster.Watch()
+		now, stillUnheard := r.Clock.Uptime(), map[uint64]time.Duration{}
+		for _, run := range r.state.Runs() {
+			if view.Hears(run.Host) {
+				continue
+			}
+			since, known := unheardSince[run.Id]
+			if !known {
+				since = now
+			}
+			stillUnheard[run.Id] = since
+			if fence := r.judge(view, run, now-since); fence != nil {
+				r.Log.Debug("fencing a run", "shard", r.shard, "reason", fence.Reason)
+				r.submit(pb.Encode(&pb.Command{Command: &pb.Command_Fence{Fence: fence}}), func(*pb.Result) {})
+			}
+		}
+		unheardSince = stillUnheard
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-recheck.C:
+		}
+	}
+}
+
+// judge returns the fence for a run that this server does not hear, or nil if it is too soon.
+func (r *Replica) judge(view *roster.View, run *pb.Run, unheard time.Duration) *pb.Fence {
+	name := run.Host.GetName()
+	if successor, restarted := view.Heard[name]; restarted {
+		return &pb.Fence{Run: run.Id, Reason: name + " restarted", Stopped: slices.Contains(successor.StoppedBoots, run.Host.Boot)}
+	}
+	if unheard >= loneFenceAfter || r.Roster.Silent(name) && r.seconded(view, name) {
+		return &pb.Fence{Run: run.Id, Reason: name + " fell silent"}
+	}
+	return nil
+}
+
+// seconded reports whether another server does not hear the host either.
+func (r *Replica) seconded(view *roster.View, host string) bool {
+	for name, member := range view.Heard {
+		if name != r.Roster.Name() && member.Class == tesselv1.HostClass_SERVER && !slices.Contains(member.Hears, host) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/store"
+)
+
+// machine is the face that a replica shows to its Raft group.
+type machine struct{ *Replica }
+
+func (m machine) Led(leadership consensus.Leadership) {
+	if t := m.tenure.Load(); t != nil && (leadership.Term != t.term || leadership.Leader != m.Self) {
+		m.endTenure()
+	}
+	if leadership.Leader == m.Self {
+		m.elected.Ring()
+	}
+}
+
+func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
+	if data, p := m.nextBatch(m.beginTenure(term)); p != nil {
+		return data, p
+	}
+	return nil, nil
+}
+
+func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error {
+	batches := make([]*pb.Batch, len(entries))
+	for i, entry := range entries {
+		batches[i] = new(pb.Batch)
+		if err := batches[i].UnmarshalVTUnsafe(entry.Data); err != nil {
+			return fmt.Errorf("shard %d, entry %d: %w", m.shard, entry.Index, err)
+		}
+		if format := batches[i].Format; format != batchFormat {
+			return fmt.Errorf("shard %d, entry %d has format %d; this version reads %d", m.shard, entry.Index, format, batchFormat)
+		}
+	}
+	applied, err := m.state.Apply(batches, store.Mark(through))
+	if err != nil {
+		return err
+	}
+	for i, entry := range entries {
+		if entry.Waiter != nil {
+			entry.Waiter.(*proposal).finish(applied.Results[i])
+		}
+	}
+	if t := m.tenure.Load(); t != nil {
+		m.react(t, &applied)
+	}
+	return nil
+}
+
+// react starts what a leader owes after a change.
+func (m machine) react(t *tenure, applied *store.Applied) {
+	m.followers.notify(applied.Appended)
+	for _, subject := range applied.Stirred {
+		m.Wake(subject)
+	}
+	if applied.Outgoing {
+		t.outgoing.Ring()
+	}
+	if due, _ := m.state.NextDue(); t.nextDue.Swap(due) != due {
+		t.dueChanged.Ring()
+	}
+}
+
+func (m machine) Applied() consensus.Mark { return consensus.Mark(m.state.Mark()) }
+func (m machine) Durable() uint64         { return m.state.Durable() }
+func (m machine) Flush() error            { return m.state.Flush() }
+
+func (m machine) Export() (consensus.Mark, io.ReadCloser, error) {
+	mark, data, err := m.state.Export()
+	return consensus.Mark(mark), data, err
+}
+
+func (m machine) Import(mark consensus.Mark, data io.Reader) error {
+	return m.state.Import(store.Mark(mark), data)
+}

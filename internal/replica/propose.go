@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+const (
+	// batchFormat is the version of pb.Batch in the log.
+	batchFormat = 1
+	// batchBytes ends a batch, once it holds one command.
+	batchBytes = 512 << 10
+	// maxQueuedBytes bounds the commands that wait for a batch. Senders repeat what is turned down.
+	maxQueuedBytes = 32 << 20
+)
+
+// proposal is a list of commands with those who wait for each.
+type proposal struct {
+	commands [][]byte
+	done     []func(*pb.Result)
+}
+
+// Abandon tells the waiters that the outcome is unknown.
+func (p *proposal) Abandon() {
+	for _, done := range p.done {
+		done(nil)
+	}
+}
+
+var accepted = new(pb.Result)
+
+func (p *proposal) finish(results []*pb.Result) {
+	for i, done := range p.done {
+		if results[i] == nil {
+			done(accepted)
+		} else {
+			done(results[i])
+		}
+	}
+}
+
+func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
+	r.mu.Lock()
+	if r.tenure.Load() == nil || r.queuedBytes > maxQueuedBytes {
+		r.mu.Unlock()
+		return false
+	}
+	first := len(r.queue.commands) == 0
+	r.queue.commands = append(r.queue.commands, command)
+	r.queue.done = append(r.queue.done, done)
+	r.queuedBytes += len(command)
+	r.mu.Unlock()
+	if first {
+		r.group.Notify()
+	}
+	return true
+}
+
+// nextBatch takes the front of the queue. It reads the clock afterwards, so a
+// batch is stamped no earlier than any lease in or before it was asked for.
+func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
+	r.mu.Lock()
+	count, size := 0, 0
+	for count < len(r.queue.commands) && size < batchBytes {
+		size += len(r.queue.commands[count])
+		count++
+	}
+	p := &proposal{r.queue.commands[:count:count], r.queue.done[:count:count]}
+	r.queue = proposal{r.queue.commands[count:], r.queue.done[count:]}
+	if r.queuedBytes -= size; len(r.queue.commands) == 0 {
+		r.queue = proposal{}
+	}
+	r.mu.Unlock()
+
+	if tick := t.tick.Swap(false); count == 0 && !tick {
+		return nil, nil
+	}
+	return pb.Encode(&pb.Batch{
+		Format:     batchFormat,
+		ClockMs:    t.clockAtStart + uint64((r.Clock.Uptime() - t.uptimeAtStart).Milliseconds()),
+		WallUnixMs: r.Clock.Now().UnixMilli(),
+		Commands:   p.commands,
+	}), p
+}

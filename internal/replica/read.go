@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// query returns nil unless this replica leads for as long as the answer needs it to.
+func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
+	t := r.tenure.Load()
+	if t == nil || !q.Relaxed && r.group.Barrier(ctx) != nil {
+		return nil
+	}
+	read := q.GetJournal()
+	if read == nil || q.WaitMs == 0 {
+		return r.state.Query(q)
+	}
+	grown, leave := r.followers.join(read.Subject)
+	defer leave()
+	answer := r.state.Query(q)
+	if page := answer.GetJournal(); page == nil || len(page.Entries) > 0 || page.Snapshot != nil || read.FromHead {
+		return answer
+	}
+	select {
+	case <-grown:
+		return r.state.Query(q)
+	case <-time.After(time.Duration(q.WaitMs) * time.Millisecond):
+	case <-t.ended:
+	case <-ctx.Done():
+	}
+	return answer
+}
+
+// followers are the readers who wait for a journal to grow.
+type followers struct {
+	mu      sync.Mutex
+	waiting map[string]*crowd
+}
+
+type crowd struct {
+	grown chan struct{}
+	size  int
+}
+
+func (f *followers) join(subject string) (grown <-chan struct{}, leave func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.waiting == nil {
+		f.waiting = map[string]*crowd{}
+	}
+	c := f.waiting[subject]
+	if c == nil {
+		c = &crowd{grown: make(chan struct{})}
+		f.waiting[subject] = c
+	}
+	c.size++
+	return c.grown, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if c.size--; c.size == 0 && f.waiting[subject] == c {
+			delete(f.waiting, subject)
+		}
+	}
+}
+
+func (f *followers) notify(subjects []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.waiting) == 0 {
+		return
+	}
+	for _, subject := range subjects {
+		if c := f.waiting[subject]; c != nil {
+			close(c.grown)
+			delete(f.waiting, subject)
+		}
+	}
+}

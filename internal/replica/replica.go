@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Replica is one copy of one shard.
+type Replica struct {
+	*Config
+	shard uint32
+	state *store.Shard
+	group *consensus.Group
+
+	// elected rings when Raft makes this replica the leader, and ready when it
+	// has also applied everything from earlier terms.
+	elected, ready wait.Bell
+	// tenure is nil unless this replica leads and is ready.
+	tenure    atomic.Pointer[tenure]
+	followers followers
+
+	mu          sync.Mutex
+	queue       proposal
+	queuedBytes int
+}
+
+// tenure is one term as leader.
+type tenure struct {
+	term  uint64
+	ended chan struct{}
+	// The shard's clock runs on from where the last leader left it, so it is
+	// never faster than real time, whatever the wall clocks do.
+	clockAtStart  uint64
+	uptimeAtStart time.Duration
+
+	// These tell the leader's duties to look again.
+	dueChanged, outgoing wait.Bell
+	nextDue              atomic.Int64
+	// tick asks for a batch even if no command waits, to fire timers.
+	tick atomic.Bool
+}
+
+func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
+	return &Replica{Config: cfg, shard: shard, state: state, elected: wait.NewBell(), ready: wait.NewBell()}
+}
+
+// Status describes the replica's Raft group.
+func (r *Replica) Status() consensus.Status { return r.group.Status() }
+
+func (r *Replica) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.elected:
+			r.group.Notify()
+		case <-r.ready:
+			if t := r.tenure.Load(); t != nil {
+				r.lead(ctx, t)
+			}
+		}
+	}
+}
+
+// lead does the leader's duties until the tenure ends.
+func (r *Replica) lead(ctx context.Context, t *tenure) {
+	duties := wait.NewGroup()
+	defer duties.Stop()
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.fireTimers, r.wakePending, r.carryParcels} {
+		duties.Go(func(ctx context.Context) { duty(ctx, t) })
+	}
+	r.Roster.Announce(func(p *pb.Presence) {
+		if p.Leads == nil {
+			p.Leads = map[uint32]uint64{}
+		}
+		p.Leads[r.shard] = t.term
+	})
+	defer r.Roster.Announce(func(p *pb.Presence) { delete(p.Leads, r.shard) })
+	select {
+	case <-ctx.Done():
+	case <-t.ended:
+	}
+}
+
+// beginTenure returns the tenure of a term in which this replica is ready to lead.
+func (r *Replica) beginTenure(term uint64) *tenure {
+	if t := r.tenure.Load(); t != nil && t.term == term {
+		return t
+	}
+	r.endTenure()
+	t := &tenure{
+		term: term, ended: make(chan struct{}),
+		clockAtStart: r.state.Clock(), uptimeAtStart: r.Clock.Uptime(),
+		dueChanged: wait.NewBell(), outgoing: wait.NewBell(),
+	}
+	r.tenure.Store(t)
+	r.ready.Ring()
+	return t
+}
+
+func (r *Replica) endTenure() {
+	r.mu.Lock()
+	t, queued := r.tenure.Swap(nil), r.queue
+	r.queue, r.queuedBytes = proposal{}, 0
+	r.mu.Unlock()
+	if t != nil {
+		close(t.ended)
+	}
+	queued.Abandon()
+}

@@ -1,0 +1,92 @@
+// Package replica runs a server's copies of shards. It joins each shard's Raft
+// group to its store, and does a leader's duties: batching commands, keeping
+// the shard's clock, fencing silent runs, waking subjects and carrying parcels.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Config is what a server's replicas share.
+type Config struct {
+	Self   consensus.NodeID
+	Engine *consensus.Engine
+	Store  *store.Store
+	Roster *roster.Roster
+	Clock  env.Clock
+	Log    *slog.Logger
+	// Wake finds a host for a subject that has work pending. It must not block for long.
+	Wake func(subject string)
+	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
+	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
+}
+
+// Set is a server's replicas. A worker's is empty.
+type Set struct {
+	replicas []atomic.Pointer[Replica]
+	tasks    *wait.Group
+}
+
+// NewSet returns an empty set for a site with this many shards.
+func NewSet(shards int) *Set {
+	return &Set{replicas: make([]atomic.Pointer[Replica], shards), tasks: wait.NewGroup()}
+}
+
+// Add starts a replica. founders are the shard's first voters, the preferred leader first.
+func (s *Set) Add(cfg *Config, shard uint32, founders []consensus.NodeID) error {
+	state, err := cfg.Store.Shard(shard)
+	if err != nil {
+		return err
+	}
+	r := newReplica(cfg, shard, state)
+	if r.group, err = cfg.Engine.Add(consensus.GroupID(shard), founders, machine{r}); err != nil {
+		return err
+	}
+	s.replicas[shard].Store(r)
+	s.tasks.Go(r.run)
+	return nil
+}
+
+// Close ends the leaders' duties.
+func (s *Set) Close() { s.tasks.Stop() }
+
+// Get returns nil if this server has no replica of the shard.
+func (s *Set) Get(shard uint32) *Replica {
+	if int(shard) >= len(s.replicas) {
+		return nil
+	}
+	return s.replicas[shard].Load()
+}
+
+// Submit proposes an encoded command, or reports false if this server does not
+// lead the shard or is too far behind. done gets nil if the outcome is unknown.
+func (s *Set) Submit(shard uint32, command []byte, done func(*pb.Result)) bool {
+	r := s.Get(shard)
+	return r != nil && r.submit(command, done)
+}
+
+// Query returns nil if this server does not lead the shard.
+func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
+	if r := s.Get(shard); r != nil {
+		return r.query(ctx, q)
+	}
+	return nil
+}
+
+// Authority says who may write a subject's journal, as far as this server has
+// applied. It returns nil if this server does not lead the shard.
+func (s *Set) Authority(shard uint32, subject string) (*pb.Authority, error) {
+	if r := s.Get(shard); r != nil && r.tenure.Load() != nil {
+		return r.state.Authority(subject)
+	}
+	return nil, nil
+}

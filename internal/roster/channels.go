@@ -1,0 +1,14 @@
+package roster
+
+import "github.com/tessel-freight/tessel/internal/mesh"
+
+// The mesh's channels, each named for the message that it carries.
+const (
+	RaftChannel mesh.Channel = iota + 1
+	AskChannel
+	ReplyChannel
+	ForwardChannel
+	ReturnChannel
+	// WakeChannel carries a subject's id.
+	WakeChannel
+)

@@ -1,0 +1,160 @@
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+// maxCallerBytes bounds the commands that callers have left with one shard. A
+// command is repeated even after its caller gave up, so a shard that is down
+// would otherwise collect them without end.
+const maxCallerBytes = 16 << 20
+
+// commandOverhead is roughly what a waiting command costs beyond its bytes.
+const commandOverhead = 512
+
+// Submit repeats a command until its shard answers. The commands for one shard
+// are sent, and their done functions called, in order. The caller bounds how
+// many it has waiting.
+func (r *Router) Submit(shard uint32, c *pb.Command, done func(*pb.Result)) {
+	r.queues[shard].add(pb.Encode(c), done)
+}
+
+// Command submits a command and waits. After an error it may still take effect.
+func (r *Router) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
+	q, command := r.queues[shard], pb.Encode(c)
+	cost := int64(len(command) + commandOverhead)
+	if q.callerBytes.Add(cost) > maxCallerBytes {
+		q.callerBytes.Add(-cost)
+		return nil, refusal.New(refusal.Overloaded, "too many commands are waiting for shard %d", shard)
+	}
+	results := make(chan *pb.Result, 1)
+	q.add(command, func(result *pb.Result) {
+		q.callerBytes.Add(-cost)
+		results <- result
+	})
+	select {
+	case result := <-results:
+		return result, nil
+	case <-ctx.Done():
+	case <-r.tasks.Context().Done():
+	}
+	return nil, refusal.New(refusal.Unknown, "shard %d did not answer in time", shard)
+}
+
+// queue holds one shard's unanswered commands. Each round sends all of them, in
+// order, to one leader; a new leader or a lost command starts a new round.
+type queue struct {
+	router      *Router
+	shard       uint32
+	callerBytes atomic.Int64
+
+	mu      sync.Mutex
+	waiting []waiting
+	first   uint64 // the tag of waiting[0]
+	leader  roster.Leader
+	round   uint32
+	// paused says that the leader turned a command down, so later ones would overtake it.
+	paused     bool
+	delivering bool
+}
+
+type waiting struct {
+	command []byte
+	done    func(*pb.Result)
+	result  *pb.Result
+}
+
+func (q *queue) add(command []byte, done func(*pb.Result)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, waiting{command: command, done: done})
+	q.send(len(q.waiting) - 1)
+}
+
+func (q *queue) follow(leader roster.Leader) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if leader != q.leader {
+		q.leader = leader
+		q.startRound()
+	}
+}
+
+func (q *queue) resume() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.paused {
+		q.startRound()
+	}
+}
+
+func (q *queue) startRound() {
+	q.paused = false
+	if q.round++; q.round == queryRound {
+		q.round++
+	}
+	for i := range q.waiting {
+		if q.waiting[i].result == nil {
+			q.send(i)
+		}
+	}
+}
+
+func (q *queue) send(i int) {
+	if q.paused || q.leader.Term == 0 {
+		return
+	}
+	tag, round, command := q.first+uint64(i), q.round, q.waiting[i].command
+	var sent bool
+	if to := q.leader.Link.Name; to == q.router.roster.Name() {
+		sent = q.router.local.Submit(q.shard, command, func(result *pb.Result) { q.answered(tag, round, result) })
+	} else {
+		ask := pb.Ask{Ticket: &pb.Ticket{Shard: q.shard, Tag: tag, Round: round}, Command: command}
+		sent = q.router.mesh.Send(to, roster.AskChannel, pb.Encode(&ask))
+	}
+	if !sent {
+		q.pause()
+	}
+}
+
+func (q *queue) pause() {
+	q.paused = true
+	q.router.turnedDown.Ring()
+}
+
+// answered takes a result from any round, since each says what the shard did.
+func (q *queue) answered(tag uint64, round uint32, result *pb.Result) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	i := tag - q.first
+	if i >= uint64(len(q.waiting)) || q.waiting[i].result != nil {
+		return
+	}
+	if result == nil {
+		if round == q.round {
+			q.pause()
+		}
+		return
+	}
+	q.waiting[i].result = result
+	if q.delivering {
+		return
+	}
+	// One goroutine at a time calls back, which keeps the order without holding the lock.
+	q.delivering = true
+	for len(q.waiting) > 0 && q.waiting[0].result != nil {
+		next := q.waiting[0]
+		q.waiting[0] = waiting{}
+		q.waiting, q.first = q.waiting[1:], q.first+1
+		q.mu.Unlock()
+		next.done(next.result)
+		q.mu.Lock()
+	}
+	q.delivering = false
+}

@@ -1,0 +1,100 @@
+// Package route carries commands and queries to the leaders of a site's
+// shards, and repeats them through failovers until they are answered.
+package route
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// retryPause spaces the attempts that a leader turned down. A change of leader cuts it short.
+const retryPause = 20 * time.Millisecond
+
+// Local is the shards that this process may lead.
+type Local interface {
+	// Submit proposes an encoded command, or reports false. done gets nil if the outcome is unknown.
+	Submit(shard uint32, command []byte, done func(*pb.Result)) bool
+	// Query returns nil if this process does not lead the shard.
+	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
+}
+
+// Router is both ends of the path to a leader.
+type Router struct {
+	mesh   *mesh.Mesh
+	roster *roster.Roster
+	local  Local
+	tasks  *wait.Group
+
+	queues     []*queue
+	turnedDown wait.Bell
+
+	mu       sync.Mutex
+	queryTag uint64
+	queries  map[uint64]chan *pb.Answer
+
+	serving chan struct{}
+}
+
+// New starts a router on a mesh that has not started.
+func New(m *mesh.Mesh, r *roster.Roster, local Local) *Router {
+	router := &Router{
+		mesh: m, roster: r, local: local, tasks: wait.NewGroup(), turnedDown: wait.NewBell(),
+		queryTag: randomTag(), queries: map[uint64]chan *pb.Answer{},
+		serving: make(chan struct{}, maxServedQueries),
+	}
+	for shard := range r.View().Leaders {
+		router.queues = append(router.queues, &queue{router: router, shard: uint32(shard), first: randomTag()})
+	}
+	m.Handle(roster.AskChannel, router.serve)
+	m.Handle(roster.ReplyChannel, router.receive)
+	router.tasks.Go(router.followLeaders)
+	return router
+}
+
+func randomTag() uint64 { return rand.Uint64() >> 1 }
+
+// Close stops repeating commands, and ends the queries under way.
+func (r *Router) Close() { r.tasks.Stop() }
+
+func (r *Router) followLeaders(ctx context.Context) {
+	var pause <-chan time.Time
+	for {
+		view, changed := r.roster.Watch()
+		for shard, q := range r.queues {
+			q.follow(view.Leaders[shard])
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-r.turnedDown:
+			if pause == nil {
+				pause = time.After(retryPause)
+			}
+		case <-pause:
+			pause = nil
+			for _, q := range r.queues {
+				q.resume()
+			}
+		}
+	}
+}
+
+func (r *Router) receive(_ string, frame []byte) {
+	reply := new(pb.Reply)
+	if reply.UnmarshalVT(frame) != nil || reply.Ticket == nil || int(reply.Ticket.Shard) >= len(r.queues) {
+		return
+	}
+	if ticket := reply.Ticket; ticket.Round == queryRound {
+		r.answered(ticket.Tag, reply.Answer)
+	} else {
+		r.queues[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Result)
+	}
+}

@@ -1,0 +1,46 @@
+package route
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+const (
+	// maxServedQueries bounds the queries from other processes that run at
+	// once. Most are followers that wait for an entry.
+	maxServedQueries = 50_000
+	// servedQueryTime ends a query whose asker may be long gone.
+	servedQueryTime = 10 * time.Second
+)
+
+// serve is the leader's end. It answers every ask, if only with "ask again".
+func (r *Router) serve(from string, frame []byte) {
+	ask := new(pb.Ask)
+	if ask.UnmarshalVTUnsafe(frame) != nil || ask.Ticket == nil {
+		return
+	}
+	reply := func(result *pb.Result, answer *pb.Answer) {
+		r.mesh.Send(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Result: result, Answer: answer}))
+	}
+	if ask.Query == nil {
+		if !r.local.Submit(ask.Ticket.Shard, ask.Command, func(result *pb.Result) { reply(result, nil) }) {
+			reply(nil, nil)
+		}
+		return
+	}
+	select {
+	case r.serving <- struct{}{}:
+	default:
+		reply(nil, nil)
+		return
+	}
+	r.tasks.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, servedQueryTime)
+		defer cancel()
+		reply(nil, r.local.Query(ctx, ask.Ticket.Shard, ask.Query))
+		<-r.serving
+	})
+}
