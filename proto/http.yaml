@@ -12,3 +12,9 @@ http:
     - {selector: tessel.v1.Subjects.GetCommitment, get: "/v1/commitments/{id}/of/{subject=**}"}
     - {selector: tessel.v1.Subjects.CancelCommitment, post: /v1/commitments/cancel, body: "*"}
     - {selector: tessel.v1.Subjects.ResolveCommitment, post: /v1/commitments/resolve, body: "*"}
+    - {selector: tessel.v1.Admin.GetSite, get: /v1/site}
+    - {selector: tessel.v1.Admin.DrainServer, post: /v1/servers/drain, body: "*"}
+    - {selector: tessel.v1.Admin.UndrainServer, post: /v1/servers/undrain, body: "*"}
+    - {selector: tessel.v1.Admin.RemoveServer, post: /v1/servers/remove, body: "*"}
+    - {selector: tessel.v1.Admin.MoveSubject, post: /v1/moves, body: "*"}
+    - {selector: tessel.v1.Admin.TakeOverSubject, post: /v1/takeovers, body: "*"}
