@@ -107,6 +107,10 @@ func escape(text string) string {
 }
 
 func readReply(response *http.Response) (reply, error) {
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		// This body is the bare connection, which no timeout covers.
+		return reply{status: response.StatusCode}, nil
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, replyBytes+1))
 	if err != nil {
 		return reply{}, fmt.Errorf("the reply broke off after HTTP %d: %w", response.StatusCode, err)
