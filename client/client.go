@@ -1,36 +1,155 @@
-// Package client reaches a Tessel cluster through any of its servers.
+// Package client reaches a Tessel cluster through any of its servers. It batches
+// requests, sends each to its shard's leader where it can, and retries through
+// failovers without ever running a request twice.
 package client
 
 import (
 	"context"
 	"errors"
-	"iter"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// Client is safe for concurrent use.
-type Client struct{}
+const (
+	defaultMaxInFlight = 64 << 10
+	maxBytesInFlight   = 256 << 20
+	// defaultTimeout applies to a call that has no deadline.
+	defaultTimeout = 30 * time.Second
+)
 
-// New starts a client.
-func New([]string, ...Option) (*Client, error) { return nil, errors.ErrUnsupported }
+// Client is safe for concurrent use. One is enough for a process.
+type Client struct {
+	settings
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	lanes   lane.Pool
+	// rescheduled tells the watcher that the next retry is sooner than it thought.
+	rescheduled chan struct{}
 
-// Send runs one request.
-func (*Client) Send(context.Context, *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
-	return nil, errors.ErrUnsupported
+	// mu guards the rest, and the changing parts of servers, links and calls. Release it with unlock.
+	mu      sync.Mutex
+	closed  bool
+	servers []*server
+	// leaders has, for each site that a server has named, the link to each shard's leader, or nil.
+	leaders map[string][]*link
+	// home is the site of the first server that spoke.
+	home string
+	// changed is closed and replaced when a link becomes usable or stops being so.
+	changed chan struct{}
+	// linkErr is why a link last ended.
+	linkErr error
+	ticks   int
+
+	// Each unanswered call is on one link, in retries, or parked for want of a link.
+	retries       retryQueue
+	parked        []*call
+	inFlight      int
+	bytesInFlight int
+	// ended holds the calls whose callers hear once mu is released.
+	ended []*call
 }
 
-// SendAsync runs one request without waiting.
-func (*Client) SendAsync(*tesselv1.SendRequest, time.Time, func(*tesselv1.Receipt)) {}
+// New starts a client from the API addresses of one or more servers, of one or
+// more sites. It connects in the background, so no server need be up yet.
+func New(addresses []string, options ...Option) (*Client, error) {
+	c := &Client{
+		settings:    settings{maxInFlight: defaultMaxInFlight},
+		rescheduled: make(chan struct{}, 1),
+		leaders:     map[string][]*link{},
+		changed:     make(chan struct{}),
+	}
+	for _, option := range options {
+		option(&c.settings)
+	}
+	if err := c.check(addresses); err != nil {
+		return nil, err
+	}
+	if c.dial == nil {
+		c.dial = env.Real().Net.Dial
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.mu.Lock()
+	defer c.unlock()
+	for _, address := range addresses {
+		if !slices.ContainsFunc(c.servers, func(s *server) bool { return s.address == address }) {
+			c.addServer(address, nil)
+		}
+	}
+	c.running.Go(c.watch)
+	return c, nil
+}
 
-// API returns the whole public API.
-func (*Client) API() tesselv1.SubjectsClient { return nil }
-
-// Follow yields a journal's entries.
-func (*Client) Follow(context.Context, *tesselv1.ReadJournalRequest) iter.Seq2[*tesselv1.JournalEntry, error] {
+func (s *settings) check(addresses []string) error {
+	if len(addresses) == 0 || slices.Contains(addresses, "") {
+		return errors.New("a client needs the addresses of one or more servers")
+	}
+	if s.maxInFlight < 1 {
+		return fmt.Errorf("a client cannot work with %d requests in flight", s.maxInFlight)
+	}
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil && s.dial == nil {
+			return fmt.Errorf("server address %q is not host:port", address)
+		}
+	}
 	return nil
 }
 
-// Close stops the client.
-func (*Client) Close() error { return nil }
+// Close ends every call, as UNKNOWN if it may have run. A callback must not call it.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.closed = true
+	for _, s := range c.servers {
+		if s.link != nil {
+			c.evacuate(s.link)
+		}
+	}
+	for _, waiting := range slices.Concat(c.parked, c.retries) {
+		c.dispatch(waiting)
+	}
+	c.parked, c.retries = nil, nil
+	c.unlock()
+	c.stop()
+	c.running.Wait()
+	return nil
+}
+
+// unlock releases mu, and then answers the callers whose calls have ended.
+func (c *Client) unlock() {
+	ended := c.ended
+	c.ended = nil
+	c.mu.Unlock()
+	for _, k := range ended {
+		k.done(k.last)
+	}
+}
+
+// closedRefusal is final, since waiting will not reopen the client.
+func closedRefusal() *tesselv1.Refusal {
+	return &tesselv1.Refusal{Code: string(refusal.Unavailable), Reason: "the client is closed"}
+}
+
+func signal(ready chan<- struct{}) {
+	select {
+	case ready <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports whether all of the time passed before ctx ended.
+func sleep(ctx context.Context, span time.Duration) bool {
+	select {
+	case <-time.After(span):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// How long a first attempt may take at a server that is not silent, but may be cut off from its peers.
+const (
+	readPatience     = time.Second
+	decisionPatience = 3 * time.Second
+	longPatience     = time.Minute
+)
+
+// API returns the whole public API. Each call goes from server to server until
+// it has an answer or its context ends (30 s without a deadline), and fails with
+// a *tesselv1.Refusal. FollowJournal resumes by itself and has no time limit.
+// SendStream alone is tied to one server: SendAsync is the form that fails over.
+func (c *Client) API() tesselv1.SubjectsClient {
+	return api{tesselv1.NewSubjectsClient(anyServer{c}), c}
+}
+
+type api struct {
+	tesselv1.SubjectsClient
+	client *Client
+}
+
+func (a api) Send(ctx context.Context, req *tesselv1.SendRequest, _ ...grpc.CallOption) (*tesselv1.Receipt, error) {
+	return a.client.Send(ctx, req)
+}
+
+// anyServer stands for a connection to the cluster as a whole.
+type anyServer struct{ client *Client }
+
+func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, options ...grpc.CallOption) error {
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+	}
+	decides := method == tesselv1.Subjects_CancelCommitment_FullMethodName || method == tesselv1.Subjects_ResolveCommitment_FullMethodName
+	patience := readPatience
+	if decides {
+		patience = decisionPatience
+	}
+	t := a.client.newTour(req)
+	for {
+		stay, err := t.next(ctx)
+		if err != nil {
+			return t.conclude(err, decides)
+		}
+		proto.Reset(reply.(proto.Message))
+		err = stay.within(t.patience(patience), func() error { return stay.conn.Invoke(stay.ctx, method, req, reply, options...) })
+		stay.leave()
+		if err == nil {
+			return nil
+		}
+		if err := t.failed(ctx, err); err != nil {
+			return t.conclude(err, decides)
+		}
+	}
+}
+
+func (a anyServer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	if method == tesselv1.Subjects_FollowJournal_FullMethodName {
+		return &follower{client: a.client, ctx: ctx}, nil
+	}
+	stay, err := a.client.newTour(nil).next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := stay.conn.NewStream(stay.ctx, desc, method, options...)
+	tied := tiedStream{stream, stay}
+	if err != nil {
+		return nil, tied.fail(err)
+	}
+	return tied, nil
+}
+
+// tiedStream ends when its server breaks or falls silent.
+type tiedStream struct {
+	grpc.ClientStream
+	stay *stay
+}
+
+func (s tiedStream) SendMsg(m any) error {
+	err := s.ClientStream.SendMsg(m)
+	if err == nil || errors.Is(err, io.EOF) { // RecvMsg says why.
+		return err
+	}
+	return s.fail(err)
+}
+
+func (s tiedStream) RecvMsg(m any) error {
+	if err := s.ClientStream.RecvMsg(m); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func (s tiedStream) fail(err error) error {
+	s.stay.leave()
+	if errors.Is(err, io.EOF) {
+		return err
+	}
+	refused, answered := apiwire.FromStatus(err)
+	if !answered {
+		return refusal.New(refusal.Unknown, "the stream broke, and its unanswered requests may have run: %s", refused.Reason)
+	}
+	return refused
+}

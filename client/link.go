@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+)
+
+const (
+	firstReconnect = 20 * time.Millisecond
+	longReconnect  = time.Second
+)
+
+// link is one connection to a server, with its send stream.
+type link struct {
+	server *server
+	conn   *grpc.ClientConn
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
+	heard atomic.Bool
+	// ready wakes the writer.
+	ready chan struct{}
+
+	// routes is nil until the server has spoken.
+	routes *tesselv1.Routes
+	// lively is nil before that, and ends when the server falls silent.
+	lively  context.Context
+	silence context.CancelFunc
+	quiet   int // ticks
+
+	queue   []*call
+	sent    map[uint64]*call
+	lastTag uint64
+}
+
+func (l *link) usable() bool { return l != nil && l.lively != nil && l.lively.Err() == nil }
+
+func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
+
+// keepLinked connects to a server again and again, until ctx ends.
+func (c *Client) keepLinked(ctx context.Context, s *server) {
+	for failures := 0; ; failures++ {
+		l := &link{server: s, ready: make(chan struct{}, 1), sent: map[uint64]*call{}}
+		l.ctx, l.end = context.WithCancelCause(ctx)
+		l.end(c.runLink(l))
+
+		c.mu.Lock()
+		if l.routes != nil {
+			failures = 0
+		}
+		s.link, s.tried = nil, true
+		if s.given() {
+			refused, _ := apiwire.FromStatus(context.Cause(l.ctx))
+			c.linkErr = fmt.Errorf("%s: %s", s.address, refused.Reason)
+		}
+		c.linksChanged()
+		c.evacuate(l)
+		c.unlock()
+
+		if l.conn != nil {
+			_ = l.conn.Close() // It fails only if closed twice.
+		}
+		if !sleep(ctx, jitter(doubling(firstReconnect, failures, longReconnect))) {
+			return
+		}
+	}
+}
+
+// runLink returns when the link breaks.
+func (c *Client) runLink(l *link) (err error) {
+	if l.conn, err = c.connect(l); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	l.server.link = l
+	c.unlock()
+	stream, err := tesselv1.NewSubjectsClient(l.conn).SendStream(l.ctx)
+	if err != nil {
+		return err
+	}
+	c.running.Go(func() { c.write(l, stream) })
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := c.receive(l, batch); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+l.server.address,
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			conn, err := c.dial(ctx, l.server.address)
+			if err != nil {
+				return nil, err
+			}
+			return heardConn{conn, &l.heard}, nil
+		}),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes),
+		grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiwire.Codec{}), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
+	)
+}
+
+type heardConn struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (c heardConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.heard.Store(true)
+	}
+	return n, err
+}
+
+// write sends whatever has gathered while it was last sending, so batching adds no wait.
+func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
+	for {
+		select {
+		case <-l.ready:
+		case <-l.ctx.Done():
+			return
+		}
+		// If sending fails, the reader learns why.
+		if batch := c.nextBatch(l); len(batch.Requests) > 0 && stream.Send(batch) != nil {
+			return
+		}
+	}
+}
+
+func (c *Client) nextBatch(l *link) *tesselv1.SendBatch {
+	c.mu.Lock()
+	defer c.unlock()
+	most := min(len(l.queue), apiwire.BatchItems)
+	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, 0, most), Tags: make([]uint64, 0, most)}
+	taken := 0
+	for size := 0; taken < most && size < apiwire.BatchBytes; taken++ {
+		k := l.queue[taken]
+		if k.over {
+			continue
+		}
+		l.lastTag++
+		k.attempts++
+		k.tag, l.sent[l.lastTag] = l.lastTag, k
+		batch.Requests, batch.Tags = append(batch.Requests, k.req), append(batch.Tags, k.tag)
+		size += k.size
+	}
+	if l.queue = slices.Delete(l.queue, 0, taken); len(l.queue) > 0 {
+		signal(l.ready)
+	}
+	return batch
+}
+
+func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
+	if len(batch.Receipts) != len(batch.Tags) || slices.ContainsFunc(batch.Receipts, malformed) {
+		return errors.New("the server sent a malformed batch of receipts")
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	if batch.Routes != nil {
+		if err := c.takeRoutes(l, batch.Routes); err != nil {
+			return err
+		}
+	}
+	c.ended = slices.Grow(c.ended, len(batch.Tags))
+	for i, tag := range batch.Tags {
+		if k := l.sent[tag]; k != nil {
+			c.answered(k, batch.Receipts[i])
+		}
+	}
+	return nil
+}
+
+func malformed(receipt *tesselv1.Receipt) bool {
+	failed := receipt.Status == tesselv1.Status_REFUSED || receipt.Status == tesselv1.Status_UNKNOWN
+	return receipt.Status == tesselv1.Status_STATUS_UNSPECIFIED || failed != (receipt.Refusal != nil)
+}

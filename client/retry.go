@@ -1,0 +1,86 @@
+package client
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+const (
+	firstBackOff = 5 * time.Millisecond
+	// longBackOff is where back-off stops growing, unless the refusal asks for more.
+	longBackOff = 200 * time.Millisecond
+)
+
+// worthRetrying leaves out offline, which may last for hours: the caller should choose whether to queue.
+func worthRetrying(refused *tesselv1.Refusal) bool {
+	return refused.Retryable() && refused.Code != string(refusal.Offline)
+}
+
+// blamesServer reports whether another server might do better.
+func blamesServer(refused *tesselv1.Refusal) bool {
+	return refused.Code == string(refusal.Unknown) || refused.Code == string(refusal.Unavailable)
+}
+
+// backOff starts short, whatever the refusal says, since most end with a failover. Only overload is taken at its word.
+func backOff(attempts int, refused *tesselv1.Refusal) time.Duration {
+	span := doubling(firstBackOff, attempts-1, max(longBackOff, refused.RetryAfter()))
+	if refused.Code == string(refusal.Overloaded) {
+		return refused.RetryAfter() + jitter(span)
+	}
+	return jitter(span)
+}
+
+func doubling(first time.Duration, times int, limit time.Duration) time.Duration {
+	return min(first<<min(max(times, 0), 16), limit)
+}
+
+func jitter(span time.Duration) time.Duration { return span/2 + rand.N(span/2) }
+
+func (c *Client) retryLater(k *call, wait time.Duration) {
+	if k.retryAt = time.Now().Add(wait); k.retryAt.After(k.deadline) {
+		k.retryAt = k.deadline
+	}
+	heap.Push(&c.retries, k)
+	if c.retries[0] == k {
+		signal(c.rescheduled)
+	}
+}
+
+// retryDue starts the retries that are due, and sets next for the first of the rest.
+func (c *Client) retryDue(now time.Time, next *time.Timer) {
+	for len(c.retries) > 0 {
+		if wait := c.retries[0].retryAt.Sub(now); wait > 0 {
+			next.Reset(wait)
+			return
+		}
+		c.resume(heap.Pop(&c.retries).(*call), now)
+	}
+}
+
+// resume dispatches a call that has waited, if it still has time.
+func (c *Client) resume(k *call, now time.Time) {
+	if now.Before(k.deadline) {
+		c.dispatch(k)
+	} else {
+		c.giveUp(k)
+	}
+}
+
+// retryQueue is a heap with the earliest retry first.
+type retryQueue []*call
+
+func (q retryQueue) Len() int           { return len(q) }
+func (q retryQueue) Less(i, j int) bool { return q[i].retryAt.Before(q[j].retryAt) }
+func (q retryQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *retryQueue) Push(k any)        { *q = append(*q, k.(*call)) }
+
+func (q *retryQueue) Pop() any {
+	last := len(*q) - 1
+	k := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return k
+}

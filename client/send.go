@@ -1,0 +1,220 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// maxRequestBytes leaves room for names. It keeps one request from breaking the stream that others share.
+const maxRequestBytes = limits.RequestBytes + 4<<10
+
+// call is one request, through all of its attempts.
+type call struct {
+	original *tesselv1.SendRequest
+	// req is the client's copy, with an id. A link may be encoding it, so it is replaced and never changed.
+	req      *tesselv1.SendRequest
+	size     int
+	lane     lane.ID
+	deadline time.Time
+	done     func(*tesselv1.Receipt)
+
+	attempts int
+	// mayHaveRun is set for good by an attempt that did not end with a definite answer.
+	mayHaveRun bool
+	// last is the latest answer, and in the end the caller's.
+	last *tesselv1.Receipt
+	over bool
+	// avoid is a server that the next attempt should not use if there is another.
+	avoid   *server
+	retryAt time.Time
+
+	// The attempt under way. tag is 0 until the link's writer takes it.
+	link   *link
+	tag    uint64
+	sentAt int // in ticks
+	leader *link
+}
+
+// Send runs one request, and retries it until ctx ends, or for 30 s if ctx has no
+// deadline. If the status is not SAVED, QUEUED or PROVISIONAL, the receipt comes with
+// its *tesselv1.Refusal as the error. After UNKNOWN, Again makes a safe retry.
+func (c *Client) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	answer := make(chan *tesselv1.Receipt, 1)
+	deadline, _ := ctx.Deadline()
+	k := c.start(req, deadline, ctx.Err(), func(receipt *tesselv1.Receipt) { answer <- receipt })
+	var receipt *tesselv1.Receipt
+	select {
+	case receipt = <-answer:
+	case <-ctx.Done():
+		c.mu.Lock()
+		c.giveUp(k)
+		c.unlock()
+		receipt = <-answer
+	}
+	if receipt.Refusal != nil {
+		return receipt, receipt.Refusal
+	}
+	return receipt, nil
+}
+
+// SendAsync is Send without the wait. A zero deadline means 30 s from now.
+// Requests that are in flight together may run in any order.
+//
+// done is called once. It may send again, but must not block. If the client
+// itself refuses the request, done is called before SendAsync returns.
+func (c *Client) SendAsync(req *tesselv1.SendRequest, deadline time.Time, done func(*tesselv1.Receipt)) {
+	c.start(req, deadline, nil, done)
+}
+
+// start admits and dispatches a call, unless its caller has stopped waiting already.
+func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped error, done func(*tesselv1.Receipt)) *call {
+	if deadline.IsZero() {
+		deadline = time.Now().Add(defaultTimeout)
+	}
+	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
+	k.req = &tesselv1.SendRequest{
+		Subject: req.GetSubject(), Command: req.GetCommand(), Data: bytes.Clone(req.GetData()),
+		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
+	}
+	k.size = k.req.SizeVT()
+
+	c.mu.Lock()
+	defer c.unlock()
+	c.inFlight++
+	c.bytesInFlight += k.size
+	if refused := c.admit(k, stopped); refused != nil {
+		c.end(k, refusal.Receipt(refused))
+		return k
+	}
+	if k.req.RequestId == "" && k.req.Sequence == 0 {
+		k.lane = c.lanes.Take()
+		k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
+	}
+	c.dispatch(k)
+	return k
+}
+
+func (c *Client) admit(k *call, stopped error) *tesselv1.Refusal {
+	switch {
+	case stopped != nil:
+		return refusal.From(stopped)
+	case k.size > maxRequestBytes:
+		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit for its data is %d", k.size, limits.RequestBytes)
+	case c.inFlight > c.maxInFlight || c.bytesInFlight > maxBytesInFlight:
+		return refusal.New(refusal.Overloaded, "the client has too many requests in flight: the limit is %d, or %d bytes", c.maxInFlight, maxBytesInFlight)
+	}
+	return nil
+}
+
+// dispatch starts the next attempt of a call that is on no link.
+func (c *Client) dispatch(k *call) {
+	if k.over {
+		return
+	}
+	if c.closed {
+		c.end(k, refusal.Receipt(closedRefusal()))
+		return
+	}
+	to := k.destination()
+	if k.link = c.pick(to); k.link == nil {
+		c.parked = append(c.parked, k)
+		return
+	}
+	if k.attempts > 0 && !k.req.Retry {
+		k.req = k.req.CloneVT()
+		k.req.Retry = true
+	}
+	k.sentAt, k.leader = c.ticks, c.leaderOf(to)
+	if k.link.queue = append(k.link.queue, k); len(k.link.queue) == 1 {
+		signal(k.link.ready)
+	}
+}
+
+func (k *call) destination() destination {
+	return destination{site: siteOf(k.req.Subject), subject: k.req.Subject, avoid: k.avoid, attempts: k.attempts}
+}
+
+// answered acts on a server's answer to the attempt under way.
+func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
+	from := k.link.server
+	c.endAttempt(k, receipt, true)
+	refused := receipt.Refusal
+	if refused == nil || receipt.Position > 0 {
+		c.end(k, receipt)
+		return
+	}
+	if refused = c.rephrase(refused, siteOf(k.req.Subject)); refused != receipt.Refusal {
+		k.last = refusal.Receipt(refused)
+	}
+	if receipt.Status != tesselv1.Status_UNKNOWN && !worthRetrying(refused) {
+		c.end(k, k.last)
+		return
+	}
+	if k.avoid = nil; blamesServer(refused) {
+		k.avoid = from
+	}
+	c.retryLater(k, backOff(k.attempts, refused))
+}
+
+// withdraw takes a call off its link, without waiting for the answer.
+func (c *Client) withdraw(k *call, why string) {
+	if k.tag == 0 {
+		k.link = nil
+		return
+	}
+	k.avoid = k.link.server
+	c.endAttempt(k, refusal.Receipt(refusal.New(refusal.Unknown, "%s %s", k.avoid.address, why)), false)
+}
+
+func (c *Client) endAttempt(k *call, receipt *tesselv1.Receipt, answered bool) {
+	if c.observe != nil {
+		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: k.link.server.address, Receipt: receipt, Answered: answered})
+	}
+	delete(k.link.sent, k.tag)
+	k.link, k.tag, k.last = nil, 0, receipt
+	k.mayHaveRun = k.mayHaveRun || receipt.Status == tesselv1.Status_UNKNOWN
+}
+
+// giveUp ends a call wherever it is. Queues that still list it skip it.
+func (c *Client) giveUp(k *call) {
+	if k.over {
+		return
+	}
+	c.withdraw(k, "did not answer in time")
+	if k.last == nil {
+		k.last = refusal.Receipt(c.unreachable())
+	}
+	c.end(k, k.last)
+}
+
+// end settles what the caller hears.
+func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
+	if k.mayHaveRun && speaksOnlyForAttempt(receipt) {
+		receipt = refusal.Receipt(refusal.New(refusal.Unknown, "an earlier attempt may have run, and the last was refused: %v", receipt.Refusal))
+	}
+	if k.lane.Sequence != 0 && !c.lanes.Finish(k.lane, receipt) {
+		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
+	}
+	k.last, k.over = receipt, true
+	c.inFlight--
+	c.bytesInFlight -= k.size
+	c.ended = append(c.ended, k)
+}
+
+// speaksOnlyForAttempt reports whether a receipt is a refusal that does not rule out that another attempt ran.
+func speaksOnlyForAttempt(receipt *tesselv1.Receipt) bool {
+	if receipt.Status != tesselv1.Status_REFUSED || receipt.Position > 0 {
+		return false
+	}
+	switch refusal.Code(receipt.Refusal.GetCode()) {
+	case refusal.Invalid, refusal.TooLarge, refusal.IDConflict: // Every attempt meets these alike.
+		return false
+	}
+	return true
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// maxServers stops the client from learning more.
+const maxServers = 128
+
+// server is an address that the client keeps a link to.
+type server struct {
+	address string
+	// learnedFrom is nil if the caller gave the address.
+	learnedFrom *tesselv1.Routes
+	forget      context.CancelFunc
+
+	link *link
+	// routes outlasts the link that brought them.
+	routes *tesselv1.Routes
+	// tried is set once the server has spoken, or a link to it has failed.
+	tried bool
+}
+
+func (s *server) given() bool { return s.learnedFrom == nil }
+
+func (c *Client) addServer(address string, learnedFrom *tesselv1.Routes) {
+	ctx, forget := context.WithCancel(c.ctx)
+	s := &server{address: address, learnedFrom: learnedFrom, forget: forget}
+	c.servers = append(c.servers, s)
+	c.running.Go(func() { c.keepLinked(ctx, s) })
+}
+
+// ownAddress is the address that the speaker of routes advertises.
+func ownAddress(routes *tesselv1.Routes) string {
+	if self := int(routes.GetSelf()); self >= 0 && self < len(routes.GetServers()) {
+		return routes.Servers[self]
+	}
+	return ""
+}
+
+// leads reports whether a link's server says that it leads a shard. Taking each server's word
+// about itself alone works whatever address it is reached by, and however stale the others are.
+func (l *link) leads(shard int) bool { return l.usable() && claims(l.routes, shard) }
+
+func claims(routes *tesselv1.Routes, shard int) bool {
+	return shard < len(routes.GetLeaders()) && routes.Self >= 0 && routes.Leaders[shard] == routes.Self
+}
+
+func (c *Client) takeRoutes(l *link, routes *tesselv1.Routes) error {
+	s := l.server
+	if from := s.learnedFrom; from != nil && (from.Cluster != routes.Cluster || from.Site != routes.Site || ownAddress(routes) != s.address) {
+		return errors.New("the address leads to another server than the one that advertises it")
+	}
+	if len(c.leaders[routes.Site]) != len(routes.Leaders) || c.leaders[routes.Site] == nil {
+		c.leaders[routes.Site] = make([]*link, len(routes.Leaders))
+	}
+	for shard := range routes.Leaders {
+		if claims(routes, shard) && !claims(l.routes, shard) { // The newest claim wins.
+			c.leaders[routes.Site][shard] = l
+		}
+	}
+	if l.routes == nil {
+		l.revive()
+	}
+	l.routes, s.routes, s.tried = routes, routes, true
+	c.home = cmp.Or(c.home, routes.Site)
+	if !c.givenOnly && !c.closed {
+		c.learn()
+	}
+	c.linksChanged()
+	return nil
+}
+
+// learn links to the servers that routes name, and drops those that they no longer name.
+func (c *Client) learn() {
+	named := c.namedServers()
+	c.servers = slices.DeleteFunc(c.servers, func(s *server) bool {
+		_, wanted := named[s.address]
+		delete(named, s.address)
+		if s.given() || wanted {
+			return false
+		}
+		s.forget()
+		return true
+	})
+	for address, from := range named {
+		if len(c.servers) < maxServers {
+			c.addServer(address, from)
+		}
+	}
+}
+
+// namedServers gives each address worth learning, with the routes that name it.
+func (c *Client) namedServers() map[string]*tesselv1.Routes {
+	named := map[string]*tesselv1.Routes{}
+	for _, s := range c.servers {
+		if !s.given() && s.link == nil {
+			continue
+		}
+		for _, address := range s.routes.GetServers() {
+			// Another machine's loopback address would lead to this machine.
+			if address != "" && (apiwire.IsLoopback(s.address) || !apiwire.IsLoopback(address)) {
+				named[address] = s.routes
+			}
+		}
+	}
+	for _, s := range c.servers {
+		if s.given() && s.link.usable() {
+			delete(named, ownAddress(s.routes))
+		}
+	}
+	return named
+}
+
+// linksChanged replaces the leaders that are out of date, and wakes whatever waits for a link.
+func (c *Client) linksChanged() {
+	for site, leaders := range c.leaders {
+		for shard, leader := range leaders {
+			if !leader.leads(shard) {
+				leaders[shard] = c.findLink(0, func(l *link) bool { return l.routes.Site == site && l.leads(shard) })
+			}
+		}
+	}
+	close(c.changed)
+	c.changed = make(chan struct{})
+	c.unpark(time.Now())
+}
+
+// destination is what the choice of a link depends on.
+type destination struct {
+	site, subject string
+	avoid         *server
+	attempts      int
+}
+
+func siteOf(subjectID string) string {
+	site, _, _ := strings.Cut(subjectID, "/")
+	return site
+}
+
+func (c *Client) leaderOf(to destination) *link {
+	leaders := c.leaders[to.site]
+	if len(leaders) == 0 || to.subject == "" {
+		return nil
+	}
+	return leaders[subject.Shard(to.subject, len(leaders))]
+}
+
+// pick prefers the shard's leader, then another server of its site, then any. It returns nil if no link is usable.
+func (c *Client) pick(to destination) *link {
+	if leader := c.leaderOf(to); leader.usable() && leader.server != to.avoid {
+		return leader
+	}
+	from := int(subject.Shard(to.subject, len(c.servers))) + to.attempts
+	atSite := func(l *link) bool { return l.routes.Site == to.site }
+	if l := c.findLink(from, func(l *link) bool { return atSite(l) && l.server != to.avoid }); l != nil {
+		return l
+	}
+	if l := c.findLink(from, atSite); l != nil {
+		return l
+	}
+	return c.findLink(from, func(*link) bool { return true })
+}
+
+// findLink goes once round the usable links.
+func (c *Client) findLink(from int, fits func(*link) bool) *link {
+	for i := range c.servers {
+		if l := c.servers[(from+i)%len(c.servers)].link; l.usable() && fits(l) {
+			return l
+		}
+	}
+	return nil
+}
+
+// rephrase turns another site's unknown_site into unavailable, if the client may yet reach the site itself.
+func (c *Client) rephrase(refused *tesselv1.Refusal, site string) *tesselv1.Refusal {
+	if refused.Code != string(refusal.UnknownSite) {
+		return refused
+	}
+	if _, known := c.leaders[site]; known || slices.ContainsFunc(c.servers, func(s *server) bool { return s.given() && !s.tried }) {
+		return refusal.New(refusal.Unavailable, "no server of site %q is in reach", site)
+	}
+	return refused
+}
+
+func (c *Client) unreachable() *tesselv1.Refusal {
+	if c.linkErr == nil {
+		return refusal.New(refusal.Unavailable, "no server was reached in time")
+	}
+	return refusal.New(refusal.Unavailable, "no server was reached in time; the last failure was at %v", c.linkErr)
+}

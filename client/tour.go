@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// tour takes one call, other than a Send, from server to server.
+type tour struct {
+	client *Client
+	to     destination
+	// sited says that the server's own site is the one meant, so no other site's will do.
+	sited bool
+	// last is why the last attempt failed.
+	last *tesselv1.Refusal
+	// mayHaveRun is set by an attempt that did not end with a definite answer.
+	mayHaveRun bool
+}
+
+// stay is one attempt. Its context ends when its server breaks or falls silent.
+type stay struct {
+	conn  *grpc.ClientConn
+	ctx   context.Context
+	leave context.CancelFunc
+}
+
+func (c *Client) newTour(req any) *tour {
+	t := &tour{client: c}
+	if about, ok := req.(interface{ GetSubject() string }); ok {
+		t.to.subject = about.GetSubject()
+	}
+	t.to.site = siteOf(t.to.subject)
+	if about, ok := req.(interface{ GetSite() string }); ok {
+		t.to.site = cmp.Or(t.to.site, about.GetSite())
+	}
+	return t
+}
+
+// next waits for a usable link.
+func (t *tour) next(ctx context.Context) (*stay, error) {
+	for {
+		s, changed, refused := t.tryNext(ctx)
+		if refused != nil {
+			return nil, refused
+		}
+		if s != nil {
+			return s, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-t.client.ctx.Done():
+		}
+	}
+}
+
+func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.Refusal) {
+	c := t.client
+	c.mu.Lock()
+	defer c.unlock()
+	if c.closed {
+		return nil, nil, closedRefusal()
+	}
+	if ctx.Err() != nil {
+		return nil, nil, cmp.Or(t.last, c.unreachable())
+	}
+	if t.to.site == "" { // Every page of a listing that names no site must come from the same one.
+		t.to.site, t.sited = c.home, true
+	}
+	l := c.pick(t.to)
+	if l == nil || (t.sited && l.routes.Site != t.to.site) {
+		return nil, c.changed, nil
+	}
+	t.to.avoid = l.server
+	t.to.attempts++
+	s := &stay{conn: l.conn}
+	s.ctx, s.leave = context.WithCancel(ctx)
+	stop := context.AfterFunc(l.lively, s.leave)
+	context.AfterFunc(s.ctx, func() { stop() })
+	return s, nil, nil
+}
+
+// patience grows with each attempt, so that a call that is slow everywhere gets through.
+func (t *tour) patience(first time.Duration) time.Duration {
+	return doubling(first, t.to.attempts-1, longPatience)
+}
+
+// within ends the stay if wait takes too long.
+func (s *stay) within(patience time.Duration, wait func() error) error {
+	defer time.AfterFunc(patience, s.leave).Stop()
+	return wait()
+}
+
+// failed takes an attempt's error. It returns nil, after a back-off, if the call should go on.
+func (t *tour) failed(ctx context.Context, err error) error {
+	refused, answered := apiwire.FromStatus(err)
+	t.mayHaveRun = t.mayHaveRun || !answered || refused.Code == string(refusal.Unknown)
+	if !answered && refused.Retryable() {
+		refused = refusal.New(refusal.Unavailable, "%s did not answer: %s", t.to.avoid.address, refused.Reason)
+	}
+	t.client.mu.Lock()
+	t.last = t.client.rephrase(refused, t.to.site)
+	t.client.unlock()
+	if !worthRetrying(t.last) || !sleep(ctx, backOff(t.to.attempts, t.last)) {
+		return t.last
+	}
+	return nil
+}
+
+// conclude keeps a call that changes something from being reported as not run when it may have.
+func (t *tour) conclude(err error, changes bool) error {
+	if refused := refusal.From(err); changes && t.mayHaveRun && (refused.Retryable() || blamesServer(refused)) {
+		return refusal.New(refusal.Unknown, "the decision may have been saved, and is safe to repeat: %s", refused.Reason)
+	}
+	return err
+}
