@@ -1,5 +1,164 @@
-// Package shard is a shard's state machine: a pure function of its log.
+// Package shard is a shard's state machine: a pure function of its log. It
+// checks every step against the subject's epoch, chain and commitments, so that
+// a stale or faulty host cannot break a promise.
+//
+// Each command is checked in full before anything is written, so a refused one
+// changes nothing, and each is harmless when it is repeated, however late.
 package shard
 
-// BatchFormat is the format of the batches that this version writes and applies.
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// BatchFormat is the newest format of batch that this version applies.
 const BatchFormat = 1
+
+// Applied is what some batches did.
+type Applied struct {
+	// Results is indexed by batch and command. A nil result means plain ACCEPTED.
+	Results [][]*pb.Result
+	// Appended lists the subjects whose journals grew, perhaps with repeats.
+	Appended []string
+	// Stirred lists the subjects whose inboxes grew, or that became vacant with
+	// work pending, perhaps with repeats.
+	Stirred []string
+	// Outgoing says that some outbox grew.
+	Outgoing bool
+}
+
+// Machine applies one shard's log. It is not safe for concurrent use.
+type Machine struct {
+	*view
+	out     Tables
+	applied Applied
+	runs    []*pb.Run
+	due     dueBound
+	scratch []byte
+}
+
+// Open returns the machine for some tables, which are empty for a new shard.
+func Open(tables Reader) (*Machine, error) {
+	m := new(Machine)
+	err := guard(func() {
+		m.view = newView(tables)
+		m.heads, m.lanes = newCache[*head](headOverhead), newCache[*lane](laneOverhead)
+		m.loadRuns()
+		m.due = dueBound{unixMS: earliest, loose: true}
+		m.tightenDue()
+		m.tables = nil
+	})
+	return m, err
+}
+
+// Apply applies batches to the tables, which must hold what the last call left,
+// and keeps about cacheBytes of rows in memory. After an error, neither the
+// machine nor what it wrote in this call may be used.
+func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
+	m.tables, m.out = tables, tables
+	defer func() { m.tables, m.out, m.applied = nil, nil, Applied{} }()
+	err := guard(func() {
+		before := m.clock
+		m.applied.Results = make([][]*pb.Result, len(batches))
+		for i, batch := range batches {
+			m.applied.Results[i] = m.applyBatch(batch, cacheBytes)
+		}
+		if m.clock != before {
+			m.put(clockTable.key(), encodeNumber(m.clock))
+		}
+		m.tightenDue()
+	})
+	if err != nil {
+		return Applied{}, err
+	}
+	return m.applied, nil
+}
+
+// Clock is the shard's clock, in milliseconds.
+func (m *Machine) Clock() uint64 { return m.clock }
+
+func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
+	if batch.GetFormat() > BatchFormat {
+		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", batch.Format, BatchFormat))
+	}
+	m.advanceClock(batch.GetClockMs())
+	results := make([]*pb.Result, len(batch.GetCommands()))
+	for i, command := range batch.GetCommands() {
+		results[i] = m.applyCommand(command)
+	}
+	m.fireDue(batch.GetWallUnixMs())
+	m.lanes.trim(cacheBytes / 3)
+	m.heads.trim(cacheBytes - m.lanes.bytes)
+	return results
+}
+
+func (m *Machine) applyCommand(encoded []byte) *pb.Result {
+	// The command points into the batch, so whatever is kept of it is copied.
+	var command pb.Command
+	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
+		return refuse(invalid("the command cannot be decoded: %v", err))
+	}
+	switch c := command.Command.(type) {
+	case *pb.Command_Step:
+		return m.step(c.Step)
+	case *pb.Command_Snapshot:
+		return refuse(m.saveSnapshot(c.Snapshot))
+	case *pb.Command_Post:
+		return m.post(c.Post)
+	case *pb.Command_Confirm:
+		return m.confirm(c.Confirm)
+	case *pb.Command_Fence:
+		return refuse(m.fence(c.Fence))
+	case *pb.Command_Takeover:
+		return refuse(m.takeover(c.Takeover))
+	case *pb.Command_Deliver:
+		return m.deliver(c.Deliver)
+	case *pb.Command_Delivered:
+		return refuse(m.delivered(c.Delivered))
+	default:
+		return refuse(invalid("the command is empty or of an unknown kind"))
+	}
+}
+
+// refuse makes a result of a refusal, or of none.
+func refuse(why *tesselv1.Refusal) *pb.Result {
+	if why == nil {
+		return nil
+	}
+	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: why}
+}
+
+func invalid(format string, args ...any) *tesselv1.Refusal {
+	return refusal.New(refusal.Invalid, format, args...)
+}
+
+func wrongState(format string, args ...any) *tesselv1.Refusal {
+	return refusal.New(refusal.WrongState, format, args...)
+}
+
+func (m *Machine) put(key rowKey, value []byte) { must(m.out.Put(key, value)) }
+func (m *Machine) remove(key rowKey)            { must(m.out.Delete(key)) }
+
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// scratchBytes is the size up to which a row is encoded without allocating.
+const scratchBytes = 4 << 10
+
+func (m *Machine) write(key rowKey, row encodable) {
+	if m.scratch == nil {
+		m.scratch = make([]byte, scratchBytes)
+	}
+	size, buffer := row.SizeVT(), m.scratch
+	if size > scratchBytes {
+		buffer = make([]byte, size)
+	}
+	_, err := row.MarshalToSizedBufferVT(buffer[:size])
+	must(err)
+	m.put(key, buffer[:size])
+}

@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// maxTakeovers bounds the different takeovers of one epoch.
+const maxTakeovers = 100
+
+// Authority says who may write a subject's journal.
+func Authority(tables Reader, subject string) (authority *pb.Authority, err error) {
+	err = guard(func() {
+		v := &view{tables: tables}
+		authority = v.authority(v.subjectRow(subject))
+	})
+	return authority, err
+}
+
+// CachedAuthority is Authority for a held subject that is in memory, and otherwise nil.
+func (m *Machine) CachedAuthority(subject string) *pb.Authority {
+	if h, found := m.heads.get(subject); found && m.live[h.Run] != nil {
+		return m.authority(h.SubjectRow)
+	}
+	return nil
+}
+
+func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
+	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo}
+	switch run := v.run(row.Run); {
+	case run == nil, run.Rebooted:
+	case run.Ended:
+		authority.PinnedTo = ""
+	default:
+		authority.Holder = &pb.Run{Id: row.Run, Host: run.Host}
+	}
+	return authority
+}
+
+// deny answers a run that may not write, with who may.
+func (v *view) deny(h *head, run uint64, format string, args ...any) *pb.Result {
+	now := v.authority(h.SubjectRow)
+	result := &pb.Result{Verdict: pb.Verdict_FENCED, Epoch: now.Epoch, Holder: now.Holder.GetHost().GetName()}
+	if v.run(run).GetEnded() {
+		result.Verdict, format, args = pb.Verdict_RUN_ENDED, "run %x has ended", []any{run}
+	}
+	result.Refusal = refusal.New(refusal.Fenced, format, args...)
+	return result
+}
+
+func (m *Machine) holds(h *head, run uint64) bool { return h.Run == run && m.live[run] != nil }
+
+// checkWriter returns nil if an entry's run may write it under its epoch.
+func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
+	switch {
+	case entry.Begin != nil:
+		return m.checkBegin(h, entry)
+	case m.holds(h, entry.Run) && entry.Epoch == h.Epoch:
+		return nil
+	case entry.Epoch > h.Epoch && m.live[h.Run] == nil && !m.run(entry.Run).GetEnded():
+		// It follows a begin that was refused, and the run may try again.
+		return brokenChain("epoch %d has not begun", entry.Epoch)
+	default:
+		return m.deny(h, entry.Run, "run %x does not hold %s under epoch %d", entry.Run, h.subject, entry.Epoch)
+	}
+}
+
+func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
+	host, now, run := entry.Begin.Host, m.authority(h.SubjectRow), m.run(entry.Run)
+	switch {
+	case run.GetEnded(), entry.Epoch <= h.Epoch:
+		return m.deny(h, entry.Run, "epoch %d of %s has begun already", entry.Epoch, h.subject)
+	case now.Holder != nil && !reboots(now.Holder, entry):
+		return m.deny(h, entry.Run, "%s is held by %s", h.subject, now.Holder.Host.Name)
+	case now.PinnedTo != "" && now.PinnedTo != host.Name:
+		return m.deny(h, entry.Run, "%s is pinned to %s", h.subject, now.PinnedTo)
+	case now.Holder == nil && now.PinnedTo == "" && m.oustedTractor(h) == host.Name:
+		return m.deny(h, entry.Run, "%s was taken from %s, which must wait to be given it back", h.subject, host.Name)
+	case entry.Epoch != h.Epoch+1:
+		return brokenChain("epoch %d does not follow epoch %d", entry.Epoch, h.Epoch)
+	case run != nil && !sameHost(run.Host, host):
+		return refuse(invalid("run %x was begun by another host, or with another lease", entry.Run))
+	}
+	return nil
+}
+
+// reboots reports whether an entry begins a later run of the tractor that holds its subject.
+func reboots(holder *pb.Run, entry *tesselv1.Entry) bool {
+	host := entry.Begin.Host
+	return isTractor(holder.Host) && isTractor(host) && holder.Host.Name == host.Name && holder.Id != entry.Run
+}
+
+func isTractor(host *tesselv1.Host) bool { return host.GetClass() == tesselv1.HostClass_TRACTOR }
+
+func sameHost(a, b *tesselv1.Host) bool {
+	return a.Name == b.Name && a.Class == b.Class && a.Boot == b.Boot && a.LeaseMs == b.LeaseMs
+}
+
+// oustedTractor names the tractor that a fence or takeover has ended, or would
+// end. Only a tractor begins an epoch unasked, so only it has to be kept out.
+func (v *view) oustedTractor(h *head) string {
+	if run := v.run(h.Run); isTractor(run.GetHost()) && !run.Rebooted {
+		return run.Host.Name
+	}
+	return h.Ouster.GetTractor()
+}
+
+func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
+	now := m.authority(h.SubjectRow)
+	if now.Holder != nil {
+		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: true, Rebooted: true}, "the tractor started again")
+	}
+	m.register(entry.Run, entry.Begin.Host)
+	h.Epoch, h.Run, h.PinnedTo, h.Ouster = entry.Epoch, entry.Run, now.PinnedTo, nil
+	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
+}
+
+func (m *Machine) vacate(h *head, pinTo string) {
+	h.Run, h.PinnedTo = 0, strings.Clone(pinTo)
+	if h.pending() {
+		m.stir(h.subject)
+	}
+}
+
+func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
+	refused := checkRun(c.Run)
+	if c.Subject != "" {
+		refused = cmp.Or(refused, checkSubject(c.Subject))
+	}
+	switch {
+	case refused != nil:
+		return refuse(refused)
+	case c.Subject == "" && m.run(c.Run).GetEnded():
+		return m.deny(&head{SubjectRow: new(pb.SubjectRow)}, c.Run, "")
+	case c.Subject == "":
+		return nil
+	}
+	if h := m.head(c.Subject); !m.holds(h, c.Run) {
+		return m.deny(h, c.Run, "run %x does not hold %s", c.Run, c.Subject)
+	}
+	return nil
+}
+
+func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
+	if refused := cmp.Or(checkSubject(t.Subject), checkPin(t.To), checkReason(t.Reason)); refused != nil {
+		return refused
+	}
+	h := m.head(t.Subject)
+	digest := chain.Digest(t.Subject, t.To, []byte(t.Reason))
+	switch earlier := h.Ouster.GetTakeovers(); {
+	case t.Epoch < h.Epoch:
+		return nil
+	case t.Epoch > h.Epoch:
+		return wrongState("%s is under epoch %d, not %d", t.Subject, h.Epoch, t.Epoch)
+	case slices.Contains(earlier, digest):
+	case len(earlier) >= maxTakeovers:
+		return refusal.New(refusal.Overloaded, "epoch %d of %s was taken over %d times", h.Epoch, t.Subject, len(earlier))
+	default:
+		m.oust(h, t)
+		h.Ouster.Takeovers = append(h.Ouster.Takeovers, digest)
+	}
+	if t.Stopped {
+		h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Run == h.Ouster.Run })
+	}
+	m.save(h)
+	return nil
+}
+
+func (m *Machine) oust(h *head, t *pb.Takeover) {
+	if h.Ouster == nil {
+		h.Ouster = &pb.Ouster{Run: h.Run, Tractor: m.oustedTractor(h)}
+	}
+	if run := m.live[h.Run]; run != nil {
+		m.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
+	}
+	m.vacate(h, t.To)
+}

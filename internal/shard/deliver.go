@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
+	q := queueOf(front)
+	if refused := cmp.Or(q.check(), checkParcels(q, front.Parcels)); refused != nil {
+		return refuse(refused)
+	}
+	receipt := &pb.Delivered{From: strings.Clone(q.from)}
+	taken := front.Parcels
+	if q.kind == toKey {
+		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
+		receipt.Verdicts = m.decideClaims(q, taken)
+	} else {
+		receipt.Destination = &pb.Delivered_To{To: strings.Clone(q.to)}
+		count, full := m.takeMessages(q, taken)
+		if count == 0 {
+			return refuse(full)
+		}
+		taken = taken[:count]
+	}
+	last := taken[len(taken)-1]
+	receipt.Position, receipt.Index = last.Position, last.Index
+	return &pb.Result{Delivered: receipt}
+}
+
+func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
+	if len(parcels) == 0 {
+		return invalid("there are no parcels")
+	}
+	var previous place
+	for _, parcel := range parcels {
+		at := placeOf(parcel.Position, parcel.Index)
+		switch message := parcel.GetMessage(); {
+		case bytes.Compare(at, previous) <= 0:
+			return invalid("the parcels are out of order")
+		case q.kind == toKey:
+			refused = cmp.Or(refused, checkCommitmentID(cmp.Or(parcel.GetClaim(), parcel.GetUnclaim())))
+		case message == nil:
+			return invalid("a parcel for a subject must hold a message")
+		default:
+			refused = cmp.Or(refused, checkCommand(message.Command, message.Data))
+		}
+		previous = at
+	}
+	return refused
+}
+
+// takeMessages puts new messages in their receiver's inbox until it is full,
+// and says how many of the parcels it now has, or had.
+func (m *Machine) takeMessages(q queue, parcels []*pb.Parcel) (count int, full *tesselv1.Refusal) {
+	h, markKey := m.head(q.to), senderTable.of(q.to).last(q.from)
+	mark, _ := m.get(markKey)
+	before := h.LastSequence
+	for _, parcel := range parcels {
+		if at := placeOf(parcel.Position, parcel.Index); bytes.Compare(at, mark) > 0 {
+			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
+				From: q.from, Position: parcel.Position, Index: parcel.Index,
+				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
+			}}}
+			if full = checkInboxRoom(h, item); full != nil {
+				break
+			}
+			m.enqueue(h, item)
+			mark = at
+		}
+		count++
+	}
+	if h.LastSequence != before {
+		m.put(markKey, mark)
+		m.save(h)
+	}
+	return count, full
+}

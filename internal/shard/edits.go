@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// edit is a named row before and after a step. nil stands for no row.
+type edit[T any] struct {
+	name          string
+	before, after *T
+}
+
+// edits holds the rows that a step changes, in the order in which it first names them.
+type edits[T any] struct {
+	list   []*edit[T]
+	byName map[string]*edit[T]
+}
+
+// touch returns the edit of a row, which load reads the first time.
+func (e *edits[T]) touch(name string, load func() *T) *edit[T] {
+	if known := e.byName[name]; known != nil {
+		return known
+	}
+	if e.byName == nil {
+		e.byName = make(map[string]*edit[T])
+	}
+	row := load()
+	added := &edit[T]{name: name, before: row, after: row}
+	e.list, e.byName[name] = append(e.list, added), added
+	return added
+}
+
+// growth is how much the edits add to a total, given what each row counts for.
+func (e *edits[T]) growth(weigh func(*T) usage) (sum usage) {
+	for _, changed := range e.list {
+		before, after := weigh(changed.before), weigh(changed.after)
+		sum.items += after.items - before.items
+		sum.bytes += after.bytes - before.bytes
+	}
+	return sum
+}
+
+// usage is an amount of something that a subject has waiting.
+type usage struct{ items, bytes int64 }
+
+func (u usage) exceeds(now, limit usage) bool {
+	return u.items > 0 && now.items+u.items > limit.items || u.bytes > 0 && now.bytes+u.bytes > limit.bytes
+}
+
+// checkRoom refuses growth that would pass a limit.
+func checkRoom(what string, now, growth, limit usage) *tesselv1.Refusal {
+	if !growth.exceeds(now, limit) {
+		return nil
+	}
+	code := refusal.Overloaded
+	if growth.exceeds(usage{}, limit) {
+		code = refusal.TooLarge
+	}
+	return refusal.New(code, "a subject may have %d %s, of %d bytes in all", limit.items, what, limit.bytes)
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"strings"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// head is a subject's row and the end of its journal.
+type head struct {
+	*pb.SubjectRow
+	subject  string
+	position uint64
+	hash     chain.Hash
+	// What the indexes say of the subject, so that save writes only changes.
+	indexedRun     uint64
+	indexedPending bool
+}
+
+const headOverhead = 420
+
+// head returns a subject's head, which is at position 0 if it does not exist.
+func (v *view) head(subject string) *head {
+	if h, found := v.heads.get(subject); found {
+		return h
+	}
+	h := &head{SubjectRow: v.subjectRow(subject), subject: strings.Clone(subject)}
+	h.indexedRun, h.indexedPending = h.Run, h.pending()
+	if h.Epoch == 0 {
+		h.hash = chain.Origin(subject)
+	} else {
+		var err error
+		h.position, h.hash, err = v.tables.Head(subject)
+		must(err)
+		if h.position == 0 {
+			damaged("%q has an epoch but no journal", subject)
+		}
+	}
+	v.heads.add(h.subject, h)
+	return h
+}
+
+func (v *view) subjectRow(subject string) *pb.SubjectRow {
+	if row := read[pb.SubjectRow](v, subjectTable.key().last(subject)); row != nil {
+		return row
+	}
+	return new(pb.SubjectRow)
+}
+
+// pending reports whether the subject has work for a holder.
+func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 }
+
+// save stores a head's row and brings the indexes into line with it.
+func (m *Machine) save(h *head) {
+	m.write(subjectTable.key().last(h.subject), h.SubjectRow)
+	moved, pending := h.Run != h.indexedRun, h.pending()
+	if moved && h.indexedRun != 0 {
+		m.remove(heldTable.key().number(h.indexedRun).last(h.subject))
+	}
+	if moved && h.Run != 0 {
+		m.put(heldTable.key().number(h.Run).last(h.subject), nil)
+	}
+	switch {
+	case pending && (moved || !h.indexedPending):
+		m.put(pendingTable.key().last(h.subject), encodeNumber(h.Run))
+	case !pending && h.indexedPending:
+		m.remove(pendingTable.key().last(h.subject))
+	}
+	h.indexedRun, h.indexedPending = h.Run, pending
+}
+
+// stir tells the caller of Apply that a subject needs its holder, or a new one.
+func (m *Machine) stir(subject string) {
+	if stirred := m.applied.Stirred; len(stirred) == 0 || stirred[len(stirred)-1] != subject {
+		m.applied.Stirred = append(stirred, subject)
+	}
+}
+
+// links visits a journal from after a position to its head.
+func (v *view) links(h *head, after uint64, visit func(Link) bool) {
+	if after >= h.position {
+		return
+	}
+	more := true
+	must(v.tables.Links(h.subject, after, func(link Link) bool {
+		if link.Position != after+1 {
+			return false
+		}
+		after++
+		more = visit(link) && after < h.position
+		return more
+	}))
+	if more {
+		damaged("%q lacks entry %d", h.subject, after+1)
+	}
+}
+
+// hashAt returns the hash at a position that is not past the head.
+func (v *view) hashAt(h *head, position uint64) (hash chain.Hash) {
+	switch position {
+	case h.position:
+		return h.hash
+	case 0:
+		return chain.Origin(h.subject)
+	}
+	v.links(h, position-1, func(link Link) bool {
+		hash = link.Hash
+		return false
+	})
+	return hash
+}
+
+// hasHash reports whether the journal reaches a position, and has this hash there.
+func (v *view) hasHash(h *head, position uint64, hash []byte) bool {
+	return position <= h.position && len(hash) == len(h.hash) && v.hashAt(h, position) == chain.Hash(hash)
+}

@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+func inboxKey(subject string, sequence uint64) rowKey { return inboxTable.of(subject).number(sequence) }
+
+// topic is what an inbox item is about. An inbox holds one item for each topic,
+// which is what keeps repeats from filling it.
+type topic = rowKey
+
+func aboutRequest(id *tesselv1.RequestID) topic { return topic{'q'}.number(id.Sequence).last(id.Name) }
+func aboutRuling(commitment string) topic       { return topic{'r'}.last(commitment) }
+
+func aboutReport(outcome byte, commitment string, release *tesselv1.Release) topic {
+	return topic{outcome}.number(release.Position).last(commitment)
+}
+
+func aboutUnstarted(c *tesselv1.Commitment) topic { return aboutReport('u', c.Id, c.Release) }
+
+// about returns nil for the items that something else keeps from repeating.
+func about(item *tesselv1.InboxItem) topic {
+	switch item := item.Item.(type) {
+	case *tesselv1.InboxItem_Request:
+		return aboutRequest(item.Request.Id)
+	case *tesselv1.InboxItem_Ruling:
+		return aboutRuling(item.Ruling.Commitment)
+	case *tesselv1.InboxItem_Cancel:
+		return topic{'c'}.last(item.Cancel.Commitment)
+	case *tesselv1.InboxItem_RunEnded:
+		return topic{'e'}.number(item.RunEnded.Run)
+	case *tesselv1.InboxItem_Report:
+		outcome := byte('?')
+		if item.Report.GetUnstarted() {
+			outcome = 'u'
+		} else if item.Report.GetSettled() != nil {
+			outcome = 's'
+		}
+		return aboutReport(outcome, item.Report.Commitment, item.Report.Release)
+	default:
+		return nil
+	}
+}
+
+func waitingKey(subject string, t topic) rowKey { return append(waitingTable.of(subject), t...) }
+
+// waiting returns the inbox item on a topic, or nil.
+func (v *view) waiting(h *head, t topic) *tesselv1.InboxItem {
+	if h.InboxItems == 0 {
+		return nil
+	}
+	sequence, found := v.get(waitingKey(h.subject, t))
+	if !found {
+		return nil
+	}
+	return read[tesselv1.InboxItem](v, inboxKey(h.subject, decodeNumber(sequence)))
+}
+
+// weighItem is what an item counts for against the inbox's limit.
+func weighItem(item *tesselv1.InboxItem) usage {
+	if size := item.GetRequest().SizeVT() + item.GetMessage().SizeVT(); size > 0 {
+		return usage{1, int64(size)}
+	}
+	return usage{}
+}
+
+func checkInboxRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
+	if weighItem(item).exceeds(usage{h.MailItems, h.MailBytes}, usage{limits.InboxItems, limits.InboxBytes}) {
+		return refusal.New(refusal.InboxFull, "the inbox of %s holds %d requests and messages, of %d bytes", h.subject, h.MailItems, h.MailBytes)
+	}
+	return nil
+}
+
+// enqueue gives an item its sequence and stores it. The caller saves the head.
+func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
+	h.LastSequence++
+	item.Sequence = h.LastSequence
+	m.write(inboxKey(h.subject, item.Sequence), item)
+	if t := about(item); t != nil {
+		m.put(waitingKey(h.subject, t), encodeNumber(item.Sequence))
+	}
+	weight := weighItem(item)
+	h.InboxItems++
+	h.MailItems += weight.items
+	h.MailBytes += weight.bytes
+	m.stir(h.subject)
+}
+
+// enqueueOnce is enqueue, unless an item on the same topic is waiting.
+func (m *Machine) enqueueOnce(h *head, item *tesselv1.InboxItem) {
+	if m.waiting(h, about(item)) == nil {
+		m.enqueue(h, item)
+	}
+}
+
+func (m *Machine) dequeue(h *head, item *tesselv1.InboxItem) {
+	m.remove(inboxKey(h.subject, item.Sequence))
+	if t := about(item); t != nil {
+		m.remove(waitingKey(h.subject, t))
+	}
+	weight := weighItem(item)
+	h.InboxItems--
+	h.MailItems -= weight.items
+	h.MailBytes -= weight.bytes
+	// The floor spares scans the deleted rows of items that were taken.
+	if h.InboxItems == 0 {
+		h.InboxFloor = h.LastSequence
+	} else if item.Sequence == h.InboxFloor+1 {
+		m.scan(inboxKey(h.subject, item.Sequence), inboxTable.of(h.subject).end(), func(key, _ []byte) bool {
+			h.InboxFloor = decodeNumber(key[len(key)-numberBytes:]) - 1
+			return false
+		})
+	}
+}
+
+func (m *Machine) draftTake(d *draft) *tesselv1.Refusal {
+	if d.entry.Takes == 0 {
+		return nil
+	}
+	d.taken = read[tesselv1.InboxItem](m.view, inboxKey(d.head.subject, d.entry.Takes))
+	if d.taken == nil {
+		return wrongState("the inbox of %s has no item %d", d.head.subject, d.entry.Takes)
+	}
+	if queued := d.taken.GetRequest(); queued != nil && !answers(d.entry.Request, d.head.subject, queued) {
+		return wrongState("a step that takes request %q must record it as handled", queued.Id.Name)
+	}
+	return nil
+}
+
+// inbox returns the items after a sequence, as many as fit in a page.
+func (v *view) inbox(h *head, after uint64, room page) *pb.Inbox {
+	inbox := new(pb.Inbox)
+	if h.InboxItems == 0 || after >= h.LastSequence {
+		return inbox
+	}
+	v.scan(inboxKey(h.subject, max(after, h.InboxFloor)+1), inboxTable.of(h.subject).end(), func(_, value []byte) bool {
+		if inbox.More = !room.fits(len(value)); !inbox.More {
+			inbox.Items = append(inbox.Items, decode[tesselv1.InboxItem](value))
+		}
+		return !inbox.More
+	})
+	return inbox
+}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// table is the first byte of a row's key. In the layouts below, text ends with
+// a zero byte unless it comes last, and a number is 8 bytes, big-endian.
+type table byte
+
+const (
+	clockTable table = 'T' // → the shard's clock
+
+	liveRunTable  table = 'L' // run → RunRow
+	endedRunTable table = 'E' // run → RunRow
+	heldTable     table = 'H' // run, subject →
+	releaseTable  table = 'R' // run, subject, commitment id →
+
+	subjectTable  table = 's' // subject → SubjectRow
+	pendingTable  table = 'p' // subject → the run in its SubjectRow
+	snapshotTable table = 'z' // subject, position → Snapshot
+
+	commitmentTable table = 'c' // subject, id → CommitmentRow
+	openedTable     table = 'o' // subject, ordinal → id
+	unsettledTable  table = 'u' // subject, ordinal → id
+
+	inboxTable   table = 'i' // subject, sequence → InboxItem
+	waitingTable table = 'w' // subject, what an item is about → sequence
+	senderTable  table = 'f' // subject, sender → the last parcel taken
+
+	queueTable  table = 'q' // subject, destination → the first parcel
+	parcelTable table = 'x' // subject, destination, position, index → Parcel
+
+	ownerTable  table = 'k' // key → KeyVerdict that names its holder
+	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict
+
+	timerTable table = 't' // subject, name → SetTimer
+	dueTable   table = 'D' // time, subject, alarm, name or id → the timer's set_at
+
+	requestTable table = 'r' // generation, subject (empty for a lane), sequence, name → RequestRow
+)
+
+// rowKey is a key, or the start of one. Like append, its methods may reuse its memory.
+type rowKey []byte
+
+const numberBytes = 8
+
+func (t table) key() rowKey { return append(make(rowKey, 0, 96), byte(t)) }
+
+// of starts the keys of one subject's rows.
+func (t table) of(subject string) rowKey { return t.key().text(subject) }
+
+func (k rowKey) text(s string) rowKey   { return append(append(k, s...), 0) }
+func (k rowKey) last(s string) rowKey   { return append(k, s...) }
+func (k rowKey) tag(b byte) rowKey      { return append(k, b) }
+func (k rowKey) number(n uint64) rowKey { return binary.BigEndian.AppendUint64(k, n) }
+
+// next is the first key after k.
+func (k rowKey) next() rowKey { return append(slices.Clone(k), 0) }
+
+// end is the first key after all that start with k.
+func (k rowKey) end() rowKey {
+	end := slices.Clone(k)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+func cutText(b []byte) (string, []byte) {
+	text, rest, _ := bytes.Cut(b, []byte{0})
+	return string(text), rest
+}
+
+func cutNumber(b []byte) (uint64, []byte) {
+	if len(b) < numberBytes {
+		damaged("a number is cut short")
+	}
+	return binary.BigEndian.Uint64(b), b[numberBytes:]
+}
+
+func encodeNumber(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+func decodeNumber(b []byte) uint64 {
+	n, _ := cutNumber(b)
+	return n
+}

@@ -1,0 +1,216 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// The front of a queue, and all the fronts of one call of Outgoing, end at these sizes.
+const (
+	frontItems    = 256
+	frontBytes    = 256 << 10
+	outgoingBytes = 16 << 20
+)
+
+const (
+	toSubject = 's'
+	toKey     = 'k'
+)
+
+// queue names one of a subject's outgoing queues.
+type queue struct {
+	from string
+	kind byte
+	to   string
+}
+
+// addressed is a Parcels or a Delivered.
+type addressed interface {
+	GetFrom() string
+	GetTo() string
+	GetKey() string
+}
+
+func queueOf(a addressed) queue {
+	if a.GetKey() != "" {
+		return queue{a.GetFrom(), toKey, a.GetKey()}
+	}
+	return queue{a.GetFrom(), toSubject, a.GetTo()}
+}
+
+func (q queue) check() *tesselv1.Refusal {
+	if q.kind == toKey {
+		return cmp.Or(checkSubject(q.from), checkID("the key", q.to))
+	}
+	return cmp.Or(checkSubject(q.from), checkSubject(q.to))
+}
+
+func (q queue) key(t table) rowKey { return t.of(q.from).tag(q.kind).text(q.to) }
+
+func (q queue) parcelKey(at place) rowKey { return append(q.key(parcelTable), at...) }
+
+// place is where a parcel stands in its sender's journal. Places sort as bytes.
+type place = rowKey
+
+func placeOf(position uint64, index uint32) place {
+	return place{}.number(position).number(uint64(index))
+}
+
+type outgoing struct {
+	queue  queue
+	parcel *pb.Parcel
+}
+
+func (d *draft) send(kind byte, to string, index int, parcel *pb.Parcel) {
+	parcel.Position, parcel.Index = d.entry.Position, uint32(index)
+	d.parcels = append(d.parcels, outgoing{queue{d.head.subject, kind, to}, parcel})
+}
+
+func (d *draft) draftMessages() {
+	for i, message := range d.entry.Messages {
+		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}})
+	}
+}
+
+func (d *draft) checkOutboxRoom() *tesselv1.Refusal {
+	if d.byTractor {
+		return nil
+	}
+	var growth usage
+	for _, out := range d.parcels {
+		// There is at most one unclaim for each claim, and a cancellation must not wait.
+		if out.parcel.GetUnclaim() == "" {
+			growth.items++
+			growth.bytes += int64(out.parcel.SizeVT())
+		}
+	}
+	return checkRoom("undelivered messages and claims", usage{d.head.OutboxItems, d.head.OutboxBytes},
+		growth, usage{limits.OutboxItems, limits.OutboxBytes})
+}
+
+func (m *Machine) commitParcels(d *draft) {
+	for _, out := range d.parcels {
+		at := placeOf(out.parcel.Position, out.parcel.Index)
+		m.write(out.queue.parcelKey(at), out.parcel)
+		if _, found := m.get(out.queue.key(queueTable)); !found {
+			m.put(out.queue.key(queueTable), at)
+		}
+		d.head.OutboxItems++
+		d.head.OutboxBytes += int64(out.parcel.SizeVT())
+		m.applied.Outgoing = true
+	}
+}
+
+// parcels visits a queue from its first parcel.
+func (v *view) parcels(q queue, first place, visit func(*pb.Parcel) bool) {
+	v.scan(q.parcelKey(first), q.key(parcelTable).end(), func(_, value []byte) bool { return visit(decode[pb.Parcel](value)) })
+}
+
+// Outgoing returns the front of each queue that is not empty, for at most limit
+// queues after the given one, or from the first if that is nil. It stops early
+// once they are large, so only an empty list means that there are no more.
+func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels, err error) {
+	from := queueTable.key()
+	if after != nil {
+		from = queueOf(after).key(queueTable).next()
+	}
+	err = guard(func() {
+		v, size := &view{tables: tables}, 0
+		v.scan(from, queueTable.key().end(), func(key, first []byte) bool {
+			if len(fronts) >= limit || size >= outgoingBytes {
+				return false
+			}
+			sender, rest := cutText(key[1:])
+			to, _ := cutText(rest[1:])
+			front := v.front(queue{sender, rest[0], to}, first)
+			fronts, size = append(fronts, front), size+front.SizeVT()
+			return true
+		})
+	})
+	return fronts, err
+}
+
+func (v *view) front(q queue, first place) *pb.Parcels {
+	front := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}}
+	if q.kind == toKey {
+		front.Destination = &pb.Parcels_Key{Key: q.to}
+	}
+	room := page{items: frontItems, bytes: frontBytes}
+	v.parcels(q, first, func(parcel *pb.Parcel) bool {
+		return gather(&room, &front.Parcels, parcel)
+	})
+	return front
+}
+
+// delivered takes parcels off their queue. A verdict is posted as its claim
+// leaves, so it is posted once.
+func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
+	q, last := queueOf(d), placeOf(d.Position, d.Index)
+	if refused := q.check(); refused != nil {
+		return refused
+	}
+	if _, found := m.get(q.parcelKey(last)); !found {
+		return nil
+	}
+	first, _ := m.get(q.key(queueTable))
+	var taken []*pb.Parcel
+	var next place
+	m.parcels(q, first, func(parcel *pb.Parcel) bool {
+		if at := placeOf(parcel.Position, parcel.Index); bytes.Compare(at, last) > 0 {
+			next = at
+			return false
+		}
+		taken = append(taken, parcel)
+		return true
+	})
+	verdicts, refused := verdictsOn(taken, d.Verdicts)
+	if refused != nil {
+		return refused
+	}
+	h := m.head(q.from)
+	m.dropParcels(h, q, taken, next)
+	for _, verdict := range verdicts {
+		if isUnsettled(m.commitment(q.from, verdict.Commitment)) {
+			m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Verdict{Verdict: verdict}})
+		}
+	}
+	m.save(h)
+	return nil
+}
+
+// verdictsOn picks the verdict on each claim among some parcels.
+func verdictsOn(parcels []*pb.Parcel, given []*tesselv1.KeyVerdict) (verdicts []*tesselv1.KeyVerdict, _ *tesselv1.Refusal) {
+	for _, parcel := range parcels {
+		id := parcel.GetClaim()
+		if id == "" {
+			continue
+		}
+		i := slices.IndexFunc(given, func(v *tesselv1.KeyVerdict) bool { return v.Commitment == id })
+		if i < 0 {
+			return nil, invalid("the claim of commitment %s has no verdict", id)
+		}
+		if refused := cmp.Or(checkText("the key's holder", given[i].HolderSubject, limits.SubjectBytes), checkName("the key's holder", given[i].HolderCommitment)); refused != nil {
+			return nil, refused
+		}
+		verdicts = append(verdicts, given[i])
+	}
+	return verdicts, nil
+}
+
+func (m *Machine) dropParcels(h *head, q queue, parcels []*pb.Parcel, next place) {
+	for _, parcel := range parcels {
+		m.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
+		h.OutboxItems--
+		h.OutboxBytes -= int64(parcel.SizeVT())
+	}
+	if next == nil {
+		m.remove(q.key(queueTable))
+	} else {
+		m.put(q.key(queueTable), next)
+	}
+}

@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+func (m *Machine) post(p *pb.Post) *pb.Result {
+	if p.Item.GetRequest() != nil {
+		return m.postRequest(p.Subject, p.Item)
+	}
+	id, refused := checkNote(p.Item)
+	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id)); refused != nil {
+		return refuse(refused)
+	}
+	h, row := m.head(p.Subject), m.commitment(p.Subject, id)
+	if row == nil {
+		return refuse(noCommitment(p.Subject, id))
+	}
+	var news bool
+	switch item := p.Item.Item.(type) {
+	case *tesselv1.InboxItem_Report:
+		news, refused = judgeReport(row.Commitment, item.Report)
+	case *tesselv1.InboxItem_Ruling:
+		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
+		news, refused = judgeRuling(shown(row), item.Ruling, m.waiting(h, aboutRuling(id)).GetRuling())
+	default:
+		news, refused = judgeWish(row.Commitment)
+	}
+	if news {
+		m.enqueueOnce(h, p.Item)
+		m.save(h)
+	}
+	return refuse(refused)
+}
+
+func noCommitment(subject, id string) *tesselv1.Refusal {
+	return refusal.New(refusal.NotFound, "%s has no commitment %q", subject, id)
+}
+
+// checkNote checks the form of a report, ruling or wish, and says which commitment it is on.
+func checkNote(item *tesselv1.InboxItem) (string, *tesselv1.Refusal) {
+	switch item := item.GetItem().(type) {
+	case *tesselv1.InboxItem_Report:
+		return item.Report.Commitment, checkReport(item.Report)
+	case *tesselv1.InboxItem_Ruling:
+		if item.Ruling.Settlement.GetBy() == "" {
+			return "", invalid("a ruling must say who made it")
+		}
+		return item.Ruling.Commitment, checkSettlement(item.Ruling.Settlement)
+	case *tesselv1.InboxItem_Cancel:
+		return item.Cancel.Commitment, cmp.Or(checkName("who cancels it", item.Cancel.By), checkReason(item.Cancel.Reason))
+	default:
+		return "", invalid("only a request, report, ruling or wish to cancel can be posted")
+	}
+}
+
+func checkReport(report *tesselv1.Report) *tesselv1.Refusal {
+	switch outcome := report.Outcome.(type) {
+	case *tesselv1.Report_Settled:
+		if basis := outcome.Settled.Basis; basis != tesselv1.Basis_REPORT && basis != tesselv1.Basis_UNSTARTED {
+			return invalid("a report cannot have the basis %s", basis)
+		}
+		return checkSettlement(outcome.Settled)
+	case *tesselv1.Report_Unknown:
+		return checkReason(outcome.Unknown)
+	}
+	if !report.GetUnstarted() {
+		return invalid("the report has no outcome")
+	}
+	return nil
+}
+
+// judgeReport says whether a report tells the holder anything new.
+func judgeReport(c *tesselv1.Commitment, report *tesselv1.Report) (bool, *tesselv1.Refusal) {
+	if !sameRelease(c.Release, report.Release) {
+		return false, wrongState("commitment %s is not under the release that the report names", c.Id)
+	}
+	ending := report.GetSettled().GetState()
+	if report.GetUnstarted() {
+		ending = tesselv1.CommitmentState_CANCELLED
+	}
+	switch {
+	case !ending.Settled():
+		return c.State == tesselv1.CommitmentState_OPEN, nil
+	case c.State.Settled():
+		return c.Settlement.Basis == tesselv1.Basis_RULING && c.Contradiction == nil && ending != c.State, nil
+	default:
+		return true, nil
+	}
+}
+
+// judgeRuling says whether a ruling is new. pending is one that waits in the inbox, or nil.
+func judgeRuling(c *tesselv1.Commitment, ruling, pending *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
+	state := ruling.Settlement.State
+	switch {
+	case c.Settlement.GetBasis() == tesselv1.Basis_RULING && c.State == state:
+		return false, nil
+	case c.State != tesselv1.CommitmentState_IN_DOUBT:
+		return false, wrongState("commitment %s is %s, and only one in doubt can be ruled on", c.Id, c.State)
+	case pending != nil && pending.Settlement.State != state:
+		return false, wrongState("%s has ruled commitment %s %s already", pending.Settlement.By, c.Id, pending.Settlement.State)
+	default:
+		return true, nil
+	}
+}
+
+// judgeWish says whether a wish to cancel is new.
+func judgeWish(c *tesselv1.Commitment) (bool, *tesselv1.Refusal) {
+	switch {
+	case !c.State.Settled():
+		return !c.CancelRequested, nil
+	case c.State == tesselv1.CommitmentState_CANCELLED && (c.CancelRequested || c.Settlement.Basis == tesselv1.Basis_UNSTARTED):
+		return false, nil
+	default:
+		return false, wrongState("commitment %s is %s, which is final", c.Id, c.State)
+	}
+}

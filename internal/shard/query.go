@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// A description's lists end at these lengths.
+const (
+	describedEntries = 10
+	describedItems   = 100
+)
+
+// Query answers a query. An error is a failure of the tables; a query that
+// cannot be answered gets a refusal as its answer.
+func Query(tables Reader, q *pb.Query) (answer *pb.Answer, err error) {
+	err = guard(func() { answer = newView(tables).answer(q) })
+	return answer, err
+}
+
+// Refused makes an answer of a refusal.
+func Refused(why *tesselv1.Refusal) *pb.Answer {
+	return &pb.Answer{Answer: &pb.Answer_Refusal{Refusal: why}}
+}
+
+func (v *view) answer(q *pb.Query) *pb.Answer {
+	switch q := q.GetQuery().(type) {
+	case *pb.Query_Describe:
+		return ask(v, q.Describe, v.describe)
+	case *pb.Query_Journal:
+		return ask(v, q.Journal, v.readJournal)
+	case *pb.Query_Outcome:
+		return ask(v, q.Outcome, v.getOutcome)
+	case *pb.Query_Commitment:
+		return ask(v, q.Commitment, v.getCommitment)
+	case *pb.Query_Load:
+		return ask(v, q.Load, v.load)
+	case *pb.Query_Inbox:
+		return ask(v, q.Inbox, v.readInbox)
+	case *pb.Query_Commitments:
+		return v.listCommitments(q.Commitments)
+	case *pb.Query_Held:
+		return v.listHeld(q.Held)
+	default:
+		return Refused(invalid("the query is empty or of an unknown kind"))
+	}
+}
+
+// ask answers a query about one subject.
+func ask[Q interface{ GetSubject() string }](v *view, q Q, answer func(*head, Q) *pb.Answer) *pb.Answer {
+	if refused := checkSubject(q.GetSubject()); refused != nil {
+		return Refused(refused)
+	}
+	return answer(v.head(q.GetSubject()), q)
+}
+
+func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
+	if h.position == 0 && h.InboxItems == 0 {
+		return Refused(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
+	}
+	now := v.authority(h.SubjectRow)
+	d := &tesselv1.Description{
+		Subject: h.subject, Epoch: now.Epoch, Holder: now.Holder.GetHost(), Run: now.Holder.GetId(), PinnedTo: now.PinnedTo,
+		Position: h.position, Hash: h.hash[:], Recent: v.recent(h),
+		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems),
+	}
+	share := page{items: describedItems, bytes: limits.PageBytes / 4}
+	d.Inbox = v.inbox(h, 0, share).Items
+	owes, timers := share, share
+	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, shown(row)) })
+	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
+	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
+}
+
+// recent returns the newest entries that fit in a page, oldest first.
+func (v *view) recent(h *head) (recent []*tesselv1.JournalEntry) {
+	last := v.entries(h, h.position-min(h.position, describedEntries), page{items: describedEntries, bytes: unbounded}, false)
+	room := pageOf(0)
+	for _, entry := range slices.Backward(last) {
+		if !gather(&room, &recent, entry) {
+			break
+		}
+	}
+	slices.Reverse(recent)
+	return recent
+}
+
+func (v *view) entries(h *head, after uint64, room page, raw bool) (entries []*tesselv1.JournalEntry) {
+	v.links(h, after, func(link Link) bool {
+		entry := &tesselv1.JournalEntry{Entry: decode[tesselv1.Entry](link.Entry), Hash: slices.Clone(link.Hash[:])}
+		if raw {
+			entry.Raw = slices.Clone(link.Entry)
+		}
+		return gather(&room, &entries, entry) && room.items > 0
+	})
+	return entries
+}
+
+func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
+	journal, after := &tesselv1.JournalPage{Head: h.position}, q.After
+	switch {
+	case q.FromHead:
+		after = h.position
+	case after > h.position:
+		return Refused(refusal.New(refusal.WrongCursor, "the cursor is at %d, past the head of %s at %d", after, h.subject, h.position))
+	case len(q.AfterHash) > 0 && !v.hasHash(h, after, q.AfterHash):
+		return Refused(refusal.New(refusal.WrongCursor, "entry %d of %s has another hash than the cursor's", after, h.subject))
+	case q.FromSnapshot:
+		journal.Snapshot = v.newestSnapshot(h, after, math.MaxUint64)
+		after = max(after, journal.Snapshot.GetPosition())
+	}
+	journal.Entries = v.entries(h, after, pageOf(q.Limit), q.Raw)
+	return &pb.Answer{Answer: &pb.Answer_Journal{Journal: journal}}
+}
+
+func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
+	if q.RequestId == "" {
+		return Refused(invalid("the request id is missing"))
+	}
+	known := v.remember(h, &tesselv1.RequestID{Name: q.RequestId, Sequence: q.Sequence})
+	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: v.outcome(h, known)}}
+}
+
+func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answer {
+	row := v.commitment(h.subject, q.Id)
+	if row == nil {
+		return Refused(noCommitment(h.subject, q.Id))
+	}
+	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: shown(row)}}
+}
+
+func (v *view) load(h *head, q *pb.Load) *pb.Answer {
+	image := &pb.Image{
+		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: h.hash[:], QuietMs: v.quiet(h),
+		Snapshot: v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64)),
+		Inbox:    v.inbox(h, 0, pageOf(0)),
+	}
+	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)
+	v.unsettled(h, func(row *pb.CommitmentRow) bool {
+		image.Commitments = append(image.Commitments, row.Commitment)
+		return true
+	})
+	v.timers(h, func(set *tesselv1.SetTimer) bool {
+		image.Timers = append(image.Timers, set)
+		return true
+	})
+	return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}
+}
+
+func (v *view) readInbox(h *head, q *pb.ReadInbox) *pb.Answer {
+	return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: v.inbox(h, q.After, pageOf(0))}}
+}

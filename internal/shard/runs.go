@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// Runs lists the runs that have not ended, by id. The list is never changed.
+func (m *Machine) Runs() []*pb.Run { return m.runs }
+
+func (m *Machine) loadRuns() {
+	m.live = make(map[uint64]*pb.RunRow)
+	m.scanUnder(liveRunTable.key(), func(id, row []byte) bool {
+		m.live[decodeNumber(id)] = decode[pb.RunRow](row)
+		return true
+	})
+	m.listRuns()
+}
+
+func (m *Machine) listRuns() {
+	m.runs = make([]*pb.Run, 0, len(m.live))
+	for _, id := range slices.Sorted(maps.Keys(m.live)) {
+		m.runs = append(m.runs, &pb.Run{Id: id, Host: m.live[id].Host})
+	}
+}
+
+// run returns what is known of a run, or nil.
+func (v *view) run(id uint64) *pb.RunRow {
+	if id == 0 {
+		return nil
+	}
+	run := v.live[id]
+	if v.live == nil {
+		run = read[pb.RunRow](v, liveRunTable.key().number(id))
+	}
+	if run == nil {
+		run = read[pb.RunRow](v, endedRunTable.key().number(id))
+	}
+	return run
+}
+
+func (m *Machine) register(id uint64, host *tesselv1.Host) {
+	if m.live[id] != nil {
+		return
+	}
+	run := &pb.RunRow{Host: host.CloneVT()}
+	run.Host.Name = strings.Clone(host.Name)
+	m.live[id] = run
+	m.write(liveRunTable.key().number(id), run)
+	m.listRuns()
+}
+
+func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
+	if refused := cmp.Or(checkRun(f.Run), checkReason(f.Reason)); refused != nil {
+		return refused
+	}
+	switch run := m.run(f.Run); {
+	case !run.GetEnded():
+		m.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped}, f.Reason)
+	case f.Stopped && !run.Stopped:
+		run.Stopped = true
+		m.write(endedRunTable.key().number(f.Run), run)
+	}
+	return nil
+}
+
+// endRun leaves the rows of the run's subjects alone: a subject whose run has
+// ended reads as vacant, so the cost does not depend on how many it held.
+func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
+	m.write(endedRunTable.key().number(id), run)
+	if m.live[id] == nil {
+		return
+	}
+	delete(m.live, id)
+	m.remove(liveRunTable.key().number(id))
+	m.listRuns()
+
+	var owing []string
+	m.scanUnder(releaseTable.key().number(id), func(rest, _ []byte) bool {
+		subject, _ := cutText(rest)
+		owing = append(owing, subject)
+		return true
+	})
+	for _, subject := range slices.Compact(owing) {
+		h := m.head(subject)
+		m.orphanReleases(h, id, run, reason, run.Stopped)
+		m.save(h)
+	}
+	m.scanUnder(pendingTable.key(), func(subject, holder []byte) bool {
+		if decodeNumber(holder) == id {
+			m.stir(string(subject))
+		}
+		return true
+	})
+}
+
+// orphanReleases puts in doubt what a run that has lost a subject may have
+// started, tells the next holder, and makes it wait out the run's lease.
+func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason string, stopped bool) {
+	reason = cmp.Or(reason, "the run that had the release ended")
+	found := false
+	for _, row := range m.releasesTo(id, h.subject) {
+		// A report that came in time has given the release back already, and a
+		// holder that is out of reach may have acted on it.
+		if row.Orphaned != "" || m.waiting(h, aboutUnstarted(row.Commitment)) != nil {
+			continue
+		}
+		found, row.Orphaned = true, reason
+		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
+	}
+	if !found {
+		return
+	}
+	m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
+	if !stopped {
+		lease := uint64(run.Host.GetLeaseMs())
+		drift := (lease + 99) / 100
+		h.Barriers = append(h.Barriers, &pb.Barrier{Run: id, UntilMs: m.clock + lease + drift})
+	}
+}
+
+// quiet is for how many milliseconds an earlier run may still start an action.
+func (v *view) quiet(h *head) (ms uint64) {
+	for _, barrier := range h.Barriers {
+		if v.stands(barrier) {
+			ms = max(ms, barrier.UntilMs-v.clock)
+		}
+	}
+	return ms
+}
+
+func (v *view) stands(barrier *pb.Barrier) bool {
+	return barrier.UntilMs > v.clock && !v.run(barrier.Run).GetStopped()
+}

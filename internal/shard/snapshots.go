@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+const keptSnapshots = 2
+
+func snapshotKey(subject string, position uint64) rowKey {
+	return snapshotTable.of(subject).number(position)
+}
+
+func (m *Machine) saveSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
+	snapshot := save.Snapshot
+	if refused := cmp.Or(checkSubject(save.Subject), checkSize("the snapshot", len(snapshot.GetData()), limits.SnapshotBytes)); refused != nil {
+		return refused
+	}
+	h := m.head(save.Subject)
+	switch {
+	case snapshot.GetPosition() == 0:
+		return invalid("a snapshot needs a position")
+	case snapshot.Checksum != chain.Checksum(snapshot.Data):
+		return invalid("the snapshot's data does not match its checksum")
+	case !m.hasHash(h, snapshot.Position, snapshot.Hash):
+		return wrongState("the snapshot does not match the journal of %s at %d", h.subject, snapshot.Position)
+	}
+	i, present := slices.BinarySearch(h.Snapshots, snapshot.Position)
+	if present {
+		if kept := m.soundSnapshot(h, snapshot.Position); kept != nil && kept.Version >= snapshot.Version {
+			return nil
+		}
+	} else {
+		if len(h.Snapshots)-i >= keptSnapshots {
+			return nil
+		}
+		h.Snapshots = slices.Insert(h.Snapshots, i, snapshot.Position)
+	}
+	m.write(snapshotKey(h.subject, snapshot.Position), snapshot)
+	if len(h.Snapshots) > keptSnapshots {
+		m.remove(snapshotKey(h.subject, h.Snapshots[0]))
+		h.Snapshots = slices.Delete(h.Snapshots, 0, 1)
+	}
+	m.save(h)
+	return nil
+}
+
+// newestSnapshot returns the last sound snapshot between two positions, both left out, or nil.
+func (v *view) newestSnapshot(h *head, after, before uint64) *tesselv1.Snapshot {
+	for _, position := range slices.Backward(h.Snapshots) {
+		if position <= after || position >= before {
+			continue
+		}
+		if snapshot := v.soundSnapshot(h, position); snapshot != nil {
+			return snapshot
+		}
+	}
+	return nil
+}
+
+// soundSnapshot returns nil for a damaged snapshot, which is only a cache of the journal.
+func (v *view) soundSnapshot(h *head, position uint64) *tesselv1.Snapshot {
+	value, _ := v.get(snapshotKey(h.subject, position))
+	snapshot := new(tesselv1.Snapshot)
+	if snapshot.UnmarshalVTUnsafe(value) == nil && snapshot.Position == position &&
+		snapshot.Checksum == chain.Checksum(snapshot.Data) && v.hasHash(h, position, snapshot.Hash) {
+		return snapshot
+	}
+	return nil
+}

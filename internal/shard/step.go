@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// draft is a step that is being checked. It gathers what the step would
+// change, and nothing is written until all of it has passed.
+type draft struct {
+	head  *head
+	entry *tesselv1.Entry
+	// A tractor cannot know what reached the shard while it was away.
+	byTractor bool
+	// rebooted is the run that this step ends by beginning, or 0.
+	rebooted    uint64
+	taken       *tesselv1.InboxItem
+	request     memory
+	commitments edits[pb.CommitmentRow]
+	timers      edits[tesselv1.SetTimer]
+	parcels     []outgoing
+}
+
+func (m *Machine) step(step *pb.Step) *pb.Result {
+	entry, refused := decodeStep(step)
+	if refused != nil {
+		return refuse(refused)
+	}
+	h := m.head(step.Subject)
+	previous := chain.Hash(step.PreviousHash)
+	link := Link{Position: entry.Position, Hash: chain.Next(previous, step.Entry), Entry: step.Entry}
+	if link.Position <= h.position && m.hashAt(h, link.Position) == link.Hash {
+		return m.accept(h, entry)
+	}
+	if denied := m.checkWriter(h, entry); denied != nil {
+		return denied
+	}
+	if link.Position != h.position+1 || previous != h.hash {
+		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
+	}
+	d := draft{head: h, entry: entry, byTractor: isTractor(m.live[entry.Run].GetHost())}
+	if entry.Begin != nil {
+		d.byTractor = isTractor(entry.Begin.Host)
+		if m.live[h.Run] != nil {
+			d.rebooted = h.Run
+		}
+	}
+	if denied := m.check(&d); denied != nil {
+		return denied
+	}
+	m.commit(&d, link)
+	return m.accept(h, entry)
+}
+
+func brokenChain(format string, args ...any) *pb.Result {
+	return &pb.Result{Verdict: pb.Verdict_BROKEN_CHAIN, Refusal: refusal.New(refusal.WrongPosition, format, args...)}
+}
+
+func (m *Machine) accept(h *head, entry *tesselv1.Entry) *pb.Result {
+	if entry.Begin == nil {
+		return nil
+	}
+	if quiet := m.quiet(h); quiet > 0 {
+		return &pb.Result{QuietMs: quiet}
+	}
+	return nil
+}
+
+func (m *Machine) check(d *draft) *pb.Result {
+	if refused := m.draftTake(d); refused != nil {
+		return refuse(refused)
+	}
+	if duplicate := m.draftRequest(d); duplicate != nil {
+		return duplicate
+	}
+	if onlyRecords(d.entry) {
+		return nil
+	}
+	if refused := m.draftCommitments(d); refused != nil {
+		return refuse(refused)
+	}
+	m.draftTimers(d)
+	d.draftMessages()
+	return refuse(cmp.Or(d.checkUnsettledRoom(), d.checkTimerRoom(), d.checkOutboxRoom()))
+}
+
+// onlyRecords reports whether an entry leaves its subject's row as it is.
+func onlyRecords(e *tesselv1.Entry) bool {
+	return e.Begin == nil && e.HandOver == nil && e.Takes == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+}
+
+func (m *Machine) commit(d *draft, link Link) {
+	h, entry := d.head, d.entry
+	must(m.out.Append(h.subject, link))
+	h.position, h.hash = link.Position, link.Hash
+	m.applied.Appended = append(m.applied.Appended, h.subject)
+	m.commitRequest(d)
+	if onlyRecords(entry) {
+		return
+	}
+	if d.taken != nil {
+		m.dequeue(h, d.taken)
+	}
+	m.commitCommitments(d)
+	m.commitTimers(d)
+	m.commitParcels(d)
+	// After the commitments, since a reboot changes the rows that were drafted.
+	if entry.Begin != nil {
+		m.begin(h, entry)
+	}
+	if entry.HandOver != nil {
+		m.vacate(h, entry.HandOver.To)
+	}
+	m.save(h)
+}
+
+func decodeStep(step *pb.Step) (*tesselv1.Entry, *tesselv1.Refusal) {
+	if refused := cmp.Or(checkSubject(step.Subject), checkSize("the entry", len(step.Entry), limits.EntryBytes)); refused != nil {
+		return nil, refused
+	}
+	if len(step.PreviousHash) != len(chain.Hash{}) {
+		return nil, invalid("the previous hash has %d bytes", len(step.PreviousHash))
+	}
+	entry := new(tesselv1.Entry)
+	if err := entry.UnmarshalVTUnsafe(step.Entry); err != nil {
+		return nil, invalid("the entry cannot be decoded: %v", err)
+	}
+	return entry, checkEntry(entry)
+}

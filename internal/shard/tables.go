@@ -1,0 +1,53 @@
+package shard
+
+import "github.com/tessel-freight/tessel/internal/chain"
+
+// RowReader reads a sorted map of bytes.
+type RowReader interface {
+	// Get returns a value that the caller may keep.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan visits the rows from one key up to another, which is left out, until
+	// visit returns false. visit may read but not write, and keeps neither argument.
+	Scan(from, to []byte, visit func(key, value []byte) bool) error
+}
+
+// RowWriter changes a sorted map of bytes. It copies its arguments.
+type RowWriter interface {
+	Put(key, value []byte) error
+	Delete(key []byte) error
+	DeleteRange(from, to []byte) error
+}
+
+// Link is a journal entry as it was saved.
+type Link struct {
+	Position uint64
+	Hash     chain.Hash
+	Entry    []byte
+}
+
+// JournalReader reads subjects' journals.
+type JournalReader interface {
+	// Head returns the position and hash of the last entry, or position 0.
+	Head(subject string) (uint64, chain.Hash, error)
+	// Links visits the entries after a position, in order, until visit returns
+	// false. visit does not keep the entry's bytes.
+	Links(subject string, after uint64, visit func(Link) bool) error
+}
+
+// JournalWriter extends subjects' journals. It copies its arguments.
+type JournalWriter interface {
+	Append(subject string, link Link) error
+}
+
+// Reader is a shard's state at one moment.
+type Reader interface {
+	RowReader
+	JournalReader
+}
+
+// Tables is a shard's state while it changes. Reads see earlier writes.
+type Tables interface {
+	Reader
+	RowWriter
+	JournalWriter
+}

@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+)
+
+// An alarm is a timer or a deadline that has not fired.
+const (
+	timerAlarm    = 't'
+	deadlineAlarm = 'd'
+)
+
+// alarmsPerBatch keeps a backlog of alarms from holding up the log.
+const alarmsPerBatch = 512
+
+const (
+	earliest = math.MinInt64
+	never    = math.MaxInt64
+)
+
+// dueBound is a time before which no alarm is due.
+type dueBound struct {
+	unixMS int64
+	// loose says that the alarm at that time may be gone.
+	loose bool
+}
+
+// NextDue returns the time of the first timer or deadline that has not fired.
+func (m *Machine) NextDue() (unixMS int64, ok bool) {
+	if m.due.unixMS == never {
+		return 0, false
+	}
+	return m.due.unixMS, true
+}
+
+// signBit, flipped, makes times before 1970 sort first.
+const signBit = 1 << 63
+
+func dueKey(unixMS int64) rowKey { return dueTable.key().number(uint64(unixMS) ^ signBit) }
+func dueTime(key []byte) int64   { return int64(decodeNumber(key[1:]) ^ signBit) }
+
+// alarmKey returns nil if there is no time. It rounds up, so that nothing fires early.
+func alarmKey(at *timestamppb.Timestamp, subject string, alarm byte, name string) rowKey {
+	if at == nil {
+		return nil
+	}
+	return dueKey(at.Seconds*1000 + (int64(at.Nanos)+999_999)/1_000_000).text(subject).tag(alarm).last(name)
+}
+
+// moveAlarm replaces one alarm by another. Either may be nil.
+func (m *Machine) moveAlarm(before, after rowKey, setAt uint64) {
+	if string(before) == string(after) {
+		return
+	}
+	m.reindex(before, after, encodeNumber(setAt))
+	if before != nil && dueTime(before) == m.due.unixMS {
+		m.due.loose = true
+	}
+	if after != nil {
+		m.due.unixMS = min(m.due.unixMS, dueTime(after))
+	}
+}
+
+func (m *Machine) tightenDue() {
+	if !m.due.loose {
+		return
+	}
+	from := dueKey(m.due.unixMS)
+	m.due = dueBound{unixMS: never}
+	m.scan(from, dueTable.key().end(), func(key, _ []byte) bool {
+		m.due.unixMS = dueTime(key)
+		return false
+	})
+}
+
+func (m *Machine) fireDue(wallUnixMS int64) {
+	if m.due.unixMS > wallUnixMS {
+		return
+	}
+	var keys []rowKey
+	var setAt []uint64
+	m.scan(dueKey(m.due.unixMS), dueKey(wallUnixMS).end(), func(key, value []byte) bool {
+		keys, setAt = append(keys, slices.Clone(key)), append(setAt, decodeNumber(value))
+		return len(keys) < alarmsPerBatch
+	})
+	for i, key := range keys {
+		m.fire(key, setAt[i])
+		m.due = dueBound{unixMS: dueTime(key), loose: true}
+	}
+}
+
+func (m *Machine) fire(key rowKey, setAt uint64) {
+	m.remove(key)
+	subject, rest := cutText(key[1+numberBytes:])
+	alarm, name := rest[0], string(rest[1:])
+	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
+	if alarm == timerAlarm {
+		item.Item = &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}
+	}
+	h := m.head(subject)
+	m.enqueue(h, item)
+	m.save(h)
+}
+
+func timerKey(subject, name string) rowKey { return timerTable.of(subject).last(name) }
+
+// timers visits a subject's timers by name.
+func (v *view) timers(h *head, visit func(*tesselv1.SetTimer) bool) {
+	if h.TimerItems > 0 {
+		v.scanUnder(timerTable.of(h.subject), func(_, value []byte) bool { return visit(decode[tesselv1.SetTimer](value)) })
+	}
+}
+
+func (m *Machine) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {
+	return d.timers.touch(name, func() *tesselv1.SetTimer {
+		return read[tesselv1.SetTimer](m.view, timerKey(d.head.subject, name))
+	})
+}
+
+func (m *Machine) draftTimers(d *draft) {
+	if fired := d.taken.GetTimer(); fired != nil {
+		if e := m.editTimer(d, fired.Name); e.after.GetSetAt() == fired.SetAt {
+			e.after = nil
+		}
+	}
+	for _, timer := range d.entry.Timers {
+		e := m.editTimer(d, timer.Name)
+		e.after = nil
+		if timer.Due != nil {
+			e.after = &tesselv1.SetTimer{Timer: timer, SetAt: d.entry.Position}
+		}
+	}
+}
+
+func weighTimer(set *tesselv1.SetTimer) usage {
+	if set == nil {
+		return usage{}
+	}
+	return usage{1, int64(set.Timer.SizeVT())}
+}
+
+func (d *draft) checkTimerRoom() *tesselv1.Refusal {
+	return checkRoom("timers", usage{d.head.TimerItems, d.head.TimerBytes},
+		d.timers.growth(weighTimer), usage{limits.Timers, limits.TimerBytes})
+}
+
+func (m *Machine) commitTimers(d *draft) {
+	h := d.head
+	for _, e := range d.timers.list {
+		if e.after == e.before {
+			continue
+		}
+		// In two moves, since a timer that is set again for the same time must fire again.
+		m.moveAlarm(alarmKey(e.before.GetTimer().GetDue(), h.subject, timerAlarm, e.name), nil, 0)
+		m.moveAlarm(nil, alarmKey(e.after.GetTimer().GetDue(), h.subject, timerAlarm, e.name), e.after.GetSetAt())
+		if e.after == nil {
+			m.remove(timerKey(h.subject, e.name))
+		} else {
+			m.write(timerKey(h.subject, e.name), e.after)
+		}
+	}
+	growth := d.timers.growth(weighTimer)
+	h.TimerItems += growth.items
+	h.TimerBytes += growth.bytes
+}

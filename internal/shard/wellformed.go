@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"cmp"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// These checks need no state. They cover all text and times, since one that a
+// strict decoder rejects would make the page that holds it unreadable for good.
+
+func asInvalid(err error) *tesselv1.Refusal {
+	if err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+func checkSubject(id string) *tesselv1.Refusal {
+	_, err := subject.Parse(id)
+	return asInvalid(err)
+}
+
+func checkPin(host string) *tesselv1.Refusal {
+	if host == "" {
+		return nil
+	}
+	return asInvalid(subject.CheckLabel("host", host))
+}
+
+func checkRun(id uint64) *tesselv1.Refusal {
+	if id == 0 {
+		return invalid("the run is missing")
+	}
+	return nil
+}
+
+func checkSize(what string, size, limit int) *tesselv1.Refusal {
+	if size > limit {
+		return refusal.New(refusal.TooLarge, "%s has %d bytes; the limit is %d", what, size, limit)
+	}
+	return nil
+}
+
+func checkText(what, text string, limit int) *tesselv1.Refusal {
+	if !utf8.ValidString(text) {
+		return invalid("%s is not UTF-8", what)
+	}
+	return checkSize(what, len(text), limit)
+}
+
+func checkName(what, name string) *tesselv1.Refusal { return checkText(what, name, limits.NameBytes) }
+
+func checkReason(reason string) *tesselv1.Refusal {
+	return checkText("a reason", reason, limits.ReasonBytes)
+}
+
+// checkID checks a name that becomes part of a row's key.
+func checkID(what, id string) *tesselv1.Refusal {
+	if id == "" {
+		return invalid("%s is missing", what)
+	}
+	return cmp.Or(checkName(what, id), asInvalid(subject.CheckText(what, id)))
+}
+
+func checkCommitmentID(id string) *tesselv1.Refusal { return checkID("the commitment id", id) }
+
+func checkTime(at *timestamppb.Timestamp) *tesselv1.Refusal {
+	if at == nil {
+		return nil
+	}
+	return asInvalid(at.CheckValid())
+}
+
+func checkCommand(name string, data []byte) *tesselv1.Refusal {
+	return cmp.Or(checkName("a command's name", name), checkSize("a command's data", len(data), limits.RequestBytes))
+}
+
+func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
+	if e.Position == 0 || e.Epoch == 0 {
+		return invalid("an entry needs a position and an epoch")
+	}
+	refused := cmp.Or(checkRun(e.Run), checkTime(e.Time), checkHandled(e.Request))
+	if e.Begin != nil {
+		refused = cmp.Or(refused, asInvalid(subject.CheckLabel("host", e.Begin.Host.GetName())))
+	}
+	if e.HandOver != nil {
+		refused = cmp.Or(refused, checkPin(e.HandOver.To), checkReason(e.HandOver.Reason))
+	}
+	for _, event := range e.Events {
+		refused = cmp.Or(refused, checkName("an event's type", event.Type))
+	}
+	for _, change := range e.Commitments {
+		refused = cmp.Or(refused, checkCommitmentID(change.Id), checkChange(change))
+	}
+	for _, message := range e.Messages {
+		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
+	}
+	for _, timer := range e.Timers {
+		refused = cmp.Or(refused, checkName("a timer's name", timer.Name), checkTime(timer.Due), checkCommand(timer.Command, timer.Data))
+	}
+	return refused
+}
+
+func checkHandled(h *tesselv1.Handled) *tesselv1.Refusal {
+	refused := cmp.Or(checkName("the request id", h.GetId().GetName()), checkName("a command's name", h.GetCommand()))
+	if final := h.GetRefusal(); final != nil {
+		refused = cmp.Or(refused, checkName("a refusal's code", final.Code), checkReason(final.Reason))
+	}
+	return refused
+}
+
+func checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
+	switch c := change.Change.(type) {
+	case *tesselv1.CommitmentChange_Open:
+		return checkPromise(c.Open)
+	case *tesselv1.CommitmentChange_Doubt:
+		return checkReason(c.Doubt)
+	case *tesselv1.CommitmentChange_Settle:
+		return checkSettlement(c.Settle)
+	case *tesselv1.CommitmentChange_Contradict:
+		return checkSettlement(c.Contradict)
+	}
+	if change.GetKeyGranted() || change.GetRelease() || change.GetHandBack() || change.GetCancelRequested() || change.GetOverdue() {
+		return nil
+	}
+	return invalid("the change to commitment %q is empty or of an unknown kind", change.Id)
+}
+
+func checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
+	refused := cmp.Or(checkName("an action's name", p.Action), checkTime(p.Deadline))
+	if p.Key != "" {
+		refused = cmp.Or(refused, checkID("the key", p.Key))
+	}
+	return refused
+}
+
+func checkSettlement(s *tesselv1.Settlement) *tesselv1.Refusal {
+	switch {
+	case !s.GetState().Settled():
+		return invalid("a settlement must be FULFILLED or CANCELLED")
+	case s.Basis == tesselv1.Basis_UNSTARTED && s.State != tesselv1.CommitmentState_CANCELLED:
+		return invalid("an action that never started cannot be fulfilled")
+	}
+	return cmp.Or(checkName("who settled it", s.By), checkReason(s.Reason), checkSize("a settlement's data", len(s.Data), limits.RequestBytes))
+}

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// view returns the shard as it stands. The caller must release it.
+func (s *Shard) view() (tables, error) {
+	s.switching.RLock()
+	defer s.switching.RUnlock()
+	if s.dropped {
+		return tables{}, ErrClosed
+	}
+	if err := s.store.enter(); err != nil {
+		return tables{}, err
+	}
+	return snapshotTables(s.store.db, s.slot), nil
+}
+
+func (s *Shard) release(t tables) {
+	t.close()
+	s.store.leave()
+}
+
+// read runs ask on a snapshot. If that shows damage, the store fails.
+func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (none T, _ error) {
+	t, err := s.view()
+	if err != nil {
+		return none, err
+	}
+	defer s.release(t)
+	answer, err := ask(t)
+	if err != nil {
+		return none, s.store.fail(fmt.Errorf("shard %d: %w", s.id, err))
+	}
+	return answer, nil
+}
+
+// Query answers from what has been applied, whatever relaxed and wait_ms say.
+// A store that has failed or closed refuses as unavailable, since another replica may answer.
+func (s *Shard) Query(q *pb.Query) *pb.Answer {
+	answer, err := read(s, func(r shard.Reader) (*pb.Answer, error) { return shard.Query(r, q) })
+	if err != nil {
+		return shard.Refused(refusal.New(refusal.Unavailable, "%v", err))
+	}
+	if description := answer.GetDescription(); description != nil {
+		description.Shard = s.id
+	}
+	return answer
+}
+
+// Authority says who may write a subject's journal.
+func (s *Shard) Authority(subject string) (*pb.Authority, error) {
+	if cached := s.cachedAuthority(subject); cached != nil {
+		return cached, nil
+	}
+	return read(s, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
+}
+
+func (s *Shard) cachedAuthority(subject string) *pb.Authority {
+	if !s.writing.TryLock() {
+		return nil
+	}
+	defer s.writing.Unlock()
+	if s.dropped || s.store.failed.Load() || s.store.ended.Err() != nil {
+		return nil
+	}
+	return s.machine.CachedAuthority(subject)
+}
+
+// Pending lists up to limit subjects that have inbox items or unsettled
+// commitments, in order, after the given one.
+func (s *Shard) Pending(after string, limit int) ([]string, error) {
+	return read(s, func(r shard.Reader) ([]string, error) { return shard.Pending(r, after, limit) })
+}
+
+// Outgoing returns the front of each queue that is not empty, for at most limit
+// queues after the given one, or from the first if that is nil. Only an empty
+// list means that there are no more.
+func (s *Shard) Outgoing(after *pb.Parcels, limit int) ([]*pb.Parcels, error) {
+	return read(s, func(r shard.Reader) ([]*pb.Parcels, error) { return shard.Outgoing(r, after, limit) })
+}
