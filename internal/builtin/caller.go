@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-const defaultTimeout = 10 * time.Second
+const defaultTimeout = 30 * time.Second
 
 // Target is an outside system that the operator lets commitments call.
 type Target struct {
@@ -21,7 +21,7 @@ type Target struct {
 	URL string
 	// CheckURL, if set, is asked about commitments in doubt.
 	CheckURL string
-	// Timeout bounds a call or a check, connecting included. 0 means 10 seconds.
+	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
 	Timeout time.Duration
 }
 

@@ -1,0 +1,183 @@
+package tesseltest
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"sync"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+	"google.golang.org/protobuf/testing/protocmp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+)
+
+// auditor checks that kinds are pure functions of their journals.
+type auditor struct {
+	// mu guards changed, and is held while any of the kinds' code runs.
+	mu      sync.Mutex
+	changed []*auditedState
+}
+
+// auditedKind makes states that remember what they were asked.
+type auditedKind struct {
+	kind.Kind
+	auditor *auditor
+}
+
+func (k auditedKind) New() kind.State {
+	return &auditedState{kind: k, live: k.Kind.New(), origin: func() (kind.State, error) { return k.Kind.New(), nil }}
+}
+
+func (k auditedKind) Restore(version uint32, data []byte) (kind.State, error) {
+	data = bytes.Clone(data)
+	origin := func() (kind.State, error) { return k.Kind.Restore(version, data) }
+	live, err := origin()
+	if err != nil {
+		return nil, err
+	}
+	return &auditedState{kind: k, live: live, origin: origin}, nil
+}
+
+type auditedState struct {
+	kind    auditedKind
+	live    kind.State
+	origin  func() (kind.State, error)
+	events  []*tesselv1.Event
+	subject string
+	// unchecked holds the decisions since the last audit.
+	unchecked []decision
+	// broken says that an event failed half-way, so the host has dropped this state.
+	broken bool
+}
+
+// decision is one call of Decide, made after some number of events.
+type decision struct {
+	after  int
+	in     kind.Input
+	ids    []string
+	result result
+}
+
+type result struct {
+	Output  kind.Output
+	Refusal *tesselv1.Refusal
+}
+
+func (s *auditedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	a := s.kind.auditor
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.changed, s.subject = append(a.changed, s), in.Subject
+	d := decision{after: len(s.events), in: *in}
+	d.in.NewID = func() string {
+		d.ids = append(d.ids, in.NewID())
+		return d.ids[len(d.ids)-1]
+	}
+	d.result.Refusal = s.live.Decide(&d.in, &d.result.Output)
+	s.unchecked = append(s.unchecked, d)
+	*out = d.result.Output
+	return d.result.Refusal
+}
+
+func (s *auditedState) Apply(position uint64, event *tesselv1.Event) error {
+	s.kind.auditor.mu.Lock()
+	defer s.kind.auditor.mu.Unlock()
+	s.broken = true
+	err := s.live.Apply(position, event)
+	s.broken, s.events = err != nil, append(s.events, event.CloneVT())
+	return err
+}
+
+func (s *auditedState) Snapshot() (uint32, []byte, error) { return s.live.Snapshot() }
+
+// audit checks each state that has decided since the last audit.
+func (a *auditor) audit() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	changed, seen := a.changed, map[*auditedState]bool{}
+	a.changed = nil
+	for _, s := range changed {
+		if seen[s] || s.broken {
+			continue
+		}
+		seen[s] = true
+		for _, check := range []func() error{s.checkReplay, s.checkSnapshot, s.checkDecisions} {
+			if err := check(); err != nil {
+				return fmt.Errorf("%s: %w", s.subject, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *auditedState) checkReplay() error {
+	replayed, err := s.origin()
+	if err == nil {
+		err = apply(replayed, s.events)
+	}
+	if err != nil {
+		return err
+	}
+	return same("its events give another state, so a handler changed the state or an apply function is impure", value(s.live), value(replayed))
+}
+
+func (s *auditedState) checkSnapshot() error {
+	version, data, err := s.live.Snapshot()
+	if err != nil {
+		return fmt.Errorf("its snapshot cannot be taken: %w", err)
+	}
+	restored, err := s.kind.Kind.Restore(version, data)
+	if err != nil {
+		return fmt.Errorf("its snapshot cannot be restored: %w", err)
+	}
+	return same("its snapshot gives another state", value(s.live), value(restored))
+}
+
+func (s *auditedState) checkDecisions() error {
+	decisions, applied := s.unchecked, 0
+	s.unchecked = nil
+	replayed, err := s.origin()
+	for _, d := range decisions {
+		if err == nil {
+			err = apply(replayed, s.events[applied:d.after])
+		}
+		if err == nil {
+			applied, err = d.after, same("a handler decides otherwise when run again", d.result, d.repeat(replayed))
+		}
+	}
+	return err
+}
+
+func (d decision) repeat(state kind.State) (again result) {
+	d.in.NewID = func() (id string) {
+		if len(d.ids) > 0 {
+			id, d.ids = d.ids[0], d.ids[1:]
+		}
+		return id
+	}
+	again.Refusal = state.Decide(&d.in, &again.Output)
+	return again
+}
+
+// apply passes no positions, which typed kinds never see.
+func apply(state kind.State, events []*tesselv1.Event) error {
+	for _, event := range events {
+		if err := state.Apply(0, event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func value(s kind.State) any { return s.(interface{ Value() any }).Value() }
+
+func same(complaint string, live, again any) error {
+	everyField := cmp.Exporter(func(reflect.Type) bool { return true })
+	if diff := cmp.Diff(live, again, everyField, cmpopts.EquateEmpty(), cmpopts.EquateNaNs(), protocmp.Transform()); diff != "" {
+		return fmt.Errorf("%s (-live +again):\n%s", complaint, diff)
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package tesseltest
+
+import (
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// Commitment lets a test play the outside system, or the operator, for one commitment.
+type Commitment struct {
+	site        *Site
+	subject, id string
+}
+
+// Commitments returns all that a subject ever opened, oldest first.
+func (s *Site) Commitments(subject string) []*Commitment {
+	s.t.Helper()
+	var all []*Commitment
+	for _, entry := range s.Journal(subject) {
+		for _, id := range entry.Receipt().Commitments {
+			all = append(all, &Commitment{s, subject, id})
+		}
+	}
+	return all
+}
+
+// LastCommitment returns the newest that a subject opened, and fails the test if there is none.
+func (s *Site) LastCommitment(subject string) *Commitment {
+	s.t.Helper()
+	all := s.Commitments(subject)
+	if len(all) == 0 {
+		s.t.Fatalf("tesseltest: %s has opened no commitment", subject)
+	}
+	return all[len(all)-1]
+}
+
+// Disconnect makes the outside world refuse connections. Actions that have not
+// started stay open, and can be cancelled.
+func (s *Site) Disconnect() { s.outside.setDown(true) }
+
+// Reconnect undoes Disconnect, and lets the waiting actions start.
+func (s *Site) Reconnect() {
+	s.t.Helper()
+	s.outside.setDown(false)
+	for _, unsent := range s.outside.takeUnsent() {
+		c := &Commitment{s, unsent.Subject, unsent.Id}
+		s.await("an action to be tried again", func() bool { return c.Starts() > 0 || c.State() != tessel.Open })
+	}
+}
+
+// Saved returns the commitment as the shard has it. An action's Decode gives its payload.
+func (c *Commitment) Saved() *tessel.Commitment {
+	c.site.t.Helper()
+	request := &tesselv1.GetCommitmentRequest{Subject: c.subject, Id: c.id}
+	answer, err := c.site.cluster.query(&pb.Query{Query: &pb.Query_Commitment{Commitment: request}})
+	c.site.must(err)
+	return answer.GetCommitment()
+}
+
+// State is open, fulfilled, cancelled or in doubt.
+func (c *Commitment) State() tessel.CommitmentState {
+	c.site.t.Helper()
+	return c.Saved().State
+}
+
+// Starts is how often the action has reached the outside system.
+func (c *Commitment) Starts() int { return c.site.outside.starts(c.id) }
+
+// Complete ends the action under way with success, and an answer that may be nil.
+func (c *Commitment) Complete(answer []byte) {
+	c.site.t.Helper()
+	c.end(kind.Result{Ending: kind.Done, Data: answer})
+}
+
+// Fail ends the action under way with a definite failure.
+func (c *Commitment) Fail(reason string) {
+	c.site.t.Helper()
+	c.end(kind.Result{Ending: kind.Failed, Reason: reason})
+}
+
+// LoseReply ends the action under way with no word of how it went.
+func (c *Commitment) LoseReply() {
+	c.site.t.Helper()
+	c.end(kind.Result{Reason: "the reply was lost"})
+}
+
+func (c *Commitment) end(result kind.Result) {
+	c.site.t.Helper()
+	if !c.site.outside.end(c.id, result) {
+		c.site.t.Fatalf("tesseltest: the action of %s is not under way; its commitment is %v", c.subject, c.Saved())
+	}
+	c.site.settle()
+}
+
+// CheckFinds settles a commitment in doubt by the outside system's answer to a check.
+func (c *Commitment) CheckFinds(state tessel.CommitmentState) {
+	c.site.t.Helper()
+	c.mustBeSettleable(state)
+	ending := kind.Failed
+	if state == tessel.Fulfilled {
+		ending = kind.Done
+	}
+	c.site.outside.setEvidence(c.id, ending)
+	c.site.await("the host to check the action", func() bool { return c.State().Settled() })
+}
+
+// Rule settles a commitment in doubt as an operator would.
+func (c *Commitment) Rule(state tessel.CommitmentState, reason string) {
+	c.site.t.Helper()
+	c.mustBeSettleable(state)
+	ruling := &tesselv1.Ruling{
+		Commitment: c.id,
+		Settlement: &tesselv1.Settlement{State: state, Basis: tessel.ByRuling, By: "operator", Reason: reason},
+	}
+	post := &pb.Post{Subject: c.subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}}
+	c.site.must(c.site.cluster.command(&pb.Command{Command: &pb.Command_Post{Post: post}}))
+	c.site.settle()
+}
+
+func (c *Commitment) mustBeSettleable(to tessel.CommitmentState) {
+	c.site.t.Helper()
+	if from := c.State(); from != tessel.InDoubt || !to.Settled() {
+		c.site.t.Fatalf("tesseltest: a check or a ruling turns IN_DOUBT into FULFILLED or CANCELLED, not %v into %v", from, to)
+	}
+}

@@ -1,0 +1,50 @@
+package tesseltest
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// link is one host's way to the shard.
+type link struct {
+	cluster *cluster
+	stirred chan struct{}
+	cut     chan struct{}
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	queue []func()
+}
+
+func (l *link) Submit(_ uint32, command *pb.Command, done func(*pb.Result)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = append(l.queue, func() { done(l.cluster.submit(command)) })
+	select {
+	case l.stirred <- struct{}{}:
+	default:
+	}
+}
+
+func (l *link) Query(_ context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
+	return l.cluster.query(q)
+}
+
+func (l *link) run() {
+	for l.cluster.fault() == nil {
+		select {
+		case <-l.cut:
+			return
+		case <-l.stirred:
+		}
+		l.mu.Lock()
+		queue := l.queue
+		l.queue = nil
+		l.mu.Unlock()
+		for _, submit := range queue {
+			submit()
+		}
+	}
+}
