@@ -65,7 +65,7 @@ type Leadership struct {
 //
 // NextProposal, Led and Waiter.Abandon run on the loop that all groups share.
 // They must be quick, and may call Notify, Transfer and Status but nothing
-// that waits for the engine.
+// that waits for the engine. Any method may be called before Add has returned.
 type Machine interface {
 	// Applied returns the mark of the current state.
 	Applied() Mark
@@ -117,7 +117,7 @@ type Config struct {
 	// or a machine has failed. The engine has stopped and should be closed.
 	Fatal func(error)
 	// LogBudget is how many bytes of log to keep before flushing machines and
-	// trimming. Zero means 256 MiB.
+	// trimming. Zero means 512 MiB.
 	LogBudget int64
 }
 

@@ -1,52 +1,229 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/wal"
 )
 
-// Engine runs a server's groups.
-type Engine struct{}
+const (
+	defaultLogBudget = 512 << 20
+	// maxInboxBytes bounds the frames that wait for the loop. Past it they are dropped.
+	maxInboxBytes = 64 << 20
+)
 
-// Group is this server's replica of one Raft group.
-type Group struct{}
+// Engine runs a server's groups. One goroutine, the loop, steps all of them,
+// so that they share each flush and each frame.
+type Engine struct {
+	config Config
+	// ctx ends when the engine closes or fails.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	failure sync.Once
+	close   func() error
 
-// Open recovers the log and starts the engine.
-func Open(Config) (*Engine, error) { return nil, errors.ErrUnsupported }
+	wakeup chan struct{}
+	// flushTurn and importTurns bound the slow work that machines do at once.
+	flushTurn, importTurns semaphore
 
-// Add starts a replica.
-func (*Engine) Add(GroupID, []NodeID, Machine) (*Group, error) { return nil, errors.ErrUnsupported }
+	mu    sync.Mutex
+	inbox inbox
 
-// Drop forgets a replica that has left its group.
-func (*Engine) Drop(GroupID) error { return errors.ErrUnsupported }
+	// The rest belongs to the loop.
+	store  *store
+	outbox outbox
+	groups map[GroupID]*Group
+	// ordered holds the groups that are running.
+	ordered []*Group
+	// now counts polls, so it stands still while the process is frozen.
+	now  time.Duration
+	disk diskWatch
+	// proposed is the end of the last records written for proposals.
+	proposed     wal.Position
+	flushWaiters []flushWaiter
+	// logStart is the position of the oldest record that is still needed.
+	logStart wal.Position
+}
 
-// Receive takes a frame from a peer.
-func (*Engine) Receive(NodeID, []byte) {}
+// inbox is the work that other goroutines have left for the loop.
+type inbox struct {
+	calls    []func()
+	messages []message
+	bytes    int
+}
 
-// ServeStream takes a bulk stream from a peer.
-func (*Engine) ServeStream(NodeID, io.ReadWriteCloser) {}
+// Open recovers the log and starts the engine. A damaged log is moved to a
+// folder named damaged-N under Config.Dir, and never deleted.
+func Open(config Config) (*Engine, error) {
+	if config.ID == 0 || config.FS == nil || config.Transport == nil || config.Fatal == nil || config.LogBudget < 0 {
+		return nil, errors.New("consensus: Config needs an ID, FS, Transport and Fatal, and a LogBudget that is not negative")
+	}
+	config.LogBudget = cmp.Or(config.LogBudget, defaultLogBudget)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	e := &Engine{
+		config:      config,
+		stopped:     make(chan struct{}),
+		wakeup:      make(chan struct{}, 1),
+		flushTurn:   make(semaphore, 1),
+		importTurns: make(semaphore, maxImports),
+		outbox:      outbox{config.Transport, map[NodeID]*outFrame{}},
+		groups:      map[GroupID]*Group{},
+	}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	var err error
+	if e.store, err = openStore(config, e.wake, e.fail); err != nil {
+		e.cancel()
+		return nil, err
+	}
+	e.close = sync.OnceValue(e.shutDown)
+	go e.run()
+	return e, nil
+}
 
-// Close stops the engine.
-func (*Engine) Close() error { return errors.ErrUnsupported }
+// Add starts this server's replica of a group. The founders are its first
+// voters, the preferred leader first, and count only if nothing is stored.
+// With no founders the replica joins empty, once a leader calls AddLearner.
+func (e *Engine) Add(id GroupID, founders []NodeID, m Machine) (*Group, error) {
+	mark := m.Applied()
+	var g *Group
+	err := e.call(func() (err error) {
+		if e.groups[id] != nil {
+			return errors.New("it is already running")
+		}
+		if g, err = newGroup(e, id, slices.Clone(founders), m, mark); err == nil {
+			e.groups[id], e.ordered = g, append(e.ordered, g)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("add group %d: %w", id, err)
+	}
+	return g, nil
+}
 
-// Notify says that the machine has something to propose.
-func (*Group) Notify() {}
+// Drop stops a replica that has left its group, and forgets its log. The
+// machine is not used once Drop returns, and the group may be added again.
+func (e *Engine) Drop(id GroupID) error {
+	var g *Group
+	err := e.call(func() error {
+		if g = e.groups[id]; g != nil {
+			g.stop()
+			e.ordered = slices.DeleteFunc(e.ordered, func(other *Group) bool { return other == g })
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if g != nil {
+		g.workers.Wait()
+	}
+	flushed := make(chan error, 1)
+	e.post(func() {
+		if e.groups[id] == g {
+			delete(e.groups, id)
+			e.store.drop(id)
+		}
+		e.flushWaiters = append(e.flushWaiters, flushWaiter{e.store.wal.End(), flushed})
+	})
+	return e.await(flushed)
+}
 
-// Barrier waits until a local read is linearizable.
-func (*Group) Barrier(context.Context) error { return errors.ErrUnsupported }
+// Receive takes a frame that a peer's Transport sent.
+func (e *Engine) Receive(from NodeID, frame []byte) {
+	messages, err := parseFrame(from, e.config.ID, frame)
+	if err != nil {
+		e.config.Log.Warn("dropping a bad frame", "from", from, "error", err)
+		return
+	}
+	e.mu.Lock()
+	if e.inbox.bytes < maxInboxBytes && e.ctx.Err() == nil {
+		e.inbox.messages = append(e.inbox.messages, messages...)
+		e.inbox.bytes += len(frame)
+	}
+	e.mu.Unlock()
+	e.wake()
+}
 
-// Transfer hands leadership over.
-func (*Group) Transfer(NodeID) {}
+// Close stops every group and abandons their waiters. No machine is used once it returns.
+func (e *Engine) Close() error { return e.close() }
 
-// Status describes the group.
-func (*Group) Status() Status { return Status{} }
+func (e *Engine) shutDown() error {
+	e.cancel()
+	<-e.stopped
+	for _, g := range e.groups {
+		g.workers.Wait()
+	}
+	return e.store.wal.Close()
+}
 
-// AddLearner adds a replica that does not vote.
-func (*Group) AddLearner(context.Context, NodeID) error { return errors.ErrUnsupported }
+// fail stops the engine. Fatal gets its own goroutine, so that it may call Close.
+func (e *Engine) fail(err error) {
+	e.failure.Do(func() {
+		e.cancel()
+		go e.config.Fatal(err)
+	})
+}
 
-// Promote makes a learner a voter.
-func (*Group) Promote(context.Context, NodeID) error { return errors.ErrUnsupported }
+func (e *Engine) wake() { signal(e.wakeup) }
 
-// Remove takes a replica out of the group.
-func (*Group) Remove(context.Context, NodeID) error { return errors.ErrUnsupported }
+// post has the loop run f, unless it stops first.
+func (e *Engine) post(f func()) {
+	e.mu.Lock()
+	if e.ctx.Err() == nil {
+		e.inbox.calls = append(e.inbox.calls, f)
+	}
+	e.mu.Unlock()
+	e.wake()
+}
+
+// call runs f on the loop and waits for it.
+func (e *Engine) call(f func() error) error {
+	result := make(chan error, 1)
+	e.post(func() { result <- f() })
+	return e.await(result)
+}
+
+func (e *Engine) await(result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-e.stopped:
+	}
+	// The loop may have done the work just before it stopped.
+	select {
+	case err := <-result:
+		return err
+	default:
+		return ErrClosed
+	}
+}
+
+// signal leaves a token in a channel with room for one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// semaphore is a lock, with a count, that a context can interrupt.
+type semaphore chan struct{}
+
+func (s semaphore) with(ctx context.Context, f func() error) error {
+	select {
+	case s <- struct{}{}:
+		defer func() { <-s }()
+		return f()
+	case <-ctx.Done():
+		return ErrClosed
+	}
+}

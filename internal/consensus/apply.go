@@ -1,0 +1,140 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+	"sync"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+type applyJob struct {
+	request *pb.Message
+	waiters []proposal
+}
+
+// applier feeds one group's machine, on a goroutine of its own.
+type applier struct {
+	group  *Group
+	wakeup chan struct{}
+
+	mu    sync.Mutex
+	queue []applyJob
+
+	// turn keeps Apply and Import apart, and guards mark.
+	turn semaphore
+	// mark is where the machine stands. After a copy it may be ahead of Raft.
+	mark Mark
+}
+
+func newApplier(g *Group, mark Mark) *applier {
+	return &applier{group: g, wakeup: make(chan struct{}, 1), turn: make(semaphore, 1), mark: mark}
+}
+
+func (a *applier) enqueue(request *pb.Message, waiters []proposal) {
+	a.mu.Lock()
+	a.queue = append(a.queue, applyJob{request, waiters})
+	a.mu.Unlock()
+	signal(a.wakeup)
+}
+
+func (a *applier) take() []applyJob {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	jobs := a.queue
+	a.queue = nil
+	return jobs
+}
+
+// stop follows the last enqueue.
+func (a *applier) stop() {
+	close(a.wakeup)
+	for _, job := range a.take() {
+		abandon(job.waiters)
+	}
+}
+
+func (a *applier) run() {
+	g := a.group
+	for range a.wakeup {
+		if err := a.turn.with(g.ctx, a.applyQueued); err != nil {
+			if g.ctx.Err() == nil {
+				g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
+			}
+			return
+		}
+	}
+}
+
+// applyQueued gives the machine everything that has gathered, in one call.
+func (a *applier) applyQueued() error {
+	g, jobs := a.group, a.take()
+	if len(jobs) == 0 {
+		return nil
+	}
+	batch := applyBatch{through: a.mark}
+	for _, job := range jobs {
+		batch.add(job)
+	}
+	if batch.through.Index > a.mark.Index {
+		if err := g.machine.Apply(batch.entries, batch.through); err != nil {
+			return err
+		}
+		a.mark = batch.through
+		g.published.applied.Store(a.mark.Index)
+	}
+	g.post(func() { g.onApplied(jobs, batch.changes) })
+	return nil
+}
+
+type applyBatch struct {
+	entries []Entry
+	through Mark
+	changes []members
+}
+
+func (b *applyBatch) add(job applyJob) {
+	waiters := job.waiters
+	for _, e := range job.request.GetEntries() {
+		var waiter Waiter
+		if len(waiters) > 0 && waiters[0].index == e.GetIndex() {
+			waiter, waiters = waiters[0].waiter, waiters[1:]
+		}
+		fresh := e.GetIndex() > b.through.Index
+		if fresh {
+			b.through.Index, b.through.Term = e.GetIndex(), e.GetTerm()
+		}
+		switch {
+		case e.GetType() == pb.EntryConfChangeV2:
+			m, _ := membersIn(e.GetData()) // checked when it entered the log
+			b.changes = append(b.changes, m)
+			if fresh {
+				b.through.Members = m.appendTo(nil)
+			}
+		case fresh && len(e.GetData()) > 0:
+			b.entries = append(b.entries, Entry{e.GetIndex(), e.GetData(), waiter})
+		case waiter != nil:
+			waiter.Abandon()
+		}
+	}
+}
+
+// install replaces the machine's state with a copy, unless it is already that far.
+func (a *applier) install(mark Mark, state io.Reader) error {
+	g := a.group
+	return a.turn.with(g.ctx, func() error {
+		if mark.Index <= a.mark.Index {
+			// Raft is about to drop the log up to the mark, so the state must stand on its own.
+			if _, err := io.Copy(io.Discard, state); err != nil {
+				return err
+			}
+			return g.machine.Flush()
+		}
+		if err := g.machine.Import(mark, state); err != nil {
+			return err
+		}
+		a.mark = mark
+		g.published.applied.Store(mark.Index)
+		return nil
+	})
+}

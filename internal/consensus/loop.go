@@ -1,0 +1,149 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/wal"
+)
+
+const (
+	// pollInterval is how often the failure detector is consulted.
+	pollInterval = 10 * time.Millisecond
+	// tickInterval is Raft's tick, and the time between heartbeats.
+	tickInterval = 100 * time.Millisecond
+	// electionTimeout is the backstop for failures that the detector misses.
+	// Raft adds a random share of it.
+	electionTimeout = time.Second
+	// stallTimeout is how long a flush may take before the server gives up leading.
+	stallTimeout = 400 * time.Millisecond
+)
+
+type flushWaiter struct {
+	at   wal.Position
+	done chan<- error
+}
+
+// diskWatch notices a flush that does not return.
+type diskWatch struct {
+	flushed wal.Position
+	waited  time.Duration
+}
+
+func (d *diskWatch) poll(log *wal.Log) {
+	d.waited += pollInterval
+	if flushed := log.Flushed(); flushed != d.flushed || flushed == log.End() {
+		d.flushed, d.waited = flushed, 0
+	}
+}
+
+func (d *diskWatch) stalled() bool { return d.waited >= stallTimeout }
+
+func (e *Engine) run() {
+	defer close(e.stopped)
+	defer e.stopGroups()
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case halt:
+			e.fail(cause.error)
+		default:
+			panic(cause)
+		}
+	}()
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	var spare inbox
+	for {
+		polled := false
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-ticker.C:
+			polled = true
+		case <-e.wakeup:
+		}
+		spare = e.drainInbox(spare)
+		if polled {
+			e.poll()
+		}
+		e.advance()
+		e.store.wal.Flush()
+		e.outbox.send(polled)
+	}
+}
+
+func (e *Engine) stopGroups() {
+	for _, g := range e.ordered {
+		g.stop()
+	}
+}
+
+// drainInbox swaps in an empty inbox, does the work, and returns the old one for reuse.
+func (e *Engine) drainInbox(empty inbox) inbox {
+	e.mu.Lock()
+	work := e.inbox
+	e.inbox = empty
+	e.mu.Unlock()
+	for _, f := range work.calls {
+		f()
+	}
+	for _, m := range work.messages {
+		if g := e.running(m.group); g != nil {
+			g.receive(m)
+		}
+	}
+	clear(work.calls)
+	clear(work.messages)
+	return inbox{calls: work.calls[:0], messages: work.messages[:0]}
+}
+
+func (e *Engine) running(id GroupID) *Group {
+	if g := e.groups[id]; g != nil && !g.stopped {
+		return g
+	}
+	return nil
+}
+
+func (e *Engine) poll() {
+	e.now += pollInterval
+	e.disk.poll(e.store.wal)
+	tick := e.now%tickInterval == 0
+	for _, g := range e.ordered {
+		g.poll(tick)
+	}
+	if tick {
+		e.trim()
+	}
+}
+
+// advance moves every group as far as it can go.
+//
+// Proposals are pulled only when the last ones have been flushed. Nothing
+// proposed sooner could start its own flush sooner, and meanwhile each
+// machine's batch grows. An idle server pulls at once.
+func (e *Engine) advance() {
+	flushed := e.store.wal.Flushed()
+	mayPull, pulled := flushed >= e.proposed && !e.logFull(), false
+	for _, g := range e.ordered {
+		g.releaseFlushed(flushed)
+		g.handleReady()
+		g.serveChanges()
+		if mayPull && g.pull() {
+			pulled = true
+		}
+		g.serveBarriers()
+		g.handleReady()
+	}
+	if pulled {
+		e.proposed = e.store.wal.End()
+	}
+	e.flushWaiters = slices.DeleteFunc(e.flushWaiters, func(w flushWaiter) bool {
+		if w.at <= flushed {
+			w.done <- nil
+		}
+		return w.at <= flushed
+	})
+}
+
+func (e *Engine) silent(id NodeID) bool { return id != e.config.ID && e.config.Transport.Silent(id) }

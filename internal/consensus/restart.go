@@ -1,0 +1,258 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// The restart rule. A replica cannot tell whether its disk is an old copy, so
+// on every start it ignores Raft until every other voter has answered a fresh
+// nonce with its term and log end. It takes the highest term as already voted
+// in, and the latest log end as its floor. Until its flushed log reaches the
+// floor it is recovering, and it
+//
+//   - neither campaigns nor votes for a log below the floor (mayCampaign, belowFloor);
+//   - takes no commit index from a heartbeat (distrustHeartbeat);
+//   - keeps asking, and uses each peer's lowest answer (onAnswer);
+//   - raises its term if it hears a leader but gains nothing (watchGain).
+//
+// At all times a candidate flushes before it asks for votes (dispatch), and a
+// leader counts an acknowledgement only after its own flush (holdAck).
+// journal/forgetful-disks.md has the reason for each clause.
+
+const askInterval = 50 * time.Millisecond
+
+type restart struct {
+	recovering bool
+	nonce      uint64
+	// answers holds each peer's latest answer, but with its highest term and lowest log end.
+	answers map[NodeID]*report
+	// contacts have sent Raft messages. They may know a newer membership.
+	contacts []NodeID
+	// vouchers are the peers whose answers set the floor.
+	vouchers []NodeID
+	askAt    time.Duration
+
+	// gainedAt is when the log last grew, to gained, or had a reason not to.
+	gained   point
+	gainedAt time.Duration
+}
+
+func (r *restart) addContact(id NodeID) {
+	if !slices.Contains(r.contacts, id) {
+		r.contacts, r.askAt = append(r.contacts, id), 0
+	}
+}
+
+func (r *restart) floor() point {
+	var floor point
+	for _, id := range r.vouchers {
+		if end := r.answers[id].end; floor.before(end) {
+			floor = end
+		}
+	}
+	return floor
+}
+
+func (g *Group) beginRestart() {
+	g.restart = restart{recovering: true, nonce: rand.Uint64(), answers: map[NodeID]*report{}}
+	g.pollRestart()
+	g.joinIfAnswered()
+}
+
+func (g *Group) pollRestart() {
+	r := &g.restart
+	if !r.recovering || g.engine.now < r.askAt {
+		return
+	}
+	r.askAt = g.engine.now + askInterval
+	peers := r.vouchers
+	if g.node == nil {
+		peers = except(union(g.possibleVoters(), r.contacts), g.self)
+	}
+	for _, id := range peers {
+		g.sendReport(id, kindAsk, r.nonce)
+	}
+}
+
+func (g *Group) sendReport(to NodeID, kind, nonce uint64) {
+	r := &report{nonce: nonce, term: g.log.term, end: g.log.end(), recovering: g.restart.recovering, view: g.view}
+	for _, m := range g.log.changes {
+		if m.index > g.view.index {
+			r.proposed = union(r.proposed, m.voters)
+		}
+	}
+	g.engine.outbox.addReport(to, g.log.id, kind, r)
+}
+
+func (g *Group) onAsk(from NodeID, ask *report) {
+	g.learnView(ask.view)
+	g.handleReady() // so that the answer covers everything that Raft has accepted
+	g.sendReport(from, kindAnswer, ask.nonce)
+	if from == g.leadership.Leader {
+		g.forgetLeader() // it has restarted
+	}
+	// A peer that has just come up need not wait for our next round. It is
+	// asked once per nonce of its own, or two asks would chase each other.
+	if p := g.peer(from); p.nonce != ask.nonce {
+		p.nonce = ask.nonce
+		if g.node == nil {
+			g.sendReport(from, kindAsk, g.restart.nonce)
+		}
+	}
+}
+
+func (g *Group) onAnswer(from NodeID, answer *report) {
+	g.learnView(answer.view)
+	r := &g.restart
+	if !r.recovering || answer.nonce != r.nonce {
+		return
+	}
+	if earlier := r.answers[from]; earlier != nil {
+		answer.term = max(answer.term, earlier.term)
+		if earlier.end.before(answer.end) {
+			answer.end = earlier.end
+		}
+	}
+	r.answers[from] = answer
+	g.published.stale = true
+	g.joinIfAnswered()
+	g.checkFloor()
+}
+
+// learnView takes note of a committed membership. A waiting replica then asks
+// again: it may pass over a removed voter only if those who answer knew of the
+// removal, since from then on they refuse to elect it (outlived).
+func (g *Group) learnView(m members) {
+	if m.index > g.view.index {
+		g.view = m
+		if g.node == nil {
+			g.beginRestart()
+		}
+	}
+}
+
+// possibleVoters includes those whose promotion may be committed without anyone here knowing.
+func (g *Group) possibleVoters() []NodeID {
+	voters := g.view.voters
+	for _, answer := range g.restart.answers {
+		voters = union(voters, answer.proposed)
+	}
+	return voters
+}
+
+// waitingFor lists the peers whose answers are missing. A replica that cannot
+// be a voter has promised nothing, and it may be there to replace a dead one.
+// So for it a healthy quorum is enough.
+func (g *Group) waitingFor() []NodeID {
+	voters := g.possibleVoters()
+	var missing []NodeID
+	healthy := 0
+	for _, id := range except(voters, g.self) {
+		if answer := g.restart.answers[id]; answer == nil {
+			missing = append(missing, id)
+		} else if !answer.recovering && g.view.isVoter(id) {
+			healthy++
+		}
+	}
+	if !slices.Contains(voters, g.self) && healthy >= g.view.quorum() {
+		return nil
+	}
+	return missing
+}
+
+func (g *Group) joinIfAnswered() {
+	if g.node != nil || g.view.index == 0 || len(g.waitingFor()) > 0 {
+		return
+	}
+	r := &g.restart
+	term := max(g.log.term, g.log.end().term)
+	for _, id := range except(g.possibleVoters(), g.self) {
+		if answer := r.answers[id]; answer != nil {
+			r.vouchers = append(r.vouchers, id)
+			term = max(term, answer.term)
+		}
+	}
+	// A vote for itself keeps it from voting for anyone else in that term.
+	g.engine.store.writeState(g.log, term, uint64(g.self))
+	g.afterFlush(nil)
+	g.startRaft()
+	g.noteLeadership()
+}
+
+func (g *Group) checkFloor() {
+	r := &g.restart
+	if r.recovering && g.node != nil && !g.flushed.before(r.floor()) {
+		*r = restart{}
+		g.planFirstElection()
+		g.published.stale = true
+	}
+}
+
+func (g *Group) belowFloor(request *pb.Message) bool {
+	return point{request.GetLogTerm(), request.GetIndex()}.before(g.restart.floor())
+}
+
+// outlived reports whether a candidate was removed and does not know it yet.
+// A vote request's Commit, which Raft leaves unused, holds the index of its membership.
+func (g *Group) outlived(request *pb.Message) bool {
+	return request.GetCommit() < g.view.index && !g.view.has(NodeID(request.GetFrom()))
+}
+
+// distrustHeartbeat limits a heartbeat's commit index, which rests on the
+// leader's record of what this replica held before it restarted. Only a log
+// that ends in the leader's own term is known to match the leader's.
+func (g *Group) distrustHeartbeat(m *pb.Message) {
+	end := g.log.end()
+	if m.GetTerm() == g.log.term {
+		g.watchGain(g.restart.recovering || m.GetCommit() > end.index)
+	}
+	if g.restart.recovering || end.term != m.GetTerm() {
+		m.Commit = nil
+	} else {
+		m.Commit = new(min(m.GetCommit(), end.index))
+	}
+}
+
+// watchGain runs on each heartbeat. Within a term a leader's record of a
+// follower never falls, so it will not send again what the follower forgot.
+func (g *Group) watchGain(lacking bool) {
+	r, now := &g.restart, g.engine.now
+	busy := g.importing || len(g.unflushed) > 0 || g.backlogged()
+	if !lacking || busy || r.gained != g.log.end() || r.gainedAt < g.election.ledSince {
+		r.gained, r.gainedAt = g.log.end(), now
+	} else if now-r.gainedAt >= electionTimeout {
+		g.logger.Info("the leader counts on entries that this replica lost; forcing a new term")
+		r.gainedAt = now
+		g.raiseTerm()
+	}
+}
+
+// holdAck keeps back an acknowledgement of what the leader has not flushed
+// itself. Otherwise it could commit an entry, restart without it, and vouch
+// for a follower that has lost it too.
+func (g *Group) holdAck(m *pb.Message) bool {
+	// Raft may have become leader since the last Ready, but then nobody has its entries yet.
+	if !g.leads() || m.GetReject() || m.GetTerm() != g.leadership.Term || m.GetIndex() <= g.flushed.index {
+		return false
+	}
+	held := &g.leading.heldAcks
+	repeat := slices.ContainsFunc(*held, func(h *pb.Message) bool { return h.GetFrom() == m.GetFrom() && h.GetIndex() == m.GetIndex() })
+	if !repeat && m.GetIndex() <= g.log.lastIndex() {
+		*held = append(*held, m)
+	}
+	return true
+}
+
+func (g *Group) releaseAcks() {
+	g.leading.heldAcks = slices.DeleteFunc(g.leading.heldAcks, func(m *pb.Message) bool {
+		flushed := m.GetIndex() <= g.flushed.index
+		if flushed {
+			g.step(m)
+		}
+		return flushed
+	})
+}

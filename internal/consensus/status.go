@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// publishedStatus lets any goroutine read the status without waiting for the loop.
+type publishedStatus struct {
+	status          atomic.Pointer[Status]
+	commit, applied atomic.Uint64
+	// stale asks the next poll to publish. It belongs to the loop.
+	stale bool
+}
+
+// Status describes the group. It never waits. Followers, Recovering and
+// WaitingFor may be one poll (10 ms) old.
+func (g *Group) Status() Status {
+	s := *g.published.status.Load()
+	s.Voters, s.Learners = slices.Clone(s.Voters), slices.Clone(s.Learners)
+	s.Followers, s.WaitingFor = slices.Clone(s.Followers), slices.Clone(s.WaitingFor)
+	s.Applied = max(s.Applied, g.published.applied.Load())
+	s.Commit = max(s.Commit, g.published.commit.Load(), s.Applied)
+	return s
+}
+
+func (g *Group) publish() {
+	s := &Status{
+		Leader: g.leadership.Leader, Term: max(g.leadership.Term, g.log.term),
+		Voters: g.members.voters, Learners: g.members.learners,
+		Commit: g.log.commit, Applied: g.applied.index,
+		Followers: g.followers(), Recovering: g.restart.recovering,
+	}
+	if g.node == nil {
+		s.WaitingFor = g.waitingFor()
+	}
+	g.published.status.Store(s)
+	g.published.stale = false
+}
+
+func (g *Group) followers() []Follower {
+	if !g.leads() {
+		return nil
+	}
+	var followers []Follower
+	g.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id := NodeID(raftID); id != g.self {
+			keepsUp := progress.State == tracker.StateReplicate && progress.Match >= g.lastTick.commitBefore
+			followers = append(followers, Follower{id, progress.Match, keepsUp && g.live(id) && !g.peer(id).recovering})
+		}
+	})
+	return followers
+}
+
+// live reports whether a follower's process is up and its replica is answering.
+func (g *Group) live(id NodeID) bool {
+	return !g.engine.silent(id) && g.engine.now-g.peer(id).heardAt < electionTimeout
+}
+
+func (g *Group) caughtUp(id NodeID) bool {
+	return slices.ContainsFunc(g.followers(), func(f Follower) bool { return f.ID == id && f.CaughtUp })
+}
+
+// caughtUpVoters lists the other voters that are caught up.
+func (g *Group) caughtUpVoters() []NodeID {
+	return slices.DeleteFunc(slices.Clone(g.members.voters), func(id NodeID) bool { return !g.caughtUp(id) })
+}

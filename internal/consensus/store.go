@@ -1,0 +1,194 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessel-freight/tessel/internal/wal"
+)
+
+// A record is varints: its kind, its group, and then the fields below. A new
+// layout takes a new kind, and an unknown kind is refused.
+const (
+	recordState = 1 // term, vote, founders
+	recordEntry = 2 // previous term, commit, term, index, type, data
+	recordReset = 3 // term, index: the log is now empty, and follows that entry
+	recordDrop  = 4
+)
+
+const (
+	logFolder     = "log"
+	damagedPrefix = "damaged-"
+	// segmentsPerBudget sets how finely the log is trimmed.
+	segmentsPerBudget = 32
+	maxSegmentSize    = 16 << 20
+)
+
+// store keeps every group's log in the shared write-ahead log.
+type store struct {
+	wal  *wal.Log
+	logs map[GroupID]*groupLog
+	// damaged is a log that was set aside, in this run or an earlier one.
+	damaged string
+	scratch []byte
+}
+
+// openStore recovers the log. It sets a damaged one aside and starts afresh,
+// which the restart rule makes safe.
+func openStore(config Config, onFlush func(), fatal func(error)) (*store, error) {
+	s := &store{logs: map[GroupID]*groupLog{}}
+	walConfig := wal.Config{
+		FS: config.FS, Dir: config.FS.PathJoin(config.Dir, logFolder), OnFlush: onFlush, Fatal: fatal,
+		SegmentSize: min(config.LogBudget/segmentsPerBudget, maxSegmentSize),
+	}
+	var err error
+	if s.wal, err = wal.Open(walConfig, s.replay); errors.Is(err, wal.ErrDamaged) {
+		if err = setAside(config, walConfig.Dir, err); err == nil {
+			clear(s.logs)
+			s.wal, err = wal.Open(walConfig, s.replay)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	names, err := config.FS.List(config.Dir)
+	if err != nil {
+		return nil, errors.Join(err, s.wal.Close())
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) }); i >= 0 {
+		s.damaged = config.FS.PathJoin(config.Dir, names[i])
+	}
+	return s, nil
+}
+
+func setAside(config Config, dir string, damage error) error {
+	taken, err := config.FS.List(config.Dir)
+	if err != nil {
+		return err
+	}
+	for n := 1; ; n++ {
+		if name := fmt.Sprint(damagedPrefix, n); !slices.Contains(taken, name) {
+			config.Log.Error("setting a damaged log aside; this server will catch up from the others",
+				"folder", config.FS.PathJoin(config.Dir, name), "error", damage)
+			return wal.SetAside(config.FS, dir, name)
+		}
+	}
+}
+
+func (s *store) log(id GroupID) *groupLog {
+	l := s.logs[id]
+	if l == nil {
+		l = &groupLog{id: id}
+		s.logs[id] = l
+	}
+	return l
+}
+
+func (s *store) replay(ref wal.Ref, record []byte) error {
+	d := decoder{rest: record}
+	kind, l := d.number(), s.log(GroupID(d.number()))
+	switch kind {
+	case recordState:
+		l.term, l.vote, l.founders, l.stateAt = d.number(), d.number(), d.nodes(), ref.At
+	case recordEntry:
+		previousTerm, commit, e := d.entry()
+		if d.err != nil {
+			break
+		}
+		// The entry before is missing if it was trimmed.
+		if previous := (point{previousTerm, e.GetIndex() - 1}); !l.holds(previous) {
+			l.reset(previous)
+		}
+		l.commit = max(l.commit, min(commit, e.GetIndex()))
+		return l.put(e, ref)
+	case recordReset:
+		l.reset(point{d.number(), d.number()})
+		l.commit = l.base.index
+	case recordDrop:
+		delete(s.logs, l.id)
+	default:
+		return fmt.Errorf("%w: record kind %d", wal.ErrVersion, kind)
+	}
+	return d.err
+}
+
+func (d *decoder) entry() (previousTerm, commit uint64, e *pb.Entry) {
+	previousTerm, commit = d.number(), d.number()
+	e = &pb.Entry{Term: new(d.number()), Index: new(d.number()), Type: pb.EntryType(d.number()).Enum()}
+	e.Data = d.rest
+	return previousTerm, commit, e
+}
+
+func (s *store) write(l *groupLog, kind uint64, data []byte, fields ...uint64) wal.Ref {
+	s.scratch = appendNumbers(appendNumbers(s.scratch[:0], kind, uint64(l.id)), fields...)
+	ref := s.wal.Append(s.scratch, data)
+	l.written = s.wal.End()
+	return ref
+}
+
+func (s *store) writeState(l *groupLog, term, vote uint64) {
+	l.term, l.vote = term, vote
+	l.stateAt = s.write(l, recordState, appendNodes(nil, l.founders), term, vote).At
+}
+
+// writeEntry also saves the commit index, which never needs a flush of its
+// own. Raft relies on it to be at most one membership change behind.
+func (s *store) writeEntry(l *groupLog, e *pb.Entry) wal.Ref {
+	return s.write(l, recordEntry, e.GetData(),
+		l.termAt(e.GetIndex()-1), l.commit, e.GetTerm(), e.GetIndex(), uint64(e.GetType()))
+}
+
+func (s *store) append(l *groupLog, entries []*pb.Entry) error {
+	for _, e := range entries {
+		if err := l.put(e, s.writeEntry(l, e)); err != nil {
+			return err
+		}
+		l.cached = append(l.cached, e)
+	}
+	return nil
+}
+
+func (s *store) reset(l *groupLog, base point) {
+	l.reset(base)
+	l.commit = base.index
+	s.write(l, recordReset, nil, base.term, base.index)
+}
+
+func (s *store) drop(id GroupID) {
+	s.write(s.log(id), recordDrop, nil)
+	delete(s.logs, id)
+}
+
+func (s *store) entry(l *groupLog, index uint64) (*pb.Entry, error) {
+	if first := l.firstCached(); index >= first {
+		return l.cached[index-first], nil
+	}
+	record, err := s.wal.Read(l.slot(index).ref)
+	if err != nil {
+		return nil, err
+	}
+	d := decoder{rest: record}
+	kind, id := d.number(), GroupID(d.number())
+	_, _, e := d.entry()
+	if d.err != nil || kind != recordEntry || id != l.id || e.GetIndex() != index {
+		return nil, fmt.Errorf("%w: entry %d of group %d is not where it was written", wal.ErrDamaged, index, l.id)
+	}
+	return e, nil
+}
+
+// rewrite moves a group's entries to the end of the log. They go in one
+// batch, so a crash cannot leave only some of them moved.
+func (s *store) rewrite(l *groupLog) error {
+	for index := l.base.index + 1; index <= l.lastIndex(); index++ {
+		e, err := s.entry(l, index)
+		if err != nil {
+			return err
+		}
+		l.slot(index).ref = s.writeEntry(l, e)
+	}
+	return nil
+}

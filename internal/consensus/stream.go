@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxChunk    = 256 << 10
+	chunkHeader = 8
+	// streamCheck is how often a stream's peer is checked. Two silent checks in a row end it.
+	streamCheck = 250 * time.Millisecond
+	// streamIdleTimeout ends a stream that carries nothing although its peer is alive.
+	streamIdleTimeout = time.Minute
+)
+
+// chunkStream carries checksummed chunks over a bulk stream: length, CRC-32, data.
+type chunkStream struct {
+	raw    io.ReadWriteCloser
+	abort  context.CancelFunc
+	active atomic.Bool
+	buffer []byte
+}
+
+// withStream runs f, and closes the stream under it if ctx ends or the peer goes quiet.
+func (e *Engine) withStream(ctx context.Context, peer NodeID, raw io.ReadWriteCloser, f func(*chunkStream) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &chunkStream{raw: raw, abort: cancel}
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		defer raw.Close()
+		s.watch(ctx, func() bool { return e.silent(peer) })
+	}()
+	err := f(s)
+	cancel()
+	<-closed
+	return err
+}
+
+func (s *chunkStream) watch(ctx context.Context, silent func() bool) {
+	ticker := time.NewTicker(streamCheck)
+	defer ticker.Stop()
+	for idle, wasSilent := time.Duration(0), false; idle < streamIdleTimeout; idle += streamCheck {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		isSilent := silent()
+		if s.active.Swap(false) {
+			idle = 0
+		} else if wasSilent && isSilent {
+			return
+		}
+		wasSilent = isSilent
+	}
+}
+
+func (s *chunkStream) send(data []byte) error {
+	s.buffer = binary.LittleEndian.AppendUint32(s.buffer[:0], uint32(len(data)))
+	s.buffer = append(binary.LittleEndian.AppendUint32(s.buffer, crc32.ChecksumIEEE(data)), data...)
+	_, err := s.raw.Write(s.buffer)
+	s.active.Store(true)
+	return err
+}
+
+// receive returns the next chunk, which is valid until the next call. It never
+// returns io.EOF, so a stream that breaks cannot pass for a whole one.
+func (s *chunkStream) receive() ([]byte, error) {
+	header, err := s.read(chunkHeader)
+	if err != nil {
+		return nil, err
+	}
+	size, sum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	if size > maxChunk {
+		return nil, fmt.Errorf("%w: a chunk of %d bytes", errMalformed, size)
+	}
+	data, err := s.read(int(size))
+	if err == nil && crc32.ChecksumIEEE(data) != sum {
+		err = fmt.Errorf("%w: a chunk fails its checksum", errMalformed)
+	}
+	return data, err
+}
+
+func (s *chunkStream) read(size int) ([]byte, error) {
+	if cap(s.buffer) < size {
+		s.buffer = make([]byte, size)
+	}
+	_, err := io.ReadFull(s.raw, s.buffer[:size])
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	s.active.Store(true)
+	return s.buffer[:size], err
+}
+
+// sendAll sends a reader's content, and then an empty chunk.
+func (s *chunkStream) sendAll(r io.Reader) error {
+	chunk, filled := make([]byte, maxChunk), 0
+	for {
+		n, err := r.Read(chunk[filled:])
+		filled += n
+		ended := errors.Is(err, io.EOF)
+		if err != nil && !ended {
+			return err
+		}
+		if filled == maxChunk || ended && filled > 0 {
+			if err := s.send(chunk[:filled]); err != nil {
+				return err
+			}
+			filled = 0
+		}
+		if ended {
+			return s.send(nil)
+		}
+	}
+}
+
+// chunkReader reads what sendAll sent.
+type chunkReader struct {
+	stream *chunkStream
+	rest   []byte
+	err    error
+}
+
+func (r *chunkReader) Read(into []byte) (int, error) {
+	if len(r.rest) == 0 && r.err == nil {
+		if r.rest, r.err = r.stream.receive(); r.err == nil && len(r.rest) == 0 {
+			r.err = io.EOF
+		}
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	n := copy(into, r.rest)
+	r.rest = r.rest[n:]
+	return n, nil
+}

@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A frame is a version and then messages, each a group, a kind and a sized body.
+const (
+	wireVersion = 1
+
+	kindRaft = 1
+	// kindRaftRecovering is a Raft message from a replica that is below its floor.
+	kindRaftRecovering = 2
+	kindAsk            = 3
+	kindAnswer         = 4
+
+	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
+	fullFrame = 1 << 20
+)
+
+// message is a Raft message, or else a report: an ask or an answer of the restart rule.
+type message struct {
+	from   NodeID
+	group  GroupID
+	kind   uint64
+	raft   *pb.Message
+	report *report
+}
+
+// report is what a replica says of itself under the restart rule.
+type report struct {
+	nonce, term uint64
+	end         point
+	recovering  bool
+	// view is the newest committed membership that it knows of.
+	view members
+	// proposed lists the voters of later memberships in its log.
+	proposed []NodeID
+}
+
+func (r *report) encode() []byte {
+	var recovering uint64
+	if r.recovering {
+		recovering = 1
+	}
+	body := appendNumbers(nil, r.nonce, r.term, r.end.term, r.end.index, recovering)
+	return appendNodes(r.view.appendTo(body), r.proposed)
+}
+
+func parseReport(body []byte) (*report, error) {
+	d := decoder{rest: body}
+	r := &report{d.number(), d.number(), point{d.number(), d.number()}, d.number() != 0, d.members(), d.nodes()}
+	return r, d.err
+}
+
+func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
+	d := decoder{rest: frame}
+	if found := d.number(); found != wireVersion {
+		d.fail(fmt.Errorf("consensus: unknown frame version %d", found))
+	}
+	var messages []message
+	for len(d.rest) > 0 {
+		m := message{from: from, group: GroupID(d.number()), kind: d.number()}
+		var err error
+		switch body := d.bytes(); m.kind {
+		case kindRaft, kindRaftRecovering:
+			m.raft, err = parseRaft(from, to, body)
+		case kindAsk, kindAnswer:
+			m.report, err = parseReport(body)
+		default:
+			err = errMalformed
+		}
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, m)
+	}
+	return messages, d.err
+}
+
+// parseRaft admits only what one replica sends to another, since Raft trusts its input.
+func parseRaft(from, to NodeID, body []byte) (*pb.Message, error) {
+	m := &pb.Message{}
+	if err := proto.Unmarshal(body, m); err != nil {
+		return nil, err
+	}
+	if NodeID(m.GetFrom()) != from || NodeID(m.GetTo()) != to || from == to || m.GetTerm() == 0 {
+		return nil, fmt.Errorf("%w: a message from %d to %d in term %d", errMalformed, m.GetFrom(), m.GetTo(), m.GetTerm())
+	}
+	for i, e := range m.GetEntries() {
+		if e.GetIndex() != m.GetIndex()+1+uint64(i) {
+			return nil, fmt.Errorf("%w: entries out of order", errMalformed)
+		}
+	}
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
+		pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
+		return m, nil
+	default:
+		return nil, fmt.Errorf("%w: unexpected %s", errMalformed, m.GetType())
+	}
+}
+
+// outbox gathers the messages of all groups into one frame for each peer.
+type outbox struct {
+	transport Transport
+	frames    map[NodeID]*outFrame
+}
+
+type outFrame struct {
+	data []byte
+	// urgent frames leave at the end of the loop's pass, others with the next poll.
+	urgent   bool
+	lastSize int
+}
+
+// begin starts a message, whose body the caller appends.
+func (o *outbox) begin(to NodeID, group GroupID, kind uint64, size int) *outFrame {
+	f := o.frames[to]
+	if f == nil {
+		f = &outFrame{}
+		o.frames[to] = f
+	}
+	if len(f.data) >= fullFrame {
+		o.sendFrame(to, f)
+	}
+	if f.data == nil {
+		const headers = 32
+		f.data = appendNumbers(make([]byte, 0, max(min(f.lastSize, fullFrame), size+headers)), wireVersion)
+	}
+	f.data = appendNumbers(f.data, uint64(group), kind, uint64(size))
+	return f
+}
+
+func (o *outbox) addRaft(group GroupID, kind uint64, m *pb.Message, urgent bool) {
+	f := o.begin(NodeID(m.GetTo()), group, kind, proto.Size(m))
+	var err error
+	f.data, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(f.data, m)
+	must(err)
+	f.urgent = f.urgent || urgent
+}
+
+func (o *outbox) addReport(to NodeID, group GroupID, kind uint64, r *report) {
+	body := r.encode()
+	f := o.begin(to, group, kind, len(body))
+	f.data, f.urgent = append(f.data, body...), true
+}
+
+// send hands the urgent frames to the transport, or all of them.
+func (o *outbox) send(all bool) {
+	for to, f := range o.frames {
+		if f.urgent || all && f.data != nil {
+			o.sendFrame(to, f)
+		}
+	}
+}
+
+func (o *outbox) sendFrame(to NodeID, f *outFrame) {
+	data := f.data
+	*f = outFrame{lastSize: len(data)}
+	o.transport.Send(to, data)
+}

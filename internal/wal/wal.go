@@ -1,0 +1,171 @@
+// Package wal is a write-ahead log with group flush.
+//
+// Records are gathered into a batch, which costs one write and one fdatasync,
+// and survives a crash whole or not at all. A batch is written only after the
+// one before it is flushed, so a bad batch with a later one behind it is
+// damage and not a torn write.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrDamaged says that something which was flushed can no longer be read.
+	ErrDamaged = errors.New("wal: the log is damaged")
+	// ErrVersion says that the log was written in a format that this build does not know.
+	ErrVersion = errors.New("wal: unknown format version")
+)
+
+// maxIdleBuffer is the largest batch buffer that is kept for reuse.
+const maxIdleBuffer = 4 << 20
+
+// Position counts the bytes written to the log, across segments.
+type Position uint64
+
+// Ref locates a record.
+type Ref struct {
+	At Position
+	// Size is the length of the record's data.
+	Size uint32
+}
+
+// Config sets up a Log.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// SegmentSize is the size that segments grow to. They start small, so
+	// that a new or quiet log opens quickly and takes little room.
+	SegmentSize int64
+	// OnFlush is called after each flush, and must not block. If anything was
+	// appended meanwhile, the owner should call Flush again.
+	OnFlush func()
+	// Fatal is called once, if a write or flush fails. The kernel may have
+	// dropped the data by then, so the log never tries again.
+	Fatal func(error)
+}
+
+// Log is an open log. Its methods belong to one goroutine, the owner, and
+// only Read and Close wait for the disk.
+type Log struct {
+	config   Config
+	segments *segments
+
+	open    batch // being gathered
+	sealed  batch // being flushed, or flushed last
+	flushed atomic.Uint64
+	toFlush chan batch
+
+	failure sync.Once
+	workers sync.WaitGroup
+}
+
+type batch struct {
+	at   Position
+	data []byte
+	// trim takes effect once the batch is flushed.
+	trim Position
+}
+
+func (b *batch) end() Position { return b.at + Position(len(b.data)) }
+
+// Open passes every stored record to replay, in order, and returns the log.
+// The data is valid only during the call. A torn last batch is dropped. After
+// ErrDamaged the files are as they were, and what was replayed is incomplete.
+func Open(config Config, replay func(Ref, []byte) error) (*Log, error) {
+	segments, end, err := recoverSegments(config, replay)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{config: config, segments: segments, open: batch{at: end}, sealed: batch{at: end}, toFlush: make(chan batch, 1)}
+	l.flushed.Store(uint64(end))
+	l.workers.Go(func() {
+		defer close(segments.chores)
+		l.report(l.flushBatches())
+	})
+	l.workers.Go(func() { l.report(segments.keep()) })
+	return l, nil
+}
+
+// Append adds a record, made of the parts joined, to the open batch. The owner
+// must keep a batch under 4 GiB.
+func (l *Log) Append(parts ...[]byte) Ref {
+	if len(l.open.data) == 0 {
+		l.open.data = append(l.open.data, make([]byte, batchHeaderSize)...)
+	}
+	at := l.End()
+	l.open.data = appendRecord(l.open.data, parts)
+	return Ref{At: at, Size: uint32(l.End() - at - recordHeaderSize)}
+}
+
+// End is the position after the last record appended.
+func (l *Log) End() Position { return l.open.end() }
+
+// Flushed is the position up to which the log survives a power cut.
+func (l *Log) Flushed() Position { return Position(l.flushed.Load()) }
+
+// Flush starts to flush the open batch, unless a flush is under way.
+func (l *Log) Flush() {
+	if len(l.open.data) == 0 || l.Flushed() < l.sealed.end() {
+		return
+	}
+	buffer := l.sealed.data[:0]
+	if cap(buffer) > maxIdleBuffer {
+		buffer = nil
+	}
+	l.sealed, l.open = l.open, batch{at: l.End(), data: buffer}
+	l.toFlush <- l.sealed
+}
+
+// Trim gives up the records before a position. They stay until the next batch
+// is flushed, so records that replace them are safe first. Open may still
+// replay some of them.
+func (l *Log) Trim(before Position) { l.open.trim = before }
+
+// Read returns a copy of a record that has not been trimmed, flushed or not.
+func (l *Log) Read(ref Ref) ([]byte, error) {
+	raw := make([]byte, recordHeaderSize+int(ref.Size))
+	switch {
+	case ref.At >= l.open.at:
+		copy(raw, l.open.data[ref.At-l.open.at:])
+	case ref.At >= l.sealed.at:
+		copy(raw, l.sealed.data[ref.At-l.sealed.at:])
+	default:
+		if err := l.segments.read(raw, ref.At); err != nil {
+			return nil, fmt.Errorf("wal: read at %d: %w", ref.At, err)
+		}
+	}
+	return parseRecord(raw)
+}
+
+// Close waits for a flush under way, and drops the open batch.
+func (l *Log) Close() error {
+	close(l.toFlush)
+	l.workers.Wait()
+	return l.segments.close()
+}
+
+func (l *Log) flushBatches() error {
+	for b := range l.toFlush {
+		s := l.segments.roomFor(b)
+		putBatchHeader(b.data, s.salt, b.at)
+		if err := writeFlushed(s.file, b.data, s.offset(b.at)); err != nil {
+			return err
+		}
+		l.segments.trim(b.trim)
+		l.flushed.Store(uint64(b.end()))
+		l.config.OnFlush()
+	}
+	return nil
+}
+
+func (l *Log) report(err error) {
+	if err != nil {
+		l.failure.Do(func() { l.config.Fatal(fmt.Errorf("wal: the disk under %s failed: %w", l.config.Dir, err)) })
+	}
+}
