@@ -1,67 +1,181 @@
-// Package host runs incarnations of subjects.
+// Package host runs incarnations: it loads subjects, lets them decide, has their
+// steps saved and carries out their commitments. Servers, workers and tractors
+// differ only in the Cluster that they give it.
+//
+// The shard checks every step, so nothing that a host reads needs to be fresh.
+// A host believes that something is saved only when a Result says so.
 package host
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Cluster is a host's way to the shards.
 type Cluster interface {
-	// Submit keeps trying until the shard answers, and keeps the order of one shard's commands.
+	// Submit keeps trying until the shard answers, and keeps the order of one
+	// shard's commands. done is called once, must not block, gets a non-nil
+	// result, and is not called after shutdown.
 	Submit(shard uint32, c *pb.Command, done func(*pb.Result))
-	// Query keeps trying until ctx ends.
+	// Query keeps trying until ctx ends. A refusal in the answer comes back as the error.
 	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
 }
 
 // Config is what a host is made of.
 type Config struct {
+	// Self.Boot must be new for each Host.
 	Self    *tesselv1.Host
 	Shards  int
 	Kinds   []kind.Hosted
 	Cluster Cluster
 	Clock   env.Clock
 	Log     *slog.Logger
+	Memory  Memory
+}
+
+// Memory says when idle subjects leave memory. A zero field takes its default.
+type Memory struct {
+	// Subjects defaults to 250,000.
+	Subjects int64
+	// Bytes is an estimate, and defaults to 512 MiB.
+	Bytes int64
+	// Idle defaults to 10 minutes.
+	Idle time.Duration
 }
 
 // Stats counts a host's work.
 type Stats struct {
+	// Totals since the host started.
 	StepsSaved, FencedWrites, Loads, Snapshots uint64
-	Awake, Actions, Releases                   int64
+	// Awake is the number of subjects in memory, and Bytes an estimate of their size.
+	Awake, Bytes int64
+	// Actions is the number of outside actions under way.
+	Actions int64
+	// Releases is the number of saved releases whose outcome the cluster does not yet have.
+	Releases int64
 }
 
-// Host runs subjects.
-type Host struct{ config Config }
+// Host runs subjects. It is safe for concurrent use.
+type Host struct {
+	self    *tesselv1.Host
+	cluster Cluster
+	clock   env.Clock
+	log     *slog.Logger
+	memory  Memory
+	kinds   map[string]*hostedKind
+	tables  []*table
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	turns      *pool
+	spareWork  sync.Pool
+
+	lastCommitment atomic.Uint64
+	// queued is the weight of the requests that are not yet answered.
+	queued atomic.Int64
+
+	fencedWrites, loads, snapshots  atomic.Uint64
+	awake, bytes, actions, releases atomic.Int64
+}
 
 // New starts a host.
-func New(config Config) *Host { return &Host{config} }
-
-// Handle runs a request.
-func (h *Host) Handle(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	done(refusal.Receipt(refusal.New(refusal.NoHost, "this host cannot run subjects yet")))
+func New(config Config) *Host {
+	h := &Host{
+		self: config.Self, cluster: config.Cluster, clock: config.Clock,
+		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		kinds: map[string]*hostedKind{},
+		memory: Memory{
+			Subjects: cmp.Or(config.Memory.Subjects, 250_000),
+			Bytes:    cmp.Or(config.Memory.Bytes, 512<<20),
+			Idle:     cmp.Or(config.Memory.Idle, 10*time.Minute),
+		},
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.turns = newPool(maxTurns, &h.goroutines)
+	h.spareWork.New = func() any { return &work{requests: requests{byID: map[requestID]*request{}}} }
+	for _, hosted := range config.Kinds {
+		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted)
+	}
+	for shard := range config.Shards {
+		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
+	}
+	h.goroutines.Go(h.sweep)
+	return h
 }
 
-// Offer is Handle, if the subject is in memory.
-func (h *Host) Offer(*tesselv1.SendRequest, func(*tesselv1.Receipt)) bool { return false }
+// Handle runs a request. The shard's leader chose this host, so it begins an
+// epoch if the subject is vacant. It never blocks; done is called once and must not block.
+func (h *Host) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	if refused := h.table(req.Subject).handle(req, done); refused != nil {
+		done(refusal.Receipt(refused))
+	}
+}
 
-// Wake makes a subject see to its pending work.
-func (h *Host) Wake(string) {}
+// Offer is Handle for a subject that is in memory and held here, and never
+// begins an epoch. If it returns false, done is not called.
+func (h *Host) Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool {
+	held, refused := h.table(req.Subject).offer(req, done)
+	if refused != nil {
+		done(refusal.Receipt(refused))
+	}
+	return held
+}
 
-// HandOver gives a subject up.
-func (h *Host) HandOver(_ context.Context, _, _, _ string) error { return errors.ErrUnsupported }
+// Wake makes a subject see to its inbox and its unsettled commitments. Like
+// Handle, it begins an epoch if the subject is vacant, and never blocks.
+func (h *Host) Wake(subject string) { h.table(subject).wake(subject) }
 
 // Runs returns the current run, by shard.
-func (h *Host) Runs() []uint64 { return make([]uint64, h.config.Shards) }
+func (h *Host) Runs() []uint64 {
+	runs := make([]uint64, len(h.tables))
+	for shard, t := range h.tables {
+		runs[shard] = t.run.Load()
+	}
+	return runs
+}
 
 // Stats returns the counters.
-func (h *Host) Stats() Stats { return Stats{} }
+func (h *Host) Stats() Stats {
+	stats := Stats{
+		FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(),
+		Awake: h.awake.Load(), Bytes: h.bytes.Load(), Actions: h.actions.Load(), Releases: h.releases.Load(),
+	}
+	for _, t := range h.tables {
+		stats.StepsSaved += t.stepsSaved.Load()
+	}
+	return stats
+}
 
-// Close stops the host.
-func (h *Host) Close() {}
+// Close stops the host as a crash would: it hands nothing over and reports
+// nothing. It cancels the actions under way and answers every open request.
+func (h *Host) Close() {
+	for _, t := range h.tables {
+		t.close()
+	}
+	h.cancel()
+	h.turns.close()
+	stopped := make(chan struct{})
+	go func() {
+		h.goroutines.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(closeWait):
+		h.log.Warn("closing without waiting for a handler or an action that does not return")
+	}
+}
+
+func (h *Host) table(id string) *table { return h.tables[subject.Shard(id, len(h.tables))] }

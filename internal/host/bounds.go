@@ -1,0 +1,60 @@
+package host
+
+import "time"
+
+// Requests past these weights are refused as overloaded. A request weighs its
+// data plus requestWeight, from its arrival until its answer.
+const (
+	requestWeight      = 512
+	subjectQueueWeight = 32 << 20
+	hostQueueWeight    = 256 << 20
+)
+
+// What one subject may have submitted and unanswered.
+const (
+	maxFlights     = 4096
+	maxFlightBytes = 8 << 20
+)
+
+// Concurrency.
+const (
+	// maxTurns is how many handlers may be slow at once before others wait.
+	maxTurns = 256
+	// stepsPerTurn lets answers and other subjects through while one subject is hot.
+	stepsPerTurn = 128
+	// hostLoads is shared out among the shards, so that one with no leader cannot use it all.
+	hostLoads      = 256
+	minShardLoads  = 2
+	maxShardLoads  = 32
+	maxShardReads  = 32
+	actionSlots    = 1024 // For each action of each kind.
+	subjectActions = 256
+	checkSlots     = 64 // For each action of each kind.
+)
+
+// Spans.
+const (
+	closeWait    = 2 * time.Second
+	checkTimeout = time.Minute
+	// outboxWait is how long a refusal for a full outbox holds back steps that send.
+	outboxWait = time.Second
+	// quietPoll is how often to ask whether a long quiet time was lifted.
+	quietPoll = 5 * time.Second
+)
+
+// maxFailures is how many loads or steps may fail in a row before a subject rests.
+const maxFailures = 8
+
+// backoff doubles from first to last.
+type backoff struct{ first, last time.Duration }
+
+// after returns the wait after some number of failures, counting from 1.
+func (b backoff) after(failures int) time.Duration {
+	return min(b.first<<min(failures-1, 20), b.last)
+}
+
+var (
+	reloadBackoff = backoff{2 * time.Millisecond, time.Second}
+	// actionBackoff spaces the releases of an action that was not sent, and the checks of one in doubt.
+	actionBackoff = backoff{250 * time.Millisecond, 30 * time.Second}
+)

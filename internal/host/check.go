@@ -1,0 +1,74 @@
+package host
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+)
+
+// finding is what the outside system proved about a commitment in doubt.
+type finding struct {
+	commitment string
+	evidence   *tesselv1.Settlement
+}
+
+// startChecks asks the outside system about each commitment in doubt whose time has come.
+func (a *incarnation) startChecks() {
+	if a.epoch == 0 {
+		return
+	}
+	for _, c := range a.view.Owed(decide.InDoubt) {
+		action := a.kind.actions[c.Promise.Action]
+		if action == nil || a.checking[c.Id] || a.quiet() {
+			continue
+		}
+		if _, seen := a.retries[c.Id]; !seen {
+			a.delay(c.Id) // A late report may save the question.
+		}
+		if a.delayed(c.Id) || !a.takeSlot(&action.checks) {
+			continue
+		}
+		if a.checking == nil {
+			a.checking = map[string]bool{}
+		}
+		a.checking[c.Id] = true
+		a.table.host.goroutines.Go(func() { a.check(action, c) })
+	}
+}
+
+func (a *incarnation) check(action *action, c *tesselv1.Commitment) {
+	h := a.table.host
+	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
+	defer cancel()
+	evidence := h.settlement(guarded(ctx, action.Check, c), tesselv1.Basis_LOOKUP)
+	action.checks.give(1)
+	a.tell(func() {
+		delete(a.checking, c.Id)
+		if a.epoch == 0 {
+			return // The next holder asks again.
+		}
+		a.delay(c.Id)
+		if evidence != nil {
+			a.findings = append(a.findings, &finding{c.Id, evidence})
+		}
+	})
+}
+
+func (a *incarnation) stepFinding() bool {
+	found := a.findings[0]
+	c, known := a.commitment(found.commitment)
+	if !known {
+		return false
+	}
+	a.findings = a.findings[1:]
+	if !decide.InDoubt(c) && !c.GetState().Settled() {
+		return true
+	}
+	f := a.start(found)
+	f.finding = found
+	if a.draft.Evidence(c, found.evidence); !a.draft.Empty() {
+		a.takeOffOwn(f)
+	}
+	return true
+}

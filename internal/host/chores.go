@@ -1,0 +1,104 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// commitments is a subject's work on what it owes.
+type commitments struct {
+	// attempts have not ended, and those in ready wait only to be launched.
+	attempts, ready []*attempt
+	// ended holds attempts of this epoch whose outcomes need a step.
+	ended   []*attempt
+	orphans []*tesselv1.Commitment
+	// retries is keyed by commitment: when to release it again or, in doubt, to check it.
+	retries  map[string]retry
+	checking map[string]bool
+	findings []*finding
+
+	awaitedSlots, offeredSlots []*slots
+	slotsHeld                  int
+	// throttled means that a commitment waits for one of this subject's attempts to end.
+	throttled bool
+	// choresDue means that some commitment may be ready to release, cancel or check.
+	choresDue bool
+}
+
+type retry struct {
+	failures int
+	at       time.Duration
+}
+
+// choreCause is the cause of the steps that stepChores takes.
+type choreCause struct{}
+
+func (a *incarnation) stepChores() {
+	a.choresDue = false
+	if !a.view.Owes() {
+		return
+	}
+	if a.before(a.quietUntil) && !a.before(a.loadedAt+quietPoll) {
+		a.discard()
+		return
+	}
+	a.startChecks()
+	f := a.start(choreCause{})
+	a.handBackOrphans()
+	a.draft.Tidy()
+	if !a.draft.Empty() {
+		a.takeOffOwn(f)
+		// One step settles only so many.
+		a.choresDue = a.choresDue || len(f.Released) < len(f.Entry.Commitments)
+	}
+}
+
+// quiet reports whether an earlier run may still start an action, and if so arranges to look again.
+func (a *incarnation) quiet() bool {
+	if !a.before(a.quietUntil) {
+		return false
+	}
+	a.setAlarm(min(a.quietUntil, a.uptime()+quietPoll))
+	return true
+}
+
+// delay puts off a commitment's next release or check, and returns how often that has happened.
+func (a *incarnation) delay(id string) int {
+	if a.retries == nil {
+		a.retries = map[string]retry{}
+	}
+	failures := a.retries[id].failures + 1
+	a.retries[id] = retry{failures, a.uptime() + actionBackoff.after(failures)}
+	a.delayed(id)
+	return failures
+}
+
+// delayed reports whether a commitment is put off, and if so arranges to look again.
+func (a *incarnation) delayed(id string) bool {
+	at := a.retries[id].at
+	if !a.before(at) {
+		return false
+	}
+	a.setAlarm(at)
+	return true
+}
+
+// Self implements decide.Host.
+func (a *incarnation) Self() *tesselv1.Host { return a.table.host.self }
+
+// NewID implements decide.Host. One counter serves every run, since the first
+// run has the same id in every shard.
+func (a *incarnation) NewID() string {
+	return fmt.Sprintf("%016x-%d", a.run, a.table.host.lastCommitment.Add(1))
+}
+
+// OutboxFull implements decide.Host.
+func (a *incarnation) OutboxFull() bool { return a.before(a.outboxFullUntil) }
+
+// HandlerFailed implements decide.Host.
+func (a *incarnation) HandlerFailed(commitment string, why *tesselv1.Refusal) {
+	a.table.host.log.Error("a commitment's handler failed, so only the change to the commitment is saved",
+		"subject", a.id, "commitment", commitment, "reason", why)
+}

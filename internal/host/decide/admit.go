@@ -1,0 +1,163 @@
+package decide
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+const (
+	// decisionBytes is the part of an entry that handlers may fill. The rest is
+	// for its header, a refusal and one settlement.
+	decisionBytes = limits.EntryBytes - 32<<10
+	// fieldBytes covers a field's tag and length.
+	fieldBytes = 8
+	// changeBytes covers the changes that the runtime makes for one open or cancel.
+	changeBytes = 192
+)
+
+// admit checks a decision against the shard's rules and limits. A step that the
+// shard refused would take every later step in flight down with it.
+func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
+	if err := d.checkForm(out); err != nil {
+		return refusal.New(refusal.HandlerFailed, "%v", err)
+	}
+	bytes := d.bytes + size(out)
+	if bytes > decisionBytes {
+		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)
+	}
+	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkOpens(out.Opens)); refused != nil {
+		return refused
+	}
+	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
+	if (claims || len(out.Messages) > 0) && d.host.OutboxFull() {
+		d.postponed = refusal.New(refusal.Overloaded, "%s has too many messages that are not yet delivered", d.view.subject)
+		return d.postponed
+	}
+	d.bytes = bytes
+	return nil
+}
+
+func size(out *kind.Output) int {
+	bytes := len(out.Reply) + len(out.Cancels)*changeBytes
+	for _, event := range out.Events {
+		bytes += event.SizeVT() + fieldBytes
+	}
+	for _, message := range out.Messages {
+		bytes += message.SizeVT() + fieldBytes
+	}
+	for _, timer := range out.Timers {
+		bytes += timer.SizeVT() + fieldBytes
+	}
+	for _, open := range out.Opens {
+		bytes += open.Promise.SizeVT() + changeBytes
+	}
+	return bytes
+}
+
+func (d *Draft) checkForm(out *kind.Output) (err error) {
+	for _, event := range out.Events {
+		err = cmp.Or(err, checkName("event type", event.GetType()))
+	}
+	for _, message := range out.Messages {
+		err = cmp.Or(err, d.checkMessage(message))
+	}
+	for _, timer := range out.Timers {
+		err = cmp.Or(err, checkTimer(timer))
+	}
+	for _, open := range out.Opens {
+		err = cmp.Or(err, d.checkOpen(open))
+	}
+	return err
+}
+
+func (d *Draft) checkMessage(message *tesselv1.Message) error {
+	to, err := subject.Parse(message.GetTo())
+	if err != nil {
+		return err
+	}
+	if site, _, _ := strings.Cut(d.view.subject, "/"); site != to.Site {
+		return fmt.Errorf("a message cannot leave site %s for %s", site, message.To)
+	}
+	if len(message.Data) > limits.RequestBytes {
+		return fmt.Errorf("a message has %d bytes; the limit is %d", len(message.Data), limits.RequestBytes)
+	}
+	return checkName("command", message.Command)
+}
+
+func checkTimer(timer *tesselv1.Timer) error {
+	if err := checkName("timer name", timer.GetName()); err != nil || timer.Due == nil {
+		return err
+	}
+	return cmp.Or(timer.Due.CheckValid(), checkName("command", timer.Command))
+}
+
+func (d *Draft) checkOpen(open kind.Open) error {
+	if open.Promise == nil || open.ID == "" || d.view.owed[open.ID] != nil {
+		return errors.New("a commitment needs a promise and a new id")
+	}
+	err := checkName("action", open.Promise.Action)
+	if open.Promise.Key != "" {
+		err = cmp.Or(err, checkName("key", open.Promise.Key))
+	}
+	if open.Promise.Deadline != nil {
+		err = cmp.Or(err, open.Promise.Deadline.CheckValid())
+	}
+	return err
+}
+
+func checkName(what, name string) error {
+	if name == "" || len(name) > limits.NameBytes {
+		return fmt.Errorf("%s has %d bytes; it must have 1 to %d", what, len(name), limits.NameBytes)
+	}
+	return subject.CheckText(what, name)
+}
+
+func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
+	if len(timers) == 0 {
+		return nil
+	}
+	last := make(map[string]*tesselv1.Timer, len(timers))
+	for _, timer := range timers {
+		last[timer.Name] = timer
+	}
+	count, bytes := len(d.view.timers), d.view.timerBytes
+	for name, timer := range last {
+		if old := d.view.timers[name]; old != nil {
+			count, bytes = count-1, bytes-old.Timer.SizeVT()
+		}
+		if timer.Due != nil {
+			count, bytes = count+1, bytes+timer.SizeVT()
+		}
+	}
+	if count > limits.Timers || bytes > limits.TimerBytes {
+		return refusal.New(refusal.TooLarge, "the step leaves %d timers of %d bytes; the limits are %d and %d",
+			count, bytes, limits.Timers, limits.TimerBytes)
+	}
+	return nil
+}
+
+func (d *Draft) checkOpens(opens []kind.Open) *tesselv1.Refusal {
+	count, bytes := len(d.view.owed)+len(opens), d.view.owedBytes
+	for _, open := range opens {
+		bytes += open.Promise.SizeVT()
+	}
+	if len(opens) == 0 || count <= limits.Unsettled && bytes <= limits.UnsettledBytes {
+		return nil
+	}
+	const reason = "the step leaves %d unsettled commitments of %d bytes; the limits are %d and %d"
+	// A caller can try again once some have settled. Anything else would hold up the reports that settle them.
+	if d.step.Entry.Takes == 0 && d.in.Command != "" && len(opens) <= limits.Unsettled {
+		d.postponed = refusal.New(refusal.Overloaded, reason, count, bytes, limits.Unsettled, limits.UnsettledBytes)
+		return d.postponed
+	}
+	return refusal.New(refusal.TooLarge, reason, count, bytes, limits.Unsettled, limits.UnsettledBytes)
+}

@@ -1,0 +1,91 @@
+package decide
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+)
+
+// maxCancels bounds the settlements of one step, since each handler may cancel more.
+const maxCancels = 1000
+
+// Waiting reports whether a commitment is open and released to no run.
+func Waiting(c *tesselv1.Commitment) bool {
+	return c.GetState() == tesselv1.CommitmentState_OPEN && c.Release == nil
+}
+
+// Released reports whether a commitment is open and released to some run.
+func Released(c *tesselv1.Commitment) bool {
+	return c.GetState() == tesselv1.CommitmentState_OPEN && c.Release != nil
+}
+
+// InDoubt reports whether a commitment is in doubt.
+func InDoubt(c *tesselv1.Commitment) bool { return c.GetState() == tesselv1.CommitmentState_IN_DOUBT }
+
+// Tidy sees to the waiting commitments: it releases those that can start, and
+// cancels those that are no longer wanted.
+func (d *Draft) Tidy() {
+	for _, c := range d.view.Owed(Waiting) {
+		if !c.CancelRequested {
+			d.release(c)
+		} else if len(d.cancels) < maxCancels {
+			d.cancels = append(d.cancels, c.Id)
+		}
+	}
+}
+
+// HandBack takes back a release that the writing run has not started and never will.
+func (d *Draft) HandBack(id string) {
+	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_HandBack{HandBack: true}})
+}
+
+// release releases c if it can start at once. c may be nil.
+func (d *Draft) release(c *tesselv1.Commitment) {
+	// A notice about this very run would put the new release in doubt with the old ones.
+	if !Waiting(c) || c.AwaitingKey || c.CancelRequested || d.host.RunEnding(d.view.run) || !d.host.MayRelease(c) {
+		return
+	}
+	c = d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Release{Release: true}})
+	d.step.Released = append(d.step.Released, c)
+}
+
+func (d *Draft) doubt(id, reason string) {
+	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Doubt{Doubt: reason}})
+}
+
+func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
+	d.bytes += len(settlement.Data)
+	c := d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
+	d.notify(id, kind.Input{Settled: c})
+}
+
+// cancel cancels a waiting commitment, and asks its run to give up a released one. c may be nil.
+func (d *Draft) cancel(c *tesselv1.Commitment, by, reason string) {
+	if Waiting(c) {
+		d.settle(c.Id, unstarted(by, reason))
+	} else {
+		d.requestCancel(c)
+	}
+}
+
+func (d *Draft) requestCancel(c *tesselv1.Commitment) {
+	if c.GetState() == tesselv1.CommitmentState_OPEN && !c.CancelRequested {
+		d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}})
+	}
+}
+
+// cancelUnwanted carries out the handlers' cancels. If no more handlers can run
+// in this step it only marks the rest, and a later Tidy settles them.
+func (d *Draft) cancelUnwanted() {
+	for i := 0; i < len(d.cancels) && d.postponed == nil; i++ {
+		c := d.view.owed[d.cancels[i]]
+		if d.view.spoiled || i >= maxCancels {
+			d.requestCancel(c)
+		} else {
+			d.cancel(c, d.host.Self().Name, "cancelled on request")
+		}
+	}
+}
+
+func unstarted(by, reason string) *tesselv1.Settlement {
+	return &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: tesselv1.Basis_UNSTARTED, By: by, Reason: reason}
+}

@@ -1,0 +1,117 @@
+package decide
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// Host is what deciding needs from the host that runs the subject.
+type Host interface {
+	Self() *tesselv1.Host
+	// NewID returns the id for a new commitment.
+	NewID() string
+	// MayRelease reports whether a waiting commitment's action can start at
+	// once. If it can, the step releases it.
+	MayRelease(c *tesselv1.Commitment) bool
+	// RunEnding reports whether a notice that the run ended is yet to be taken.
+	RunEnding(run uint64) bool
+	// OutboxFull reports whether steps that send or claim must wait.
+	OutboxFull() bool
+	// HandlerFailed tells of a failure that the journal has no place for.
+	HandlerFailed(commitment string, why *tesselv1.Refusal)
+}
+
+// Step is a decided entry, with the parts of it that every step has, so that
+// they share one allocation.
+type Step struct {
+	Entry    tesselv1.Entry
+	Previous chain.Hash
+	// Raw is the encoded entry.
+	Raw []byte
+	// Released holds the commitments that the entry releases, as it leaves them.
+	Released []*tesselv1.Commitment
+
+	time    timestamppb.Timestamp
+	handled tesselv1.Handled
+	id      tesselv1.RequestID
+}
+
+// Draft builds one step at a time: Start, then one input, then Seal. It changes
+// the view as it goes, so a draft that is not Empty must be sealed.
+type Draft struct {
+	view *View
+	host Host
+	step *Step
+	now  time.Time
+	veto *tesselv1.Refusal
+
+	// bytes is an upper bound on the entry's size.
+	bytes int
+	// postponed says why the step cannot be taken now.
+	postponed *tesselv1.Refusal
+	// cancels and releasable hold the commitments that Seal must see to.
+	cancels, releasable []string
+
+	in    kind.Input
+	out   kind.Output
+	newID func() string
+}
+
+// Start begins the view's next step. With a veto, no handler runs and the veto
+// stands as its refusal: that is the way past an input whose step the shard refuses.
+func (d *Draft) Start(step *Step, view *View, host Host, now time.Time, veto *tesselv1.Refusal) {
+	if d.newID == nil {
+		d.newID = func() string { return d.host.NewID() }
+	}
+	*d = Draft{view: view, host: host, step: step, now: now, veto: veto, newID: d.newID}
+	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
+	entry := &step.Entry
+	entry.Position, entry.Epoch, entry.Run, entry.Time = view.position+1, view.epoch, view.run, &step.time
+	if view.begins {
+		entry.Begin = &tesselv1.Begin{Host: host.Self()}
+	}
+}
+
+// Empty reports whether the draft has changed no commitment, and plans no change.
+func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }
+
+// Seal completes the step and moves the view past it. If it returns a refusal
+// there is no step, and the input may be tried again later. Either way, the
+// view may now be spoiled.
+func (d *Draft) Seal() *tesselv1.Refusal {
+	defer func() { *d = Draft{newID: d.newID} }()
+	d.cancelUnwanted()
+	view, step := d.view, d.step
+	if d.postponed != nil {
+		entry := &step.Entry
+		view.spoiled = view.spoiled || entry.Takes != 0 || len(entry.Commitments)+len(entry.Events)+len(entry.Timers) > 0
+		return d.postponed
+	}
+	for _, id := range d.releasable {
+		d.release(view.owed[id])
+	}
+	step.Raw, _ = step.Entry.MarshalVT() // Encoding into a buffer of its own cannot fail.
+	step.Previous = view.hash
+	view.position, view.hash, view.begins = step.Entry.Position, chain.Next(view.hash, step.Raw), false
+	return nil
+}
+
+// HandOver makes the step the epoch's last.
+func (d *Draft) HandOver(to, reason string) {
+	d.step.Entry.HandOver = &tesselv1.HandOver{To: to, Reason: reason}
+}
+
+// change records one change to a commitment, and returns the commitment after it.
+func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+	entry := &d.step.Entry
+	entry.Commitments = append(entry.Commitments, change)
+	c := shard.Fold(d.view.owed[change.Id], d.view.subject, change, entry)
+	d.view.putCommitment(c)
+	return c
+}

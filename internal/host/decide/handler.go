@@ -1,0 +1,114 @@
+package decide
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// Request is a command whose result the journal remembers.
+type Request struct {
+	// ID may be empty.
+	ID       string
+	Sequence uint64
+	Digest   uint64
+	Command  string
+	Data     []byte
+}
+
+// Request decides a request.
+func (d *Draft) Request(r Request) {
+	handled := d.record(r)
+	d.in = kind.Input{Command: r.Command, Data: r.Data}
+	if handled.Refusal = d.handle(); handled.Refusal == nil {
+		handled.Data = d.out.Reply
+	}
+}
+
+func (d *Draft) record(r Request) *tesselv1.Handled {
+	step := d.step
+	step.handled.Digest, step.handled.Command = r.Digest, r.Command
+	if r.ID != "" {
+		step.id.Name, step.id.Sequence = r.ID, r.Sequence
+		step.handled.Id = &step.id
+	}
+	step.Entry.Request = &step.handled
+	return &step.handled
+}
+
+// command decides a message or a timer. Nobody waits for it, so only its refusal is recorded.
+func (d *Draft) command(in kind.Input) {
+	d.in = in
+	if refused := d.handle(); refused != nil {
+		d.record(Request{Command: in.Command}).Refusal = refused
+	}
+}
+
+// notify tells the subject of a change to a commitment. The change stands even if the handler fails.
+func (d *Draft) notify(id string, in kind.Input) {
+	d.in = in
+	if refused := d.handle(); refused != nil && d.postponed == nil {
+		d.host.HandlerFailed(id, refused)
+	}
+}
+
+// handle runs the handler on d.in, and adds its decision to the step whole or not at all.
+func (d *Draft) handle() *tesselv1.Refusal {
+	if d.veto != nil {
+		return final(d.veto)
+	}
+	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
+	d.out = kind.Output{}
+	refused, err := d.decide()
+	if err != nil {
+		return refusal.New(refusal.HandlerFailed, "%v", err)
+	}
+	if refused != nil {
+		return final(refused)
+	}
+	if refused := d.admit(&d.out); refused != nil {
+		return refused
+	}
+	if err := d.view.Apply(d.step.Entry.Position, d.out.Events); err != nil {
+		d.view.spoiled = true
+		return refusal.New(refusal.HandlerFailed, "the decision could not be applied: %v", err)
+	}
+	d.add(&d.out)
+	return nil
+}
+
+func (d *Draft) decide() (_ *tesselv1.Refusal, err error) {
+	defer rescue(&err)
+	return d.view.state.Decide(&d.in, &d.out), nil
+}
+
+// final makes a refusal fit for the journal, where it stands for good.
+func final(refused *tesselv1.Refusal) *tesselv1.Refusal {
+	if err := checkName("refusal code", refused.Code); err != nil {
+		return refusal.New(refusal.HandlerFailed, "%v", err)
+	}
+	return &tesselv1.Refusal{Code: refused.Code, Reason: refusal.Clip(refused.Reason)}
+}
+
+func (d *Draft) add(out *kind.Output) {
+	entry := &d.step.Entry
+	entry.Events = extend(entry.Events, out.Events)
+	entry.Messages = extend(entry.Messages, out.Messages)
+	entry.Timers = extend(entry.Timers, out.Timers)
+	for _, timer := range out.Timers {
+		d.view.putTimer(&tesselv1.SetTimer{Timer: timer, SetAt: entry.Position})
+	}
+	for _, open := range out.Opens {
+		d.change(&tesselv1.CommitmentChange{Id: open.ID, Change: &tesselv1.CommitmentChange_Open{Open: open.Promise}})
+		d.releasable = append(d.releasable, open.ID)
+	}
+	d.cancels = append(d.cancels, out.Cancels...)
+}
+
+// extend appends, without a copy in the usual case of one handler to a step.
+func extend[T any](list, more []T) []T {
+	if list == nil {
+		return more[:len(more):len(more)]
+	}
+	return append(list, more...)
+}

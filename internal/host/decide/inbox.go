@@ -1,0 +1,100 @@
+package decide
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+const (
+	// lateAfter is how far past its due time a timer counts as late.
+	lateAfter = time.Second
+	// doubtBytes keeps a step that doubts every commitment of a subject within an entry.
+	doubtBytes = 128
+)
+
+// Take decides an inbox item. For a report, reported is its commitment, as for Report.
+func (d *Draft) Take(item *tesselv1.InboxItem, reported *tesselv1.Commitment) {
+	d.step.Entry.Takes = item.Sequence
+	switch item := item.Item.(type) {
+	case *tesselv1.InboxItem_Request:
+		d.queued(item.Request)
+	case *tesselv1.InboxItem_Message:
+		d.command(kind.Input{Command: item.Message.Command, Data: item.Message.Data, From: item.Message.From})
+	case *tesselv1.InboxItem_Timer:
+		d.fired(item.Timer)
+	case *tesselv1.InboxItem_Overdue:
+		d.overdue(d.view.owed[item.Overdue])
+	case *tesselv1.InboxItem_Report:
+		d.Report(reported, item.Report)
+	case *tesselv1.InboxItem_Ruling:
+		if InDoubt(d.view.owed[item.Ruling.Commitment]) {
+			d.settle(item.Ruling.Commitment, item.Ruling.Settlement)
+		}
+	case *tesselv1.InboxItem_Cancel:
+		d.cancel(d.view.owed[item.Cancel.Commitment], item.Cancel.By, item.Cancel.Reason)
+	case *tesselv1.InboxItem_Verdict:
+		d.verdict(item.Verdict)
+	case *tesselv1.InboxItem_RunEnded:
+		d.runEnded(item.RunEnded)
+	}
+}
+
+func (d *Draft) queued(queued *tesselv1.QueuedRequest) {
+	r := Request{
+		ID: queued.Id.GetName(), Sequence: queued.Id.GetSequence(), Command: queued.Command, Data: queued.Data,
+		Digest: chain.Digest(d.view.subject, queued.Command, queued.Data),
+	}
+	if queued.Expires != nil && d.now.After(queued.Expires.AsTime()) {
+		d.record(r).Refusal = refusal.New(refusal.Expired, "the request expired in the inbox at %s", queued.Expires.AsTime().Format(time.RFC3339))
+		return
+	}
+	d.Request(r)
+}
+
+func (d *Draft) fired(fired *tesselv1.FiredTimer) {
+	set := d.view.timers[fired.Name]
+	if set == nil || set.SetAt != fired.SetAt {
+		return
+	}
+	d.view.dropTimer(fired.Name)
+	timer := set.Timer
+	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: d.now.Sub(timer.Due.AsTime()) > lateAfter})
+}
+
+func (d *Draft) overdue(c *tesselv1.Commitment) {
+	if c == nil || c.Overdue {
+		return
+	}
+	c = d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}})
+	d.notify(c.Id, kind.Input{Overdue: c})
+}
+
+func (d *Draft) verdict(verdict *tesselv1.KeyVerdict) {
+	c := d.view.owed[verdict.Commitment]
+	switch {
+	case !c.GetAwaitingKey():
+	case verdict.Granted:
+		d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}})
+		d.releasable = append(d.releasable, c.Id)
+	default:
+		d.settle(c.Id, unstarted(d.host.Self().Name,
+			fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)))
+	}
+}
+
+func (d *Draft) runEnded(ended *tesselv1.RunEnded) {
+	reason := cmp.Or(ended.Reason, "its run ended")
+	reason = strings.ToValidUTF8(reason[:min(len(reason), doubtBytes)], "")
+	for _, c := range d.view.Owed(Released) {
+		if c.Release.Run == ended.Run {
+			d.doubt(c.Id, reason)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+// Package decide turns a subject's inputs into journal entries. It has no
+// goroutines, clocks or I/O: package host tells it what happened and when, and
+// saves what it returns.
+package decide
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// View is a subject as it will stand once every step decided so far is saved.
+type View struct {
+	subject  string
+	position uint64
+	hash     chain.Hash
+	epoch    uint64
+	run      uint64
+	// begins is set until the epoch's first step is decided.
+	begins bool
+	// spoiled means that the view holds changes that no entry records.
+	spoiled bool
+
+	state      kind.State
+	owed       map[string]*tesselv1.Commitment
+	timers     map[string]*tesselv1.SetTimer
+	owedBytes  int
+	timerBytes int
+}
+
+// NewView starts from an image, for a run that holds the subject or, if it is
+// vacant, will begin the next epoch. Without Restore it can only be handed over.
+func NewView(subject string, run uint64, image *pb.Image) *View {
+	v := &View{subject: subject, position: image.Position, hash: chain.Origin(subject), epoch: image.Authority.GetEpoch(), run: run}
+	if image.Position > 0 {
+		copy(v.hash[:], image.Hash)
+	}
+	if image.Authority.GetHolder() == nil {
+		v.epoch, v.begins = v.epoch+1, true
+	}
+	for _, c := range image.Commitments {
+		v.putCommitment(c)
+	}
+	for _, timer := range image.Timers {
+		v.putTimer(timer)
+	}
+	return v
+}
+
+// Restore sets the state from a snapshot, or to that of a new subject if it is nil.
+func (v *View) Restore(k kind.Kind, snapshot *tesselv1.Snapshot) (err error) {
+	defer rescue(&err)
+	if snapshot == nil {
+		v.state = k.New()
+		return nil
+	}
+	if chain.Checksum(snapshot.Data) != snapshot.Checksum {
+		return errors.New("its checksum is wrong")
+	}
+	v.state, err = k.Restore(snapshot.Version, snapshot.Data)
+	return err
+}
+
+// Apply folds the events of the entry at position into the state.
+func (v *View) Apply(position uint64, events []*tesselv1.Event) (err error) {
+	defer rescue(&err)
+	for _, event := range events {
+		if err := v.state.Apply(position, event); err != nil {
+			return fmt.Errorf("event %q: %w", event.Type, err)
+		}
+	}
+	return nil
+}
+
+// Snapshot encodes the state as of the newest step.
+func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
+	defer rescue(&err)
+	version, data, err := v.state.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > limits.SnapshotBytes {
+		return nil, fmt.Errorf("the state has %d bytes; the limit is %d", len(data), limits.SnapshotBytes)
+	}
+	return &tesselv1.Snapshot{
+		Position: v.position, Hash: slices.Clone(v.hash[:]),
+		Version: version, Data: data, Checksum: chain.Checksum(data),
+	}, nil
+}
+
+// Begins reports whether the next step will begin an epoch.
+func (v *View) Begins() bool { return v.begins }
+
+// Spoiled reports whether the view must be thrown away and loaded again.
+func (v *View) Spoiled() bool { return v.spoiled }
+
+// Bytes is the encoded size of the unsettled commitments and the timers.
+func (v *View) Bytes() int { return v.owedBytes + v.timerBytes }
+
+// Owes reports whether any commitment is unsettled.
+func (v *View) Owes() bool { return len(v.owed) > 0 }
+
+// Commitment returns a commitment, or nil unless it is unsettled.
+func (v *View) Commitment(id string) *tesselv1.Commitment { return v.owed[id] }
+
+// Owed returns the unsettled commitments that match, oldest first.
+func (v *View) Owed(match func(*tesselv1.Commitment) bool) []*tesselv1.Commitment {
+	var found []*tesselv1.Commitment
+	for _, c := range v.owed {
+		if match(c) {
+			found = append(found, c)
+		}
+	}
+	// The ids of one step differ only in a counter at their end.
+	slices.SortFunc(found, func(a, b *tesselv1.Commitment) int {
+		return cmp.Or(cmp.Compare(a.OpenedAt, b.OpenedAt), cmp.Compare(len(a.Id), len(b.Id)), cmp.Compare(a.Id, b.Id))
+	})
+	return found
+}
+
+func (v *View) putCommitment(c *tesselv1.Commitment) {
+	_, known := v.owed[c.Id]
+	if c.State.Settled() {
+		delete(v.owed, c.Id)
+		v.owedBytes -= c.Promise.SizeVT()
+		if len(v.owed) == 0 {
+			v.owed = nil
+		}
+		return
+	}
+	if v.owed == nil {
+		v.owed = map[string]*tesselv1.Commitment{}
+	}
+	if !known {
+		v.owedBytes += c.Promise.SizeVT()
+	}
+	v.owed[c.Id] = c
+}
+
+func (v *View) putTimer(set *tesselv1.SetTimer) {
+	v.dropTimer(set.Timer.Name)
+	if set.Timer.Due == nil {
+		return
+	}
+	if v.timers == nil {
+		v.timers = map[string]*tesselv1.SetTimer{}
+	}
+	v.timers[set.Timer.Name] = set
+	v.timerBytes += set.Timer.SizeVT()
+}
+
+func (v *View) dropTimer(name string) {
+	v.timerBytes -= v.timers[name].GetTimer().SizeVT()
+	delete(v.timers, name)
+}
+
+// rescue turns a panic of the application's code into an error.
+func rescue(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("panic: %v", cause)
+	}
+}

@@ -1,0 +1,228 @@
+package host
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// flight is a step from when it is decided until its result is dealt with.
+type flight struct {
+	decide.Step
+	// cause identifies the step's input across reloads.
+	cause   any
+	request *request
+	// outcomes are the attempts whose ends it records, and releases those that it allows.
+	outcomes, releases []*attempt
+	finding            *finding
+	asked              time.Duration
+	result             atomic.Pointer[pb.Result]
+
+	// The command's parts, here to share one allocation.
+	command pb.Command
+	oneof   pb.Command_Step
+	step    pb.Step
+}
+
+// flights is a subject's work with its shard's verdicts.
+type flights struct {
+	inFlight    fifo[*flight]
+	flightBytes int
+	// broken means that a flight was rejected, so the verdicts on those behind it say little.
+	broken bool
+	// refusals is keyed by the cause of a step that the shard refused.
+	refusals map[any]refusals
+	// Until outboxFullUntil, steps that send are not tried. If the subject's own
+	// work needs such a step, it is paused.
+	outboxFullUntil, pausedUntil time.Duration
+}
+
+type refusals struct {
+	count int
+	why   *tesselv1.Refusal
+}
+
+func (a *incarnation) flightsFull() bool {
+	return a.inFlight.len() >= maxFlights || a.flightBytes >= maxFlightBytes
+}
+
+func (a *incarnation) paused() bool {
+	if !a.before(a.pausedUntil) {
+		return false
+	}
+	a.setAlarm(a.pausedUntil)
+	return true
+}
+
+// start begins the draft of a step. If the shard has refused this cause's step
+// for good, the draft runs no handler. The subject's own work may have lost a
+// race, so it gets a second try first.
+func (a *incarnation) start(cause any) *flight {
+	var veto *tesselv1.Refusal
+	if len(a.refusals) > 0 {
+		_, isRequest := cause.(*request)
+		if refused := a.refusals[cause]; !refused.why.Retryable() && (isRequest || refused.count > 1) {
+			veto = refused.why
+		}
+	}
+	f := &flight{cause: cause}
+	a.draft.Start(&f.Step, a.view, a, a.table.host.clock.Now(), veto)
+	return f
+}
+
+// takeOff seals the draft and submits it, or says why it must wait.
+func (a *incarnation) takeOff(f *flight) (postponed *tesselv1.Refusal) {
+	postponed = a.draft.Seal()
+	a.noteReleases(f)
+	if postponed == nil {
+		a.send(f)
+	} else {
+		a.undo(f)
+	}
+	if a.view.Spoiled() {
+		a.discard()
+	} else if postponed == nil && f.Entry.HandOver == nil {
+		a.grow(&f.Step)
+	}
+	return postponed
+}
+
+// takeOffOwn is takeOff for the subject's own work, which has no caller to try again.
+func (a *incarnation) takeOffOwn(f *flight) bool {
+	if a.takeOff(f) == nil {
+		return true
+	}
+	a.pausedUntil = a.outboxFullUntil
+	a.discard()
+	return false
+}
+
+func (a *incarnation) send(f *flight) {
+	a.noteChanges(f.Entry.Commitments)
+	f.step.Subject, f.step.PreviousHash, f.step.Entry = a.id, f.Previous[:], f.Raw
+	f.oneof.Step, f.command.Command = &f.step, &f.oneof
+	a.inFlight.push(f)
+	a.flightBytes += len(f.Raw)
+	f.asked = a.uptime()
+	a.table.submit(&f.command, func(result *pb.Result) {
+		f.result.Store(result)
+		a.tell(nil)
+	})
+}
+
+// land deals with the results that have come, in the order of their steps.
+func (a *incarnation) land() {
+	for a.inFlight.len() > 0 {
+		result := a.inFlight.first().result.Load()
+		if result == nil {
+			return
+		}
+		f := a.inFlight.pop()
+		a.flightBytes -= len(f.Raw)
+		if result.Verdict == pb.Verdict_ACCEPTED {
+			a.accepted(f, result)
+		} else {
+			a.rejected(f, result)
+		}
+	}
+	a.broken = false
+	a.requeue()
+}
+
+func (a *incarnation) accepted(f *flight, result *pb.Result) {
+	entry := &f.Entry
+	a.table.stepsSaved.Add(1)
+	a.saved, a.failures = entry.Position, 0
+	if len(a.refusals) > 0 {
+		delete(a.refusals, f.cause)
+	}
+	if a.epoch != entry.Epoch {
+		a.hold(entry.Epoch)
+		a.quietUntil = max(a.quietUntil, a.quietFor(result.QuietMs))
+	}
+	a.releasesSaved(f)
+	if entry.HandOver != nil {
+		a.fence()
+	}
+	if f.request != nil {
+		a.finish(f.request, entry.Receipt())
+	}
+}
+
+// hold notes that the subject's run holds an epoch.
+func (a *incarnation) hold(epoch uint64) {
+	a.epoch, a.choresDue = epoch, true
+	if !a.fenced {
+		a.heldBy.Store(a.run)
+	}
+}
+
+// quietFor returns the end of a quiet time that starts now.
+func (a *incarnation) quietFor(ms uint64) time.Duration {
+	if ms == 0 {
+		return 0
+	}
+	return a.uptime() + time.Duration(ms)*time.Millisecond
+}
+
+func (a *incarnation) rejected(f *flight, result *pb.Result) {
+	a.undo(f)
+	if result.Verdict == pb.Verdict_RUN_ENDED || !a.broken {
+		a.judge(f, result)
+	}
+	if a.fenced {
+		a.table.host.fencedWrites.Add(1)
+	}
+	a.broken = true
+	a.discard()
+	if f.request != nil {
+		a.requestRejected(f.request, result)
+	}
+}
+
+// judge acts on the verdict that broke the chain of flights.
+func (a *incarnation) judge(f *flight, result *pb.Result) {
+	if a.heedFence(f.Entry.Run, result) || result.Verdict == pb.Verdict_DUPLICATE && f.cause == any(f.request) {
+		return
+	}
+	why := cmp.Or(result.Refusal, refusal.New(refusal.Internal, "the shard answered %s", result.Verdict))
+	if result.Verdict == pb.Verdict_REFUSED {
+		if a.refusals == nil {
+			a.refusals = map[any]refusals{}
+		}
+		a.refusals[f.cause] = refusals{a.refusals[f.cause].count + 1, why}
+		if why.Retryable() && !a.OutboxFull() {
+			a.outboxFullUntil = a.uptime() + outboxWait
+			return
+		}
+		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.Entry.Position, "reason", why)
+	}
+	a.fail(why)
+}
+
+// heedFence reports whether a result says that run has lost the subject, and acts on it.
+func (a *incarnation) heedFence(run uint64, result *pb.Result) bool {
+	if result.Verdict == pb.Verdict_RUN_ENDED {
+		a.table.endRun(run)
+	} else if result.Verdict != pb.Verdict_FENCED {
+		return false
+	}
+	a.fence()
+	return true
+}
+
+// stepBegin begins the epoch of a woken subject that had no other step to take.
+func (a *incarnation) stepBegin() bool {
+	woken := a.woken
+	a.woken = false
+	if !woken || !a.view.Begins() || a.saved == 0 {
+		return false
+	}
+	a.takeOffOwn(a.start(nil))
+	return true
+}

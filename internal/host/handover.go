@@ -1,0 +1,86 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// departure is a planned move under way.
+type departure struct {
+	to, reason string
+	callers    []chan<- *tesselv1.Refusal
+}
+
+// HandOver gives a subject up by a planned move, pinning it to a host unless to
+// is empty. It returns nil once this host does not hold the subject. Actions
+// under way finish and report. If ctx ends first, the move still goes on.
+func (h *Host) HandOver(ctx context.Context, id, to, reason string) error {
+	if to != "" {
+		if err := subject.CheckLabel("host", to); err != nil {
+			return refusal.New(refusal.Invalid, "%v", err)
+		}
+	}
+	done := make(chan *tesselv1.Refusal, 1)
+	refused := h.table(id).visit(id, func(a *incarnation) {
+		if a.leaving == nil {
+			a.leaving = &departure{to: to, reason: refusal.Clip(reason)}
+		}
+		a.leaving.callers = append(a.leaving.callers, done)
+	})
+	if refused == nil {
+		select {
+		case refused = <-done:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-h.ctx.Done():
+			return h.ctx.Err()
+		}
+	}
+	// A host holds no subject of a kind that it does not run.
+	if refused == nil || refusal.Is(refused, refusal.NoHost) {
+		return nil
+	}
+	return refused
+}
+
+// leave writes the epoch's last entry, once every other step has landed.
+func (a *incarnation) leave() {
+	a.heldBy.Store(0)
+	a.refuseAll(a.moving())
+	a.withdrawAll()
+	switch {
+	case a.inFlight.len() > 0:
+	case a.view == nil || a.epoch == 0:
+		a.view = nil
+		a.load(true)
+	default:
+		f := a.start(a.leaving)
+		a.handBackOrphans()
+		a.ended = slices.DeleteFunc(a.ended, func(at *attempt) bool {
+			if !at.report.GetUnstarted() || !a.current(at) {
+				return false // It goes by a report.
+			}
+			a.draft.HandBack(at.commitment.Id)
+			f.outcomes = append(f.outcomes, at)
+			return true
+		})
+		a.draft.HandOver(a.leaving.to, a.leaving.reason)
+		a.takeOff(f)
+		a.discard()
+	}
+}
+
+// depart ends the planned move, if there is one.
+func (a *incarnation) depart(failure *tesselv1.Refusal) {
+	if a.leaving == nil {
+		return
+	}
+	for _, caller := range a.leaving.callers {
+		caller <- failure
+	}
+	a.leaving = nil
+}

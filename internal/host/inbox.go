@@ -1,0 +1,123 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// inbox is the part of a subject's inbox that was read and is not yet taken.
+type inbox struct {
+	items fifo[*tesselv1.InboxItem]
+	// endingRuns holds the runs of the RunEnded notices among the items.
+	endingRuns []uint64
+	// wakes counts hints that the inbox grew, and wakesRead those that a whole read has followed.
+	wakes, wakesRead   uint32
+	moreItems, reading bool
+	asked              *question
+}
+
+// question asks the shard about a commitment that has left the view.
+type question struct {
+	id       string
+	answered bool
+	answer   *tesselv1.Commitment
+}
+
+func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
+	for _, item := range page.GetItems() {
+		a.items.push(item)
+		a.inboxRead = item.Sequence
+		if ended := item.GetRunEnded(); ended != nil {
+			a.endingRuns = append(a.endingRuns, ended.Run)
+		}
+	}
+	if a.moreItems = page.GetMore(); !a.moreItems {
+		a.wakesRead = wakes
+	}
+}
+
+// readInbox fetches the next page, if the last is used up and there may be another.
+func (a *incarnation) readInbox() {
+	if a.reading || a.items.len() > 0 || !a.moreItems && a.wakesRead == a.wakes {
+		return
+	}
+	a.reading = true
+	wakes, ask := a.wakes, &pb.ReadInbox{Subject: a.id, After: a.inboxRead}
+	a.read(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: ask}}, func(answer *pb.Answer) {
+		a.reading = false
+		a.stock(answer.GetInbox(), wakes)
+	})
+}
+
+// read runs a query for the present view, and gives its answer to a later turn.
+func (a *incarnation) read(q *pb.Query, then func(*pb.Answer)) {
+	era := a.era
+	a.table.reads.submit(jobFunc(func() {
+		answer, err := a.table.query(q)
+		a.tell(func() {
+			switch {
+			case a.era != era:
+			case err != nil && !refusal.Is(err, refusal.NotFound):
+				a.fail(refusal.From(err))
+			default:
+				then(answer)
+			}
+		})
+	}))
+}
+
+func (a *incarnation) stepInbox() bool {
+	item := a.items.first()
+	var reported *tesselv1.Commitment
+	if report := item.GetReport(); report != nil {
+		var known bool
+		if reported, known = a.commitment(report.Commitment); !known {
+			return false
+		}
+	}
+	a.items.pop()
+	if item.GetRunEnded() != nil {
+		a.endingRuns, a.choresDue = a.endingRuns[1:], true
+	}
+	f := a.start(item.Sequence)
+	a.draft.Take(item, reported)
+	if a.takeOffOwn(f) && item.GetRequest() != nil {
+		id := f.Entry.Request.Id
+		f.request = &request{
+			send:   &tesselv1.SendRequest{RequestId: id.GetName(), Sequence: id.GetSequence()},
+			digest: f.Entry.Request.Digest, submitted: true,
+		}
+		a.byID[f.request.id()] = f.request
+	}
+	return true
+}
+
+// commitment finds a commitment that evidence is about, which is nil if there is
+// none. A settled one must be asked for, once the step that settled it has landed.
+func (a *incarnation) commitment(id string) (_ *tesselv1.Commitment, known bool) {
+	q := a.asked
+	if c := a.view.Commitment(id); c != nil {
+		return c, true
+	}
+	switch {
+	case q != nil && q.id == id && q.answered:
+		a.asked = nil
+		return q.answer, true
+	case (q == nil || q.id != id) && a.inFlight.len() == 0:
+		q = &question{id: id}
+		a.asked = q
+		ask := &tesselv1.GetCommitmentRequest{Subject: a.id, Id: id}
+		a.read(&pb.Query{Query: &pb.Query_Commitment{Commitment: ask}}, func(answer *pb.Answer) {
+			if q.answered = true; answer.GetCommitment().GetState().Settled() {
+				q.answer = answer.GetCommitment()
+			}
+		})
+	}
+	return nil, false
+}
+
+// RunEnding implements decide.Host.
+func (a *incarnation) RunEnding(run uint64) bool { return slices.Contains(a.endingRuns, run) }

@@ -1,0 +1,268 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// incarnation is one subject in memory. It acts in turns, one at a time, on the
+// host's pool. A turn never waits: what it starts comes back as mail.
+type incarnation struct {
+	table *table
+	kind  *hostedKind
+	id    string
+	// queued is the weight of its requests that are not yet answered.
+	queued atomic.Int64
+	// heldBy is the run that holds it, as far as the host knows, or 0.
+	heldBy atomic.Uint64
+
+	// Guarded by table.mu.
+	mail                     mail
+	older, newer             *incarnation
+	idleSince                time.Duration
+	scheduled, stirred, gone bool
+
+	// The rest belongs to the turn.
+
+	// era counts discarded views, so that a late answer about one is ignored.
+	era uint32
+	// view is nil until it is loaded, and again once it is discarded.
+	view *decide.View
+	// run is the one for which the subject was loaded.
+	run uint64
+	// epoch is the one that run holds, or 0.
+	epoch uint64
+	// saved is the highest position known to be saved. An image below it is stale.
+	saved uint64
+	// inboxRead is the sequence of the last inbox item that was read.
+	inboxRead uint64
+	// quietUntil is when an earlier run can no longer start an action.
+	quietUntil time.Duration
+	tail       tail
+	bytes      int64
+	*work
+}
+
+// work is what only a subject with something to do needs. Idle ones give it back.
+type work struct {
+	// invited is the run that may begin an epoch. Losing the subject clears it.
+	invited uint64
+	// fenced means that the subject is lost, and only its flights are awaited.
+	fenced bool
+	// woken means that a Wake is not yet seen to.
+	woken bool
+	draft decide.Draft
+
+	requests
+	flights
+	loader
+	inbox
+	commitments
+	leaving *departure
+
+	alarm   *time.Timer
+	alarmAt time.Duration
+}
+
+func (a *incarnation) do() {
+	mail, last := a.table.beginTurn(a)
+	if a.work == nil {
+		a.work = a.table.host.spareWork.Get().(*work)
+	}
+	if last {
+		a.abandon(mail)
+		return
+	}
+	if a.run != 0 && a.run != a.table.run.Load() {
+		a.fence()
+		a.loseIfFenced()
+	}
+	a.receive(mail)
+	a.land()
+	a.loseIfFenced()
+	ready := a.advance()
+	a.passOnSlots()
+	a.table.endTurn(a, a.rest(ready))
+}
+
+func (a *incarnation) receive(m mail) {
+	if m.invited != 0 {
+		a.invited = m.invited
+	}
+	if m.woken {
+		a.wakes++
+		a.woken = true
+	}
+	for r := m.requests.pop(); r != nil; r = m.requests.pop() {
+		a.admit(r)
+	}
+	for _, note := range m.notes {
+		note()
+	}
+}
+
+// advance does what can be done now, and reports whether there is more.
+func (a *incarnation) advance() bool {
+	switch {
+	case a.leaving != nil:
+		a.leave()
+		return false
+	case a.view == nil:
+		a.reload()
+		return false
+	}
+	a.launch()
+	for range stepsPerTurn {
+		if a.flightsFull() {
+			return false
+		}
+		if !a.step() {
+			a.readInbox()
+			return false
+		}
+		if a.view == nil {
+			break
+		}
+	}
+	return true
+}
+
+// step sees to the most pressing thing, and reports whether there was one that could be.
+func (a *incarnation) step() bool {
+	switch {
+	case a.paused():
+		return a.stepRequest()
+	case len(a.ended) > 0:
+		return a.stepOutcome()
+	case a.items.len() > 0:
+		return a.stepInbox()
+	case len(a.findings) > 0:
+		return a.stepFinding()
+	case a.choresDue:
+		a.stepChores()
+		return true
+	}
+	return a.stepRequest() || a.stepBegin()
+}
+
+// rest gives back what a subject no longer needs at the end of a turn.
+func (a *incarnation) rest(ready bool) ending {
+	defer a.weigh()
+	switch {
+	case ready:
+		return endReady
+	case a.busy():
+		return endWaiting
+	}
+	a.invited = 0
+	if a.epoch == 0 {
+		a.view = nil
+	}
+	if a.alarm != nil || a.halted() || a.OutboxFull() {
+		return endIdle
+	}
+	w := a.work
+	*w = work{requests: requests{byID: w.byID}, flights: flights{inFlight: w.inFlight}}
+	a.table.host.spareWork.Put(w)
+	a.work = nil
+	if a.view == nil {
+		return endEmpty
+	}
+	return endIdle
+}
+
+// busy reports whether dropping the subject from memory would lose something.
+func (a *incarnation) busy() bool {
+	return a.inFlight.len() > 0 || a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
+		a.reading || a.items.len() > 0 || a.asked != nil ||
+		len(a.attempts)+len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
+}
+
+// discard drops all that was decided and is not saved. The subject loads again
+// once its flights have landed.
+func (a *incarnation) discard() {
+	a.view, a.loading, a.stale = nil, nil, true
+	a.era++
+	a.inbox = inbox{wakes: a.wakes, wakesRead: a.wakesRead}
+	a.orphans = nil
+}
+
+// fence stops the subject from deciding or starting anything more.
+func (a *incarnation) fence() {
+	a.fenced = true
+	a.heldBy.Store(0)
+	a.discard()
+	a.withdrawAll()
+}
+
+func (a *incarnation) loseIfFenced() {
+	if a.fenced && a.inFlight.len() == 0 {
+		a.lose()
+	}
+}
+
+// lose ends the incarnation, with nothing in flight. Only a later Handle or Wake can begin another.
+func (a *incarnation) lose() {
+	a.fence()
+	a.run, a.epoch, a.invited, a.fenced = 0, 0, 0, false
+	a.loader, a.woken, a.wakesRead = loader{}, false, a.wakes
+	a.refusals, a.retries, a.findings = nil, nil, nil
+	a.stopAlarm()
+	for _, at := range a.ended {
+		a.post(at)
+	}
+	a.ended = nil
+	a.refuseAll(a.moving())
+	a.depart(nil)
+}
+
+// abandon is a subject's last turn on a host that is closing.
+func (a *incarnation) abandon(m mail) {
+	for r := m.requests.pop(); r != nil; r = m.requests.pop() {
+		a.waiting.push(r)
+	}
+	for a.inFlight.len() > 0 {
+		if r := a.inFlight.pop().request; r != nil {
+			a.redo.push(r)
+		}
+	}
+	a.refuseAll(refusal.New(refusal.Unavailable, "host %s is shutting down", a.Self().Name))
+	a.stopAlarm()
+}
+
+func (a *incarnation) moving() *tesselv1.Refusal {
+	return refusal.New(refusal.Moving, "host %s does not hold %s", a.Self().Name, a.id)
+}
+
+func (a *incarnation) uptime() time.Duration { return a.table.host.clock.Uptime() }
+
+// before reports whether a time, which may be unset, is still to come.
+func (a *incarnation) before(t time.Duration) bool { return t != 0 && a.uptime() < t }
+
+// setAlarm makes sure of a turn, with its chores, no later than at.
+func (a *incarnation) setAlarm(at time.Duration) {
+	if a.alarm != nil && a.alarmAt <= at {
+		return
+	}
+	a.stopAlarm()
+	a.alarmAt = at
+	a.alarm = time.AfterFunc(at-a.uptime(), func() {
+		a.tell(func() {
+			if a.alarmAt == at {
+				a.stopAlarm()
+			}
+			a.choresDue = true
+		})
+	})
+}
+
+func (a *incarnation) stopAlarm() {
+	if a.alarm != nil {
+		a.alarm.Stop()
+		a.alarm = nil
+	}
+}

@@ -1,0 +1,150 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// loader is a subject's work to get a view.
+type loader struct {
+	loading *load
+	// stale means that a view was discarded, and the work that it showed may be undone.
+	stale bool
+	// failures counts loads and steps since the last saved step.
+	failures         int
+	loadAt, loadedAt time.Duration
+	// Until haltedUntil, the subject refuses everything with haltedBy.
+	haltedUntil time.Duration
+	haltedBy    *tesselv1.Refusal
+}
+
+// load fetches and restores a subject, outside its turn and within the host's budget.
+type load struct {
+	a *incarnation
+	// strict asks for an image that is not stale, and bare for no state.
+	strict, bare bool
+	wakes        uint32
+	urgent       bool
+	// started guards a load that was queued again as urgent.
+	started atomic.Bool
+
+	run   uint64
+	image *pb.Image
+	// view is nil if the subject is neither this run's nor free for it.
+	view *decide.View
+	tail tail
+}
+
+func (a *incarnation) wantsView() bool {
+	return a.view == nil && (a.stale || a.woken || a.waiting.first != nil || len(a.ended)+len(a.ready) > 0)
+}
+
+func (a *incarnation) halted() bool { return a.before(a.haltedUntil) }
+
+// reload gets a subject with no view going again, as soon as it may.
+func (a *incarnation) reload() {
+	switch {
+	case a.inFlight.len() > 0 || !a.wantsView():
+	case a.halted():
+		a.refuseAll(a.haltedBy)
+		a.stale, a.woken = false, false
+		if a.wantsView() {
+			a.setAlarm(a.haltedUntil)
+		}
+	default:
+		a.load(false)
+	}
+}
+
+func (a *incarnation) load(bare bool) {
+	if a.before(a.loadAt) {
+		a.setAlarm(a.loadAt)
+		return
+	}
+	urgent := bare || a.waiting.first != nil || len(a.ended)+len(a.ready) > 0
+	l := a.loading
+	if l == nil {
+		l = &load{a: a, strict: bare || a.failures > 1, bare: bare, wakes: a.wakes}
+		a.loading = l
+		if !urgent {
+			a.table.loads.submitBackground(l)
+		}
+	}
+	if urgent && !l.urgent {
+		l.urgent = true
+		a.table.loads.submit(l)
+	}
+}
+
+func (l *load) do() {
+	if l.started.Swap(true) {
+		return
+	}
+	a := l.a
+	a.table.host.loads.Add(1)
+	err := l.fetch()
+	a.tell(func() {
+		if a.loading == l {
+			a.loading = nil
+			a.loaded(l, err)
+		}
+	})
+}
+
+func (a *incarnation) loaded(l *load, err error) {
+	authority := l.image.GetAuthority()
+	held := authority.GetHolder().GetId() == l.run
+	switch {
+	case l.image == nil:
+		a.fail(refusal.From(err))
+	case l.run != a.table.run.Load():
+		// The run ended meanwhile, so the next load starts afresh.
+	case l.image.Position < a.saved:
+		a.fail(refusal.New(refusal.Unavailable, "the shard's image of %s is behind what it has saved", a.id))
+	case a.leaving != nil && !l.bare:
+		// Only a strict load can tell a hand-over that there is nothing to do.
+	case a.epoch != 0 && (!held || authority.Epoch != a.epoch),
+		!held && (l.view == nil || l.bare || a.invited != l.run):
+		a.lose()
+	case refusal.Is(err, refusal.Stopped):
+		a.halt(refusal.From(err))
+	case err != nil:
+		a.fail(refusal.From(err))
+	default:
+		a.install(l, held)
+	}
+}
+
+func (a *incarnation) install(l *load, held bool) {
+	a.view, a.tail, a.run, a.saved = l.view, l.tail, l.run, l.image.Position
+	a.stale, a.loadedAt, a.choresDue = false, a.uptime(), true
+	a.quietUntil = a.quietFor(l.image.QuietMs)
+	a.inboxRead = 0
+	a.stock(l.image.Inbox, l.wakes)
+	if held {
+		a.hold(l.image.Authority.Epoch)
+		a.findOrphans()
+	}
+}
+
+// fail spaces out the loads of a subject that makes no headway, and in the end rests it.
+func (a *incarnation) fail(why *tesselv1.Refusal) {
+	a.discard()
+	if a.failures++; a.failures > 1 {
+		a.loadAt = a.uptime() + reloadBackoff.after(a.failures-1)
+	}
+	if a.failures >= maxFailures {
+		a.halt(refusal.New(refusal.Unavailable, "%s cannot save a step: %v", a.id, why))
+		a.depart(a.haltedBy)
+	}
+}
+
+func (a *incarnation) halt(why *tesselv1.Refusal) {
+	a.table.host.log.Error("a subject stopped", "subject", a.id, "reason", why)
+	a.haltedBy, a.haltedUntil = why, a.uptime()+max(why.RetryAfter(), time.Second)
+}

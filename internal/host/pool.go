@@ -1,0 +1,101 @@
+package host
+
+import "sync"
+
+type job interface{ do() }
+
+type jobFunc func()
+
+func (f jobFunc) do() { f() }
+
+// pool runs jobs on up to limit goroutines. While jobs wait, one more worker is
+// always on its way. So a job that blocks delays no other, and a burst of short
+// jobs wakes only as many workers as it can keep busy.
+type pool struct {
+	limit      int
+	goroutines *sync.WaitGroup
+
+	mu                 sync.Mutex
+	urgent, background fifo[job]
+	workers            int
+	parked             []chan struct{}
+	coming, closed     bool
+}
+
+func newPool(limit int, goroutines *sync.WaitGroup) *pool {
+	return &pool{limit: limit, goroutines: goroutines}
+}
+
+func (p *pool) submit(j job) { p.push(&p.urgent, j) }
+
+// submitBackground queues a job behind every job from submit.
+func (p *pool) submitBackground(j job) { p.push(&p.background, j) }
+
+func (p *pool) push(queue *fifo[job], j job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	queue.push(j)
+	p.summon()
+}
+
+func (p *pool) summon() {
+	if p.coming {
+		return
+	}
+	if last := len(p.parked) - 1; last >= 0 {
+		p.coming = true
+		p.parked[last] <- struct{}{}
+		p.parked = p.parked[:last]
+	} else if p.workers < p.limit {
+		p.coming = true
+		p.workers++
+		p.goroutines.Go(p.work)
+	}
+}
+
+func (p *pool) work() {
+	wake := make(chan struct{}, 1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.coming = false
+	for {
+		if j := p.next(); j != nil {
+			p.mu.Unlock()
+			j.do()
+			p.mu.Lock()
+			continue
+		}
+		if p.closed {
+			p.workers--
+			return
+		}
+		p.parked = append(p.parked, wake)
+		p.mu.Unlock()
+		<-wake
+		p.mu.Lock()
+		p.coming = false
+	}
+}
+
+func (p *pool) next() (j job) {
+	if p.urgent.len() > 0 {
+		j = p.urgent.pop()
+	} else if p.background.len() > 0 {
+		j = p.background.pop()
+	}
+	if p.urgent.len()+p.background.len() > 0 {
+		p.summon()
+	}
+	return j
+}
+
+// close lets each worker end once it finds no job.
+func (p *pool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	for _, wake := range p.parked {
+		wake <- struct{}{}
+	}
+	p.parked = nil
+}

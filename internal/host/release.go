@@ -1,0 +1,201 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// This file follows a release from the step that writes it to the step or
+// report that ends it. The subject stays in memory all that time.
+
+// MayRelease implements decide.Host. A release takes its slot first, so that
+// nothing queues up released, where a crash would put it in doubt.
+func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
+	action := a.kind.actions[c.Promise.Action]
+	if action == nil || a.quiet() || a.delayed(c.Id) {
+		return false
+	}
+	if a.slotsHeld >= subjectActions {
+		a.throttled = true
+		return false
+	}
+	if !a.takeSlot(&action.starts) {
+		return false
+	}
+	a.slotsHeld++
+	return true
+}
+
+func (a *incarnation) noteReleases(f *flight) {
+	for _, c := range f.Released {
+		f.releases = append(f.releases, &attempt{commitment: c, action: a.kind.actions[c.Promise.Action]})
+	}
+	a.attempts = append(a.attempts, f.releases...)
+}
+
+// noteChanges acts on what a step that is about to be submitted does to commitments.
+func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
+	for _, change := range changes {
+		switch change.Change.(type) {
+		case *tesselv1.CommitmentChange_Doubt, *tesselv1.CommitmentChange_CancelRequested:
+			delete(a.retries, change.Id)
+			a.choresDue = true
+			for _, at := range slices.Clone(a.attempts) {
+				if at.commitment.Id == change.Id {
+					a.withdraw(at)
+				}
+			}
+		case *tesselv1.CommitmentChange_HandBack:
+			a.choresDue = true
+		case *tesselv1.CommitmentChange_Settle:
+			delete(a.retries, change.Id)
+		}
+	}
+}
+
+// releasesSaved acts on what an accepted step releases and ends.
+func (a *incarnation) releasesSaved(f *flight) {
+	if change := len(f.releases) - len(f.outcomes); change != 0 {
+		a.table.host.releases.Add(int64(change))
+	}
+	for _, at := range f.releases {
+		at.saved, at.leaseFrom = true, f.asked
+		if at.claimed.Load() {
+			a.record(at, kind.Result{Ending: kind.NotSent})
+		} else {
+			a.ready = append(a.ready, at)
+		}
+	}
+}
+
+// undo takes back what a step that is not saved would have released and ended.
+func (a *incarnation) undo(f *flight) {
+	for _, at := range f.releases {
+		a.drop(at)
+	}
+	a.ended = append(a.ended, f.outcomes...)
+	if f.finding != nil {
+		a.findings = append(a.findings, f.finding)
+	}
+}
+
+// launch starts the attempts whose releases are saved.
+func (a *incarnation) launch() {
+	ready := a.ready
+	a.ready = nil
+	for _, at := range ready {
+		if a.quiet() {
+			// Only the result of the epoch's first step told of the quiet time.
+			a.withdraw(at)
+		} else {
+			a.table.host.goroutines.Go(func() { a.perform(at) })
+		}
+	}
+}
+
+// withdraw makes sure that an attempt never starts, unless it already has.
+func (a *incarnation) withdraw(at *attempt) {
+	if !at.claimed.Swap(true) && at.saved {
+		a.ready = without(a.ready, at)
+		a.record(at, kind.Result{Ending: kind.NotSent})
+	}
+}
+
+func (a *incarnation) withdrawAll() {
+	for _, at := range slices.Clone(a.attempts) {
+		a.withdraw(at)
+	}
+}
+
+// end takes the result of an action that was started.
+func (a *incarnation) end(at *attempt, result kind.Result) {
+	if c := at.commitment; result.Ending == kind.NotSent && c.Release.Epoch == a.epoch {
+		if a.delay(c.Id) == 1 {
+			a.table.host.log.Warn("an action was not sent, and will be tried again", "subject", a.id, "commitment", c.Id, "reason", result.Reason)
+		}
+	}
+	a.record(at, result)
+}
+
+// record sends an attempt's outcome on its way: by a step while the epoch of
+// its release lasts, and by a report after it.
+func (a *incarnation) record(at *attempt, result kind.Result) {
+	a.drop(at)
+	at.report = a.table.host.report(at.commitment, result)
+	if at.commitment.Release.Epoch == a.epoch {
+		a.ended = append(a.ended, at)
+	} else {
+		a.post(at)
+	}
+}
+
+func (a *incarnation) drop(at *attempt) {
+	a.attempts = without(a.attempts, at)
+	a.slotsHeld--
+	at.action.starts.give(1)
+	if a.throttled {
+		a.throttled, a.choresDue = false, true
+	}
+}
+
+// current reports whether the view shows an attempt's release as still open.
+func (a *incarnation) current(at *attempt) bool {
+	c := a.view.Commitment(at.commitment.Id)
+	return decide.Released(c) && decide.SameRelease(c.Release, at.commitment.Release)
+}
+
+func (a *incarnation) stepOutcome() bool {
+	at := a.ended[0]
+	current := a.current(at)
+	// If the step that overtook the release were lost, the release would look like an orphan.
+	if !current && a.inFlight.len() > 0 {
+		return false
+	}
+	a.ended = a.ended[1:]
+	if !current {
+		a.post(at)
+		return true
+	}
+	f := a.start(at)
+	f.outcomes = []*attempt{at}
+	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
+	a.takeOffOwn(f)
+	return true
+}
+
+func (a *incarnation) post(at *attempt) {
+	h := a.table.host
+	post := &pb.Post{Subject: a.id, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: at.report}}}
+	a.table.submit(&pb.Command{Command: &pb.Command_Post{Post: post}}, func(result *pb.Result) {
+		if result.Verdict != pb.Verdict_ACCEPTED {
+			h.log.Warn("the shard refused a report", "subject", a.id, "commitment", at.commitment.Id, "reason", result.Refusal)
+		}
+		h.releases.Add(-1)
+	})
+}
+
+// findOrphans finds the releases of this epoch that have no attempt. They come
+// from a late copy of a step that was first rejected, and were never started.
+// A stale image shows false ones, so an orphan is only ever handed back by a
+// step, which the shard then rejects, and never by a report.
+func (a *incarnation) findOrphans() {
+	for _, c := range a.view.Owed(decide.Released) {
+		has := func(at *attempt) bool { return at.commitment.Id == c.Id && a.current(at) }
+		if c.Release.Epoch == a.epoch && !slices.ContainsFunc(a.attempts, has) && !slices.ContainsFunc(a.ended, has) {
+			a.orphans = append(a.orphans, c)
+		}
+	}
+}
+
+func (a *incarnation) handBackOrphans() {
+	for _, orphan := range a.orphans {
+		if c := a.view.Commitment(orphan.Id); decide.Released(c) && decide.SameRelease(c.Release, orphan.Release) {
+			a.draft.HandBack(c.Id)
+		}
+	}
+	a.orphans = nil
+}

@@ -1,0 +1,259 @@
+package host
+
+import (
+	"cmp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// request is one attempt of a caller or, without done, a queued request whose
+// step is in flight and which repeats can join.
+type request struct {
+	send   *tesselv1.SendRequest
+	done   func(*tesselv1.Receipt)
+	next   *request
+	digest uint64
+	// repeats have the same id, and wait for this request's answer.
+	repeats requestList
+	// known is the answer, if a lookup found one.
+	known *tesselv1.Receipt
+	// lookups counts those that are not yet answered.
+	lookups int32
+	// wakes is how many came before the request: what they announced goes first.
+	wakes uint32
+	// submitted means that a step for it was sent. A late copy of that step may
+	// yet be accepted, so only the journal can refuse the request.
+	submitted bool
+}
+
+type requestID struct {
+	name     string
+	sequence uint64
+}
+
+func (r *request) id() requestID { return requestID{r.send.RequestId, r.send.Sequence} }
+
+func (r *request) weight() int64 { return int64(len(r.send.Data) + requestWeight) }
+
+// requestList is a queue that allocates nothing. A request is on one at a time.
+type requestList struct{ first, last *request }
+
+func (l *requestList) push(r *request) {
+	if l.first == nil {
+		l.first = r
+	} else {
+		l.last.next = r
+	}
+	l.last = r
+}
+
+func (l *requestList) pop() *request {
+	r := l.first
+	if r == l.last {
+		*l = requestList{}
+	} else {
+		l.first, r.next = r.next, nil
+	}
+	return r
+}
+
+// requests is a subject's work for callers.
+type requests struct {
+	waiting requestList
+	// redo holds those whose steps were not accepted. They go ahead of the waiting ones.
+	redo requestList
+	// byID holds the first of each id that is waiting or in flight.
+	byID map[requestID]*request
+}
+
+// reserve makes room for a request, or refuses it.
+func (a *incarnation) reserve(r *request) *tesselv1.Refusal {
+	if len(r.send.Data) > limits.RequestBytes {
+		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit is %d", len(r.send.Data), limits.RequestBytes)
+	}
+	h, weight := a.table.host, r.weight()
+	subjectFull, hostFull := a.queued.Add(weight) > subjectQueueWeight, h.queued.Add(weight) > hostQueueWeight
+	if !subjectFull && !hostFull {
+		return nil
+	}
+	a.unreserve(r)
+	if subjectFull {
+		return refusal.New(refusal.Overloaded, "too many requests wait for %s", a.id)
+	}
+	return refusal.New(refusal.Overloaded, "too many requests wait on host %s", h.self.Name)
+}
+
+func (a *incarnation) unreserve(r *request) {
+	a.queued.Add(-r.weight())
+	a.table.host.queued.Add(-r.weight())
+}
+
+func (a *incarnation) admit(r *request) {
+	r.digest, r.wakes = chain.Digest(a.id, r.send.Command, r.send.Data), a.wakes
+	if a.join(r) {
+		return
+	}
+	if r.send.Retry || r.send.Sequence == 0 {
+		a.lookUp(r)
+	}
+	a.waiting.push(r)
+}
+
+// join makes r wait for an earlier request with its id, if there is one.
+func (a *incarnation) join(r *request) bool {
+	if r.send.RequestId == "" {
+		return false
+	}
+	first := a.byID[r.id()]
+	if first == nil {
+		a.byID[r.id()] = r
+	}
+	if first == nil || first == r {
+		return false
+	}
+	first.repeats.push(r)
+	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {
+		first.repeats.push(repeat)
+	}
+	return true
+}
+
+// lookUp asks the shard about a request's id. It only saves a discarded step,
+// since the shard refuses a repeat anyway, so an error counts as no answer.
+func (a *incarnation) lookUp(r *request) {
+	if r.send.RequestId == "" {
+		return
+	}
+	r.lookups++
+	a.table.reads.submit(jobFunc(func() {
+		ask := &tesselv1.GetOutcomeRequest{Subject: a.id, RequestId: r.send.RequestId, Sequence: r.send.Sequence}
+		answer, _ := a.table.query(&pb.Query{Relaxed: true, Query: &pb.Query_Outcome{Outcome: ask}})
+		a.tell(func() { a.lookedUp(r, answer.GetOutcome()) })
+	}))
+}
+
+func (a *incarnation) lookedUp(r *request, outcome *pb.Outcome) {
+	r.lookups--
+	switch {
+	case outcome.GetSuperseded():
+		r.known = refusal.Receipt(refusal.New(refusal.Superseded, "lane %q has gone on to a later request", r.send.RequestId))
+	case outcome.GetReceipt() == nil:
+	case outcome.Digest != r.digest:
+		r.known = refusal.Receipt(refusal.New(refusal.IDConflict, "request id %q was used for other content", r.send.RequestId))
+	case outcome.Receipt.Status == tesselv1.Status_QUEUED:
+		// Read the inbox first, and join the step that takes it from there.
+		a.wakes++
+		r.wakes = a.wakes
+	default:
+		r.known = outcome.Receipt
+	}
+}
+
+// stepRequest sees to the first waiting request, unless it must wait longer.
+func (a *incarnation) stepRequest() bool {
+	r := a.waiting.first
+	if r == nil || r.lookups > 0 {
+		return false
+	}
+	behindInbox := a.items.len() > 0 || a.moreItems || a.wakesRead < r.wakes
+	if r.known == nil && behindInbox && !a.paused() {
+		return false
+	}
+	a.waiting.pop()
+	switch {
+	case r.known != nil:
+		a.finish(r, r.known)
+	case behindInbox:
+		a.refuse(r, refusal.New(refusal.Overloaded, "the inbox of %s waits for room in its outbox", a.id))
+	case !a.join(r):
+		a.decideRequest(r)
+	}
+	return true
+}
+
+func (a *incarnation) decideRequest(r *request) {
+	f := a.start(r)
+	f.request = r
+	a.draft.Request(decide.Request{
+		ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data,
+	})
+	if postponed := a.takeOff(f); postponed != nil {
+		a.refuse(r, postponed)
+		return
+	}
+	r.submitted = true
+}
+
+// requestRejected deals with a request whose step was not accepted.
+func (a *incarnation) requestRejected(r *request, result *pb.Result) {
+	switch {
+	case r.done == nil:
+		a.finish(r, nil)
+	case result.Verdict == pb.Verdict_DUPLICATE && result.Receipt != nil:
+		a.finish(r, result.Receipt)
+	case result.Verdict == pb.Verdict_DUPLICATE && result.Refusal != nil:
+		a.finish(r, refusal.Receipt(result.Refusal))
+	case a.refusals[r].count > 1:
+		a.refuse(r, a.refusals[r].why)
+	default:
+		if !a.fenced {
+			a.lookUp(r)
+		}
+		a.redo.push(r)
+	}
+}
+
+// requeue puts the requests of rejected steps back at the front, in their order.
+func (a *incarnation) requeue() {
+	if a.redo.first == nil {
+		return
+	}
+	a.redo.last.next = a.waiting.first
+	a.waiting = requestList{a.redo.first, cmp.Or(a.waiting.last, a.redo.last)}
+	a.redo = requestList{}
+}
+
+// finish answers a request and its repeats. A repeat with other content, or of
+// a request that has no answer, goes on by itself.
+func (a *incarnation) finish(r *request, receipt *tesselv1.Receipt) {
+	if id := r.id(); a.byID[id] == r {
+		delete(a.byID, id)
+	}
+	delete(a.refusals, r)
+	a.answer(r, receipt)
+	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {
+		if receipt != nil && repeat.digest == r.digest {
+			a.answer(repeat, receipt)
+			continue
+		}
+		a.lookUp(repeat)
+		a.waiting.push(repeat)
+	}
+}
+
+func (a *incarnation) answer(r *request, receipt *tesselv1.Receipt) {
+	if r.done != nil {
+		a.unreserve(r)
+		r.done(receipt)
+	}
+}
+
+// refuse ends an attempt that has no entry in the journal.
+func (a *incarnation) refuse(r *request, why *tesselv1.Refusal) {
+	if r.submitted {
+		why = refusal.New(refusal.Unknown, "the request's step is not known to be saved: %s", why.Reason)
+	}
+	a.finish(r, refusal.Receipt(why))
+}
+
+func (a *incarnation) refuseAll(why *tesselv1.Refusal) {
+	a.requeue()
+	for r := a.waiting.pop(); r != nil; r = a.waiting.pop() {
+		a.refuse(r, why)
+	}
+}

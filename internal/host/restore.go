@@ -1,0 +1,76 @@
+package host
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// fetch reads an image and rebuilds the state from the newest snapshot that restores.
+func (l *load) fetch() error {
+	a := l.a
+	for before := uint64(0); ; {
+		l.run, l.image, l.view = a.table.run.Load(), nil, nil
+		answer, err := a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Load{Load: &pb.Load{Subject: a.id, SnapshotBefore: before}}})
+		if err != nil {
+			return err
+		}
+		if l.image = answer.GetImage(); l.image == nil {
+			return refusal.New(refusal.Internal, "the shard gave no image of %s", a.id)
+		}
+		if !l.usable() {
+			return nil
+		}
+		if l.view = decide.NewView(a.id, l.run, l.image); l.bare {
+			return nil
+		}
+		snapshot := l.image.Snapshot
+		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
+			return l.replay()
+		}
+		if snapshot == nil {
+			return refusal.New(refusal.Stopped, "the state of %s cannot be made: %v", a.id, err)
+		}
+		a.table.host.log.Warn("a snapshot does not restore", "subject", a.id, "position", snapshot.Position, "error", err)
+		before = snapshot.Position
+	}
+}
+
+// usable reports whether the image shows the subject as this run's, or free for it.
+func (l *load) usable() bool {
+	authority := l.image.Authority
+	if holder := authority.GetHolder(); holder != nil {
+		return holder.Id == l.run
+	}
+	return authority.GetPinnedTo() == "" || authority.PinnedTo == l.a.Self().Name
+}
+
+// replay applies the entries from the snapshot up to the image's position.
+func (l *load) replay() error {
+	at, page := l.image.Snapshot.GetPosition(), l.image.Tail
+	size := len(l.image.Snapshot.GetData())
+	l.tail = tail{stateBytes: size, snapshotBytes: size}
+	for ; at < l.image.Position; at, page = at+1, page[1:] {
+		if len(page) == 0 {
+			ask := &tesselv1.ReadJournalRequest{Subject: l.a.id, After: at}
+			answer, err := l.a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Journal{Journal: ask}})
+			if err != nil {
+				return err
+			}
+			page = answer.GetJournal().GetEntries()
+		}
+		if len(page) == 0 || page[0].Entry.GetPosition() != at+1 {
+			return refusal.New(refusal.Unavailable, "the shard did not give entry %d of %s", at+1, l.a.id)
+		}
+		entry := page[0].Entry
+		if err := l.view.Apply(entry.Position, entry.Events); err != nil {
+			return refusal.New(refusal.Stopped, "entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
+		}
+		l.tail.add(entry.SizeVT())
+	}
+	if l.tail.worthMeasuring() {
+		l.tail.measure(l.view)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package host
+
+import (
+	"math/bits"
+
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// A snapshot is due once the tail has passed one of the first two bounds and
+// outweighs the state, so that snapshots at most double what is written. The
+// third keeps a restore quick when the state is large and the entries small.
+const (
+	snapshotEntries = 256
+	snapshotBytes   = 256 << 10
+	maxTailEntries  = 20_000
+	// measureBytes is the tail at which a state's size is first worth measuring.
+	measureBytes = 2 << 10
+)
+
+// tail is the journal since the last snapshot.
+type tail struct {
+	entries, bytes int
+	// stateBytes is the state's encoded size when it was last measured.
+	stateBytes int
+	// snapshotBytes is the last snapshot's size.
+	snapshotBytes int
+}
+
+func (t *tail) add(bytes int) { t.entries, t.bytes = t.entries+1, t.bytes+bytes }
+
+func (t *tail) due() bool {
+	return t.entries >= maxTailEntries || t.bytes >= t.snapshotBytes && (t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
+}
+
+// worthMeasuring reports whether the tail may have changed the state's size by much.
+func (t *tail) worthMeasuring() bool { return t.bytes >= max(measureBytes, t.stateBytes/2) }
+
+func (t *tail) measure(view *decide.View) {
+	if snapshot, err := view.Snapshot(); err == nil {
+		t.stateBytes = len(snapshot.Data)
+	}
+}
+
+// grow accounts for a step that was just submitted. A snapshot of unsaved state
+// is safe: it follows its step to the shard, which checks its hash.
+func (a *incarnation) grow(step *decide.Step) {
+	before := a.tail.bytes
+	a.tail.add(len(step.Raw))
+	doubled := bits.Len(uint(a.tail.bytes)) > bits.Len(uint(before))
+	if a.tail.due() {
+		a.snapshot()
+	} else if doubled && a.tail.worthMeasuring() {
+		a.tail.measure(a.view)
+	}
+}
+
+func (a *incarnation) snapshot() {
+	h := a.table.host
+	snapshot, err := a.view.Snapshot()
+	if err != nil {
+		h.log.Error("a subject cannot take a snapshot, so its restores grow slower", "subject", a.id, "error", err)
+		a.tail = tail{stateBytes: a.tail.stateBytes, snapshotBytes: 2 * a.tail.bytes}
+		return
+	}
+	a.tail = tail{stateBytes: len(snapshot.Data), snapshotBytes: len(snapshot.Data)}
+	save := &pb.SaveSnapshot{Subject: a.id, Snapshot: snapshot}
+	a.table.submit(&pb.Command{Command: &pb.Command_Snapshot{Snapshot: save}}, func(result *pb.Result) {
+		if result.Verdict == pb.Verdict_ACCEPTED {
+			h.snapshots.Add(1)
+		}
+	})
+}

@@ -1,0 +1,213 @@
+package host
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// table holds one shard's subjects that are in memory, and carries mail to them.
+type table struct {
+	host         *Host
+	shard        uint32
+	loads, reads *pool
+	run          atomic.Uint64
+	stepsSaved   atomic.Uint64
+
+	mu       sync.Mutex
+	subjects map[string]*incarnation
+	recency  recency
+	closed   bool
+}
+
+// mail is what has come for a subject since its last turn.
+type mail struct {
+	requests requestList
+	// notes run in the subject's turn.
+	notes []func()
+	// invited is the run during which Handle or Wake was last called.
+	invited uint64
+	woken   bool
+}
+
+func newTable(h *Host, shard uint32, shards int) *table {
+	t := &table{
+		host: h, shard: shard, subjects: map[string]*incarnation{},
+		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
+		reads: newPool(maxShardReads, &h.goroutines),
+	}
+	t.run.Store(h.self.Boot)
+	return t
+}
+
+// endRun replaces a run that the shard has ended, unless that is already done.
+func (t *table) endRun(run uint64) {
+	if t.run.CompareAndSwap(run, rand.Uint64()|1) {
+		t.host.log.Warn("the shard fenced this host's run", "shard", t.shard, "run", run)
+	}
+}
+
+func (t *table) submit(c *pb.Command, done func(*pb.Result)) { t.host.cluster.Submit(t.shard, c, done) }
+
+func (t *table) query(q *pb.Query) (*pb.Answer, error) {
+	return t.host.cluster.Query(t.host.ctx, t.shard, q)
+}
+
+func (t *table) handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) *tesselv1.Refusal {
+	r := &request{send: req, done: done}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a, refused := t.open(req.Subject)
+	if refused != nil {
+		return refused
+	}
+	a.mail.invited = t.run.Load()
+	return t.deliver(a, r)
+}
+
+func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (held bool, _ *tesselv1.Refusal) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a := t.subjects[req.Subject]
+	if a == nil || t.closed || a.heldBy.Load() != t.run.Load() {
+		return false, nil
+	}
+	return true, t.deliver(a, &request{send: req, done: done})
+}
+
+func (t *table) wake(id string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if a, refused := t.open(id); refused == nil {
+		a.mail.invited, a.mail.woken = t.run.Load(), true
+		t.schedule(a)
+	}
+}
+
+// visit runs a note in a subject's turn, whether or not it is in memory.
+func (t *table) visit(id string, note func(*incarnation)) *tesselv1.Refusal {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a, refused := t.open(id)
+	if refused == nil {
+		a.mail.notes = append(a.mail.notes, func() { note(a) })
+		t.schedule(a)
+	}
+	return refused
+}
+
+// open finds a subject or adds it. The caller must schedule it.
+func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
+	if t.closed {
+		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.host.self.Name)
+	}
+	if a := t.subjects[id]; a != nil {
+		return a, nil
+	}
+	parsed, err := subject.Parse(id)
+	if err != nil {
+		return nil, refusal.New(refusal.Invalid, "%v", err)
+	}
+	hosted := t.host.kinds[parsed.Kind]
+	if hosted == nil {
+		return nil, refusal.New(refusal.NoHost, "host %s does not run subjects of kind %q", t.host.self.Name, parsed.Kind)
+	}
+	// The id may point into a whole batch of requests.
+	a := &incarnation{table: t, kind: hosted, id: strings.Clone(id)}
+	t.subjects[a.id] = a
+	t.host.awake.Add(1)
+	return a, nil
+}
+
+func (t *table) deliver(a *incarnation, r *request) *tesselv1.Refusal {
+	defer t.schedule(a)
+	if refused := a.reserve(r); refused != nil {
+		return refused
+	}
+	a.mail.requests.push(r)
+	return nil
+}
+
+// schedule makes sure that a turn of the subject starts after now.
+func (t *table) schedule(a *incarnation) {
+	a.stirred = true
+	if !a.scheduled {
+		a.scheduled = true
+		t.recency.remove(a)
+		t.host.turns.submit(a)
+	}
+}
+
+// tell runs a note, which may be nil, in the subject's next turn. A subject
+// that waits for a note stays in memory, so only needless ones are dropped.
+func (a *incarnation) tell(note func()) {
+	t := a.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if a.gone {
+		return
+	}
+	if note != nil {
+		a.mail.notes = append(a.mail.notes, note)
+	}
+	t.schedule(a)
+}
+
+// beginTurn hands a subject its mail. A closed table gives each subject one last turn.
+func (t *table) beginTurn(a *incarnation) (_ mail, last bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m := a.mail
+	a.mail, a.stirred = mail{}, false
+	if t.closed {
+		t.remove(a)
+	}
+	return m, t.closed
+}
+
+// ending is how a turn leaves its subject.
+type ending uint8
+
+const (
+	endEmpty   ending = iota // It holds nothing worth keeping.
+	endIdle                  // It may leave memory.
+	endWaiting               // It waits for an answer or an action.
+	endReady                 // It has more to do at once.
+)
+
+func (t *table) endTurn(a *incarnation, how ending) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if a.stirred || how == endReady {
+		t.host.turns.submit(a)
+		return
+	}
+	a.scheduled = false
+	switch how {
+	case endEmpty:
+		t.remove(a)
+	case endIdle:
+		t.recency.add(a, t.host.clock.Uptime())
+		t.evictOverBudget()
+	}
+}
+
+func (t *table) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+	for t.recency.oldest != nil {
+		t.evict(t.recency.oldest)
+	}
+	for _, a := range t.subjects {
+		t.schedule(a)
+	}
+	t.loads.close()
+	t.reads.close()
+}
