@@ -1,0 +1,165 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/local"
+)
+
+// Remote loads a running cluster. Its subjects have fresh names, and stay there.
+func Remote(ctx context.Context, shape Shape, addresses []string) (Figures, error) {
+	store, err := dial(ctx, addresses, rand.Uint64(), shape.Subjects)
+	if err != nil {
+		return Figures{}, err
+	}
+	defer store.client.Close()
+	return (&Load{Shape: shape, Store: store}).Run(ctx)
+}
+
+// Rig describes the servers that Local starts.
+type Rig struct {
+	// ServerCores, if set, gives each server that many cores, and the load the rest.
+	ServerCores int
+	// KillAt or FreezeAt, if set, is how far into the measured time the
+	// hottest subject's server is hit. It does not come back.
+	KillAt, FreezeAt time.Duration
+}
+
+// Check reports a mistake in a rig for this shape.
+func (r Rig) Check(shape Shape) error {
+	if r.KillAt != 0 && r.FreezeAt != 0 {
+		return errors.New("a run can kill a server or freeze one, not both")
+	}
+	if at := r.KillAt + r.FreezeAt; at < 0 || at >= shape.Duration {
+		return fmt.Errorf("the fault at %v must fall within the duration, %v", at, shape.Duration)
+	}
+	if r.ServerCores < 0 {
+		return errors.New("server cores cannot be negative")
+	}
+	return nil
+}
+
+// Local starts three servers, loads them and removes them.
+func Local(ctx context.Context, shape Shape, rig Rig) (figures Figures, err error) {
+	cores, err := shareCores(rig.ServerCores)
+	if err != nil {
+		return figures, err
+	}
+	cluster, err := local.Start(ctx, local.Options{Cores: cores})
+	if err != nil {
+		return figures, err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	store, err := dial(ctx, cluster.Addresses(), shape.Seed, shape.Subjects)
+	if err != nil {
+		return figures, err
+	}
+	defer store.client.Close()
+
+	m := &meter{rig: rig, cluster: cluster, store: store, usage: map[*local.Server]local.Usage{}}
+	m.load = &Load{Shape: shape, Store: store, Measuring: m.measure}
+	figures, err = m.load.Run(ctx)
+	if err = errors.Join(err, m.faultErr, m.casualties()); err != nil {
+		return figures, err
+	}
+	figures.Cost, err = m.cost()
+	return figures, err
+}
+
+// shareCores pins this process to the cores that the servers leave.
+func shareCores(each int) (shares [local.Size][]int, err error) {
+	if each == 0 {
+		return shares, nil
+	}
+	cores, err := local.Cores()
+	if err != nil {
+		return shares, err
+	}
+	if each > (len(cores)-1)/local.Size {
+		return shares, fmt.Errorf("%d cores are too few for %d servers of %d and the load", len(cores), local.Size, each)
+	}
+	for i := range shares {
+		shares[i], cores = cores[:each], cores[each:]
+	}
+	return shares, local.PinSelf(cores)
+}
+
+// meter watches a local cluster through the measured time, and injects its fault.
+type meter struct {
+	rig     Rig
+	cluster *local.Cluster
+	store   *tesselStore
+	load    *Load
+
+	usage     map[*local.Server]local.Usage // the newest reading of each
+	cpuBefore time.Duration
+	victim    *local.Server
+	faultErr  error
+}
+
+func (m *meter) measure(ctx context.Context) {
+	m.cpuBefore = m.read().CPU
+	if at := m.rig.KillAt + m.rig.FreezeAt; at > 0 {
+		m.faultErr = m.hit(ctx, at)
+	}
+	<-ctx.Done()
+	m.read()
+}
+
+func (m *meter) hit(ctx context.Context, after time.Duration) error {
+	sleep(ctx, after)
+	holder, err := m.store.holder(ctx, 0)
+	if m.victim = m.cluster.Server(holder); m.victim == nil {
+		return errors.Join(errors.New("found no server to hit"), err)
+	}
+	m.read()
+	m.load.Fault()
+	if m.rig.FreezeAt > 0 {
+		return m.victim.Freeze()
+	}
+	m.victim.Kill()
+	return nil
+}
+
+// read takes new readings. A server that has ended keeps its last one.
+func (m *meter) read() Cost {
+	for _, s := range m.cluster.Servers {
+		if usage, err := s.Usage(); err == nil {
+			m.usage[s] = usage
+		}
+	}
+	return m.total()
+}
+
+func (m *meter) total() (cost Cost) {
+	for _, usage := range m.usage {
+		cost.CPU += usage.CPU
+		cost.PeakMemoryBytes = max(cost.PeakMemoryBytes, usage.PeakMemoryBytes)
+	}
+	return cost
+}
+
+// casualties reports servers that ended by themselves: the figures would not be for three.
+func (m *meter) casualties() (err error) {
+	for _, s := range m.cluster.Servers {
+		if s != m.victim {
+			err = errors.Join(err, s.Obituary())
+		}
+	}
+	return err
+}
+
+// cost is nil on a system that gives no readings.
+func (m *meter) cost() (_ *Cost, err error) {
+	if len(m.usage) < local.Size {
+		return nil, nil
+	}
+	cost := m.total()
+	cost.CPU -= m.cpuBefore
+	cost.DiskBytes, err = m.cluster.DiskBytes()
+	return &cost, err
+}

@@ -1,0 +1,36 @@
+// Package bench puts a load of appends on a store, checks every answer and
+// reports one line of figures. Only tessel.go and run.go know Tessel, so the
+// same load can drive any store.
+package bench
+
+import "context"
+
+// Store is a system under load. Its subjects are numbered from 0, and start empty.
+type Store interface {
+	// Append saves one event, retrying for as long as that is safe. It does not
+	// block, or keep the payload. It calls done once, from any goroutine.
+	Append(a Append, done func(Answer))
+	// Read gives each of a subject's events, in order.
+	Read(ctx context.Context, subject int, each func(position uint64, payload []byte)) error
+}
+
+// Append is a request for one event.
+type Append struct {
+	Subject int
+	Payload []byte
+	// If Conditional, the subject's newest event must be at position After.
+	Conditional bool
+	After       uint64
+}
+
+// Answer is how an Append ended.
+type Answer struct {
+	// Position is the event's place in its subject's order. Places may be skipped.
+	Position uint64
+	// Events counts the subject's events, up to and including this one.
+	Events uint64
+	// Conflict means that the condition failed, and nothing was saved.
+	Conflict bool
+	// Err means that the event was refused, or that its fate is unknown.
+	Err error
+}

@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+const (
+	// patience is how long the client may keep trying one request.
+	patience     = time.Minute
+	greetTimeout = 5 * time.Second
+)
+
+// tesselStore drives the built-in kind through the public client.
+type tesselStore struct {
+	client   *client.Client
+	subjects []string
+}
+
+// dial connects to a cluster. run keeps this run's subjects apart from those of others.
+func dial(ctx context.Context, addresses []string, run uint64, subjects int) (*tesselStore, error) {
+	site, err := findSite(ctx, addresses)
+	if err != nil {
+		return nil, err
+	}
+	s := &tesselStore{subjects: make([]string, subjects)}
+	for i := range s.subjects {
+		s.subjects[i] = fmt.Sprintf("%s/log/bench-%016x-%d", site, run, i)
+	}
+	s.client, err = client.New(addresses, client.WithMaxInFlight(MaxInFlight))
+	return s, err
+}
+
+func findSite(ctx context.Context, addresses []string) (site string, err error) {
+	for _, address := range addresses {
+		if site, err = siteOf(ctx, address); err == nil {
+			return site, nil
+		}
+	}
+	return "", refusal.New(refusal.Unavailable, "no server answered: %v", err)
+}
+
+// siteOf reads the routes with which a server opens a stream.
+func siteOf(ctx context.Context, address string) (string, error) {
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	stream, err := tesselv1.NewSubjectsClient(conn).SendStream(ctx)
+	if err != nil {
+		return "", err
+	}
+	first, err := stream.Recv()
+	return first.GetRoutes().GetSite(), err
+}
+
+func (s *tesselStore) Append(a Append, done func(Answer)) {
+	event := tesselv1.Event{Type: "bench", Data: a.Payload}
+	command := tesselv1.Append{Events: []*tesselv1.Event{&event}}
+	if a.Conditional {
+		command.ExpectedPosition = &a.After
+	}
+	data, err := command.MarshalVT()
+	if err != nil {
+		done(Answer{Err: err})
+		return
+	}
+	request := &tesselv1.SendRequest{Subject: s.subjects[a.Subject], Command: "append.proto", Data: data}
+	s.client.SendAsync(request, time.Now().Add(patience), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
+}
+
+func answerOf(receipt *tesselv1.Receipt) Answer {
+	switch {
+	case receipt.Status == tesselv1.Status_SAVED:
+		events, _ := binary.Uvarint(receipt.Data) // A bad reply gives 0, which the ledger finds wrong.
+		return Answer{Position: receipt.Position, Events: events}
+	case receipt.Refusal.GetCode() == string(refusal.WrongPosition):
+		return Answer{Conflict: true}
+	case receipt.Refusal != nil:
+		return Answer{Err: receipt.Refusal}
+	}
+	return Answer{Err: errors.New("the receipt says " + receipt.Status.String())}
+}
+
+func (s *tesselStore) Read(ctx context.Context, subject int, each func(uint64, []byte)) error {
+	reader := paging.Reader{API: s.client.API(), Timeout: patience}
+	for entry, err := range reader.Journal(ctx, &tesselv1.ReadJournalRequest{Subject: s.subjects[subject]}) {
+		if err != nil {
+			return err
+		}
+		for _, event := range entry.Entry.GetEvents() {
+			each(entry.Entry.Position, event.Data)
+		}
+	}
+	return nil
+}
+
+// holder names a subject's host, waiting out a move.
+func (s *tesselStore) holder(ctx context.Context, subject int) (string, error) {
+	for {
+		described, err := s.client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: s.subjects[subject]})
+		if err != nil || described.Holder != nil {
+			return described.GetHolder().GetName(), err
+		}
+		sleep(ctx, time.Millisecond)
+	}
+}

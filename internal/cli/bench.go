@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/internal/bench"
+)
+
+// The load's own garbage collection would be counted against the servers, so make it rare.
+const benchGCPercent = 400
+
+// Later versions are measured against earlier ones: no flag here may change its name, meaning or default.
+func benchCommand() *cobra.Command {
+	var shape bench.Shape
+	var rig bench.Rig
+	var addresses []string
+	cmd := &cobra.Command{
+		Use: "bench", Short: "Put a checked load on a cluster, and print one line of figures", Args: cobra.NoArgs,
+		Example: "  tessel bench --local --rate 50000\n  tessel bench --local --concurrency 4096 --server-cores 4\n  tessel bench --local --kill-at 10s --duration 20s",
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&shape.Rate, "rate", 50_000, "open loop: requests a second")
+	flags.IntVar(&shape.Concurrency, "concurrency", 0, "closed loop: requests in flight")
+	flags.IntVar(&shape.Subjects, "subjects", 200_000, "how many subjects")
+	flags.IntVar(&shape.Size, "size", 200, "bytes in each event")
+	flags.Float64Var(&shape.Skew, "skew", 0.8, "Zipf exponent of the choice of subject, capped at 1% each; 0 is even")
+	flags.DurationVar(&shape.Duration, "duration", time.Minute, "how long to measure")
+	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
+	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
+	servers := serverFlag(flags)
+	own := flags.Bool("local", false, "start three servers in a temporary folder, and measure them too")
+	flags.IntVar(&rig.ServerCores, "server-cores", 0, "with --local: pin each server to this many cores, and the load to the rest")
+	flags.DurationVar(&rig.KillAt, "kill-at", 0, "with --local: kill a server this far into the measured time")
+	flags.DurationVar(&rig.FreezeAt, "freeze-at", 0, "with --local: freeze a server this far into the measured time")
+	cmd.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	cmd.MarkFlagsMutuallyExclusive("local", "server")
+
+	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
+		if flags.Changed("concurrency") {
+			shape.Rate = 0
+		}
+		if !*own && rig != (bench.Rig{}) {
+			return errors.New("--server-cores, --kill-at and --freeze-at need --local")
+		}
+		if err := shape.Check(); err != nil {
+			return err
+		}
+		addresses, err = servers()
+		return errors.Join(err, rig.Check(shape))
+	}
+	cmd.RunE = action(func(cmd *cobra.Command, _ []string) (err error) {
+		debug.SetGCPercent(benchGCPercent)
+		var figures bench.Figures
+		if *own {
+			figures, err = bench.Local(cmd.Context(), shape, rig)
+		} else {
+			figures, err = bench.Remote(cmd.Context(), shape, addresses)
+		}
+		if err != nil {
+			return err
+		}
+		if figures.Behind() {
+			cmd.PrintErrf("The generator fell behind its schedule by up to %v. The waits include that.\n", figures.Lag.Round(time.Millisecond))
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), figures)
+		return figures.Err()
+	})
+	return cmd
+}

@@ -1,0 +1,112 @@
+// Package cli holds the commands of the tessel binary.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+// Exit codes. docs/cli.md promises them to scripts.
+const (
+	exitOK = iota
+	exitFailed
+	exitUsage
+	exitRefused
+	exitUnavailable
+	exitUnknown
+	exitInterrupted = 130
+)
+
+// Main runs a command line and returns its exit code. The first interrupt asks
+// the command to end, and a second ends it.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, args, os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run is Main on given streams.
+func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
+	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
+		demoCommand(), devCommand(), serveCommand(), configCommand(), subjectCommand(), commitmentCommand(), benchCommand())
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
+	root.SetIn(in)
+	root.SetOut(out)
+	root.SetErr(errOut)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitOK
+	}
+	code := exitCode(ctx, err)
+	fmt.Fprintln(errOut, "tessel:", explain(err))
+	if code == exitUsage {
+		fmt.Fprintf(errOut, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return code
+}
+
+// failure marks an error that came after the command line was accepted.
+type failure struct{ error }
+
+func (f failure) Unwrap() error { return f.error }
+
+// action makes a command's RunE. Errors from anywhere else are mistakes of usage.
+func action(run func(cmd *cobra.Command, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		if err := run(cmd, args); err != nil {
+			return failure{err}
+		}
+		return nil
+	}
+}
+
+func exitCode(ctx context.Context, err error) int {
+	refused, isRefusal := errors.AsType[*tesselv1.Refusal](err)
+	switch {
+	case !errors.As(err, new(failure)):
+		return exitUsage
+	case refusal.Is(err, refusal.Unknown):
+		return exitUnknown
+	case ctx.Err() != nil:
+		return exitInterrupted
+	case refused.Retryable():
+		return exitUnavailable
+	case isRefusal:
+		return exitRefused
+	}
+	return exitFailed
+}
+
+// explain keeps an error's own line breaks, but not those in a refusal, whose reason anyone may write.
+func explain(err error) string {
+	if errors.As(err, new(*tesselv1.Refusal)) {
+		return show.Text(err.Error())
+	}
+	lines := strings.Split(strings.ReplaceAll(err.Error(), "\t", "  "), "\n")
+	for i, line := range lines {
+		lines[i] = show.Text(line)
+	}
+	return strings.Join(lines, "\n        ")
+}
+
+// group makes a command that only holds others, and refuses an unknown one.
+func group(name, summary string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os/user"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+func commitmentCommand() *cobra.Command {
+	return group("commitment", "List, cancel and resolve what subjects owe",
+		listCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand())
+}
+
+func listCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "list [SUBJECT]", Short: "List the commitments of a subject, or of the whole site", Args: cobra.MaximumNArgs(1),
+		Example: "  tessel commitment list --state in-doubt",
+	}
+	var request tesselv1.ListCommitmentsRequest
+	states := cmd.Flags().StringSlice("state", nil, "only these of open, in-doubt, fulfilled and cancelled")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		for _, name := range *states {
+			state := parseState(name)
+			if state == 0 {
+				return fmt.Errorf("state %q is not open, in-doubt, fulfilled or cancelled", name)
+			}
+			request.States = append(request.States, state)
+		}
+		return nil
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if len(args) > 0 {
+			request.Subject = args[0]
+		}
+		none := true
+		for commitment, err := range r.Commitments(ctx, &request) {
+			if none = false; err == nil {
+				err = emit(r, commitment, show.CommitmentLine)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if none && !r.json {
+			cmd.PrintErrln("No commitments.")
+		}
+		return nil
+	})
+}
+
+// parseState gives 0 for an unknown state.
+func parseState(name string) tesselv1.CommitmentState {
+	return tesselv1.CommitmentState(tesselv1.CommitmentState_value[strings.ToUpper(strings.ReplaceAll(name, "-", "_"))])
+}
+
+func describeCommitmentCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "describe SUBJECT ID", Short: "Say all that is known of a commitment", Args: cobra.ExactArgs(2)}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		commitment, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: args[0], Id: args[1]})
+		if err != nil {
+			return err
+		}
+		return emit(r, commitment, show.Commitment)
+	})
+}
+
+func cancelCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cancel SUBJECT ID --reason TEXT", Short: "Cancel a commitment, unless its action has started", Args: cobra.ExactArgs(2)}
+	by, reason := signatureFlags(cmd)
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		request := &tesselv1.CancelCommitmentRequest{Subject: args[0], Id: args[1], By: *by, Reason: *reason}
+		decided, err := paging.Call(ctx, r.Timeout, r.API.CancelCommitment, request)
+		if err != nil {
+			return err
+		}
+		return emit(r, decided, show.Decided)
+	})
+}
+
+func resolveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "resolve SUBJECT ID fulfilled|cancelled --reason TEXT", Short: "Settle a commitment in doubt by your ruling, for good",
+		Args: cobra.MatchAll(cobra.ExactArgs(3), func(_ *cobra.Command, args []string) error {
+			if !parseState(args[2]).Settled() {
+				return fmt.Errorf("the ruling must be fulfilled or cancelled, not %q", args[2])
+			}
+			return nil
+		}),
+	}
+	by, reason := signatureFlags(cmd)
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason}
+		decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
+		if err != nil {
+			return err
+		}
+		return emit(r, decided, show.Decided)
+	})
+}
+
+// signatureFlags asks who decides and why, which the journal keeps.
+func signatureFlags(cmd *cobra.Command) (by, reason *string) {
+	var name string
+	if me, err := user.Current(); err == nil {
+		name = me.Username
+	}
+	by = cmd.Flags().String("by", name, "who decides")
+	reason = cmd.Flags().String("reason", "", "why (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
+	return by, reason
+}

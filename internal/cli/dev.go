@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/internal/crane"
+	"github.com/tessel-freight/tessel/internal/demo"
+	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+const (
+	devPort = 7411
+	// restartGap is how often dead servers are looked for, and so keeps one that cannot start from spinning.
+	restartGap = 2 * time.Second
+)
+
+func demoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "demo", Short: "Watch a commitment outlive the crash of its server", Args: cobra.NoArgs,
+		RunE: action(func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) }),
+	}
+}
+
+func devCommand() *cobra.Command {
+	var options local.Options
+	cmd := &cobra.Command{Use: "dev", Short: "Run three servers and a stand-in crane on this machine", Args: cobra.NoArgs}
+	cmd.Flags().IntVar(&options.FirstPort, "port", devPort, "the first of three API ports, or 0 for any free ones")
+	cmd.Flags().StringVar(&options.Dir, "data", "", "keep the data in this folder, instead of deleting it on exit")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if last := math.MaxUint16 + 1 - local.Size; options.FirstPort < 0 || options.FirstPort > last {
+			return fmt.Errorf("--port must be from 0 to %d", last)
+		}
+		return nil
+	}
+	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error { return runDev(cmd.Context(), cmd.OutOrStdout(), options) })
+	return cmd
+}
+
+func runDev(ctx context.Context, out io.Writer, options local.Options) (err error) {
+	standIn, err := crane.Start()
+	if err != nil {
+		return err
+	}
+	defer standIn.Close()
+	options.Targets = standIn.Targets()
+	cluster, err := local.Start(ctx, options)
+	if errors.Is(err, local.ErrPort) {
+		return fmt.Errorf("%w; --port moves the servers", err)
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+
+	welcome(out, cluster, standIn, options)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(restartGap):
+		}
+		if err := revive(out, cluster); err != nil {
+			return err
+		}
+	}
+}
+
+func revive(out io.Writer, cluster *local.Cluster) error {
+	for _, s := range cluster.Servers {
+		if s.Running() {
+			continue
+		}
+		if err := s.Start(); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "%s died, and is now process %d. Its log is %s\n", s.Name, s.PID(), show.Text(s.LogPath))
+	}
+	return nil
+}
+
+func welcome(out io.Writer, cluster *local.Cluster, standIn *crane.Crane, options local.Options) {
+	fmt.Fprintf(out, "Site %q is up, with gRPC and HTTP/JSON on each address.\n\n", local.Site)
+	for _, s := range cluster.Servers {
+		fmt.Fprintf(out, "  %-6s %s  (process %d)\n", s.Name, s.API, s.PID())
+	}
+	fate := "deleted on exit"
+	if options.Dir != "" {
+		fate = "kept"
+	}
+	fmt.Fprintf(out, "  %-6s %s\n  %-6s %s  (%s)\n\nTry, in another terminal:\n\n", crane.TargetName, standIn.URL, "data", show.Text(cluster.Dir), fate)
+	if options.FirstPort != devPort {
+		fmt.Fprintf(out, "  export %s=%s\n", serverVariable, strings.Join(cluster.Addresses(), ","))
+	}
+	fmt.Fprintf(out, `  tessel subject send %[1]s append '{"events":[{"type":"assigned","data":{"container":"K-4471"}}],"commitments":[{"target":"crane","data":{"container":"K-4471"}}]}'
+  tessel subject describe %[1]s
+  tessel commitment list
+  curl http://%[2]s/v1/journal/%[1]s
+  curl %[3]s   # the calls that the crane has had
+  kill -9 %[4]d   # %[5]s's subjects move, and it is started again
+
+Press Ctrl-C to stop.
+`, local.Site+"/log/tractor-17", cluster.Servers[1].API, standIn.URL, cluster.Servers[0].PID(), cluster.Servers[0].Name)
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+const (
+	serverVariable = config.EnvPrefix + "SERVER"
+	// defaultServers are those of `tessel dev`.
+	defaultServers = config.DefaultAPI + ",127.0.0.1:7412,127.0.0.1:7413"
+	defaultTimeout = 10 * time.Second
+)
+
+// serverFlag adds --server, and returns a function that reads it.
+func serverFlag(flags *pflag.FlagSet) func() ([]string, error) {
+	list := flags.StringP("server", "s", "", "API addresses, as HOST:PORT,... [$"+serverVariable+"] (default: those of tessel dev)")
+	return func() (addresses []string, err error) {
+		for address := range strings.SplitSeq(cmp.Or(*list, os.Getenv(serverVariable), defaultServers), ",") {
+			address = strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(address), "http://"), "/")
+			if _, port, _ := net.SplitHostPort(address); port == "" || strings.Contains(address, "/") {
+				return nil, fmt.Errorf("server address %q is not HOST:PORT", address)
+			}
+			addresses = append(addresses, address)
+		}
+		return addresses, nil
+	}
+}
+
+// remote is one command's connection to a cluster, and its output.
+type remote struct {
+	paging.Reader
+	client *client.Client
+	json   bool
+	in     io.Reader
+	out    io.Writer
+}
+
+// remoteCommand completes a command that talks to a cluster.
+func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
+	r := &remote{}
+	servers := serverFlag(cmd.Flags())
+	cmd.Flags().BoolVar(&r.json, "json", false, "print JSON, one object to a line")
+	cmd.Flags().DurationVar(&r.Timeout, "timeout", defaultTimeout, "how long to keep trying each call")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		addresses, err := servers()
+		if err != nil {
+			return err
+		}
+		if r.Timeout <= 0 {
+			return errors.New("--timeout must be above 0")
+		}
+		if r.client, err = client.New(addresses); err != nil {
+			return err
+		}
+		defer r.client.Close()
+		r.API, r.in, r.out = r.client.API(), cmd.InOrStdin(), cmd.OutOrStdout()
+		return action(func(*cobra.Command, []string) error { return r.report(run(cmd.Context(), r, args)) })(cmd, args)
+	}
+	return cmd
+}
+
+// report gives a script the refusal, if there is one, as JSON too.
+func (r *remote) report(err error) error {
+	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok && r.json {
+		if text, err := show.JSON(refused); err == nil {
+			fmt.Fprintf(r.out, "{\"refusal\":%s}\n", text)
+		}
+	}
+	return err
+}
+
+// emit prints a message in the form that the user chose.
+func emit[M proto.Message](r *remote, message M, words func(M) string) (err error) {
+	var text string
+	if !r.json {
+		text = words(message)
+	} else if text, err = show.JSON(message); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(r.out, text)
+	return err
+}

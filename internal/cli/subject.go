@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+func subjectCommand() *cobra.Command {
+	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
+		sendCommand(), describeCommand(), journalCommand(), outcomeCommand())
+}
+
+func sendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "send SUBJECT COMMAND [DATA | -]", Short: "Ask a subject to run a command", Args: cobra.RangeArgs(2, 3),
+		Long:    "Ask a subject, named site/kind/name, to run a command. With -, the data comes from standard input.",
+		Example: `  tessel subject send yard/log/tractor-17 append '{"events":[{"type":"parked"}]}'`,
+	}
+	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a random one)")
+	queue := cmd.Flags().Duration("queue", 0, "if the subject is away, let the request wait this long in its inbox")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *queue < 0 || *queue > limits.QueueTime {
+			return fmt.Errorf("--queue must be from 0 to %v", limits.QueueTime)
+		}
+		return nil
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
+		request := &tesselv1.SendRequest{
+			Subject: args[0], Command: args[1], RequestId: cmp.Or(*id, rand.Text()),
+			QueueSeconds: uint32((*queue + time.Second - 1) / time.Second),
+		}
+		if request.Data, err = r.data(args[2:]); err != nil {
+			return err
+		}
+		return r.send(ctx, request)
+	})
+}
+
+func (r *remote) data(args []string) ([]byte, error) {
+	switch {
+	case len(args) == 0:
+		return nil, nil
+	case args[0] != "-":
+		return []byte(args[0]), nil
+	}
+	data, err := io.ReadAll(io.LimitReader(r.in, limits.RequestBytes+1))
+	if len(data) > limits.RequestBytes {
+		return nil, refusal.New(refusal.TooLarge, "the data is over the limit of %d bytes", limits.RequestBytes)
+	}
+	return data, err
+}
+
+func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	receipt, err := r.client.Send(ctx, request)
+	if refusal.Is(err, refusal.Unknown) {
+		return refusal.New(refusal.Unknown, "%s; it is safe to send it again with --id %s", refusal.From(err).Reason, request.RequestId)
+	} else if err != nil {
+		return err
+	}
+	receipt = receipt.CloneVT()
+	receipt.RequestId = request.RequestId
+	return emit(r, receipt, show.Receipt)
+}
+
+func outcomeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "outcome SUBJECT REQUEST-ID", Short: "Say how an earlier request stands", Args: cobra.ExactArgs(2)}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		receipt, err := paging.Call(ctx, r.Timeout, r.API.GetOutcome, &tesselv1.GetOutcomeRequest{Subject: args[0], RequestId: args[1]})
+		if err != nil {
+			return err
+		}
+		if receipt.Refusal != nil {
+			return receipt.Refusal
+		}
+		return emit(r, receipt, show.Receipt)
+	})
+}
+
+func describeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "describe SUBJECT", Short: "Say who a subject is, what it did and what it owes", Args: cobra.ExactArgs(1)}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		description, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0]})
+		if err != nil {
+			return err
+		}
+		return emit(r, description, show.Description)
+	})
+}
+
+func journalCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "journal SUBJECT", Short: "Print a subject's journal", Args: cobra.ExactArgs(1)}
+	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new entries until interrupted")
+	after := cmd.Flags().Uint64("after", 0, "start after this position")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		read := r.Journal
+		if *follow {
+			// Following waits for ever, so first find out whether any server answers.
+			if _, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0]}); err != nil && !refusal.Is(err, refusal.NotFound) {
+				return err
+			}
+			read = r.client.Follow
+		}
+		for entry, err := range read(ctx, &tesselv1.ReadJournalRequest{Subject: args[0], After: *after}) {
+			if *follow && ctx.Err() != nil {
+				break
+			}
+			if err == nil {
+				err = emit(r, entry, func(e *tesselv1.JournalEntry) string { return show.Entry(e.Entry) })
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,104 @@
+package show
+
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// CommitmentLine shows a commitment on one line of a list.
+func CommitmentLine(c *tesselv1.Commitment) string {
+	return fmt.Sprintf("%-9s  %s  %s  %s", State(c.State), Text(c.Subject), Text(c.Id), purpose(c))
+}
+
+func purpose(c *tesselv1.Commitment) string {
+	text := named(c.Promise.GetAction(), c.Promise.GetData())
+	for _, flag := range flags(c) {
+		text += " [" + flag + "]"
+	}
+	return text
+}
+
+func flags(c *tesselv1.Commitment) (flags []string) {
+	if c.AwaitingKey {
+		flags = append(flags, "awaiting its key")
+	}
+	if c.Overdue {
+		flags = append(flags, "overdue")
+	}
+	if c.CancelRequested {
+		flags = append(flags, "cancel requested")
+	}
+	if c.Contradiction != nil {
+		flags = append(flags, "contradicted")
+	}
+	return flags
+}
+
+// Commitment shows all that is known of a commitment.
+func Commitment(c *tesselv1.Commitment) string {
+	var s sheet
+	s.add("commitment", Text(c.Id))
+	s.add("subject", Text(c.Subject))
+	s.add("state", State(c.State))
+	s.add("action", purpose(c))
+	s.add("key", Text(c.IdempotencyKey))
+	if deadline := c.Promise.GetDeadline(); deadline != nil {
+		s.add("deadline", moment(deadline))
+	}
+	s.add("opened", fmt.Sprintf("at position %d", c.OpenedAt))
+	if c.Release != nil {
+		s.add("released", fmt.Sprintf("at position %d, in epoch %d, to run %016x", c.Release.Position, c.Release.Epoch, c.Release.Run))
+	}
+	s.add("doubt", Text(c.Doubt))
+	s.add("settled", settlement(c.Settlement))
+	s.add("answer", Data(c.Settlement.GetData()))
+	s.add("evidence", settlement(c.Contradiction))
+	return s.text()
+}
+
+// Decided shows the answer to an operator's decision.
+func Decided(d *tesselv1.Decided) string {
+	if d.Pending {
+		return Commitment(d.Commitment) + "\nThe decision is saved, and waits for the subject's host to apply it."
+	}
+	return Commitment(d.Commitment)
+}
+
+func settlement(s *tesselv1.Settlement) string {
+	if s == nil {
+		return ""
+	}
+	return because(fmt.Sprintf("%s (%s, by %s)", State(s.State), word(s.Basis), Text(s.By)), s.Reason)
+}
+
+func because(text, reason string) string {
+	if reason == "" {
+		return text
+	}
+	return text + ": " + Text(reason)
+}
+
+func change(c *tesselv1.CommitmentChange) string {
+	switch what := c.Change.(type) {
+	case *tesselv1.CommitmentChange_Open:
+		return "opened: " + named(what.Open.GetAction(), what.Open.GetData())
+	case *tesselv1.CommitmentChange_KeyGranted:
+		return "was granted its key"
+	case *tesselv1.CommitmentChange_Release:
+		return "released to this host"
+	case *tesselv1.CommitmentChange_HandBack:
+		return "handed back unstarted"
+	case *tesselv1.CommitmentChange_Doubt:
+		return because("in doubt", what.Doubt)
+	case *tesselv1.CommitmentChange_Settle:
+		return settlement(what.Settle)
+	case *tesselv1.CommitmentChange_CancelRequested:
+		return "asked to cancel"
+	case *tesselv1.CommitmentChange_Overdue:
+		return "overdue"
+	case *tesselv1.CommitmentChange_Contradict:
+		return "contradicted: " + settlement(what.Contradict)
+	}
+	return "changed"
+}
