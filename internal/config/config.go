@@ -67,7 +67,7 @@ type Target struct {
 // Defaults.
 const (
 	DefaultAPI     = "127.0.0.1:7411"
-	DefaultTimeout = 30 * time.Second
+	DefaultTimeout = 10 * time.Second
 )
 
 // Logger returns the log that the settings ask for.

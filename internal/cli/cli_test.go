@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"bytes"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestExitCodesAndMessages(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	t.Setenv(serverVariable, silent.Addr().String())
+	const example = " -c ../../server/tessel.yaml"
+	for _, c := range []struct {
+		line string
+		exit int
+		want string
+	}{
+		{"", exitOK, "demo"},
+		{"config check" + example, exitOK, "valid"},
+		{"config print --name s2" + example, exitOK, "peer_listen: 127.0.0.1:7422"},
+		{"config check --worker" + example, exitFailed, `unknown key "data_dir"`},
+		{"config check --api-listen 0.0.0.0:7411" + example, exitFailed, "insecure_network"},
+		{"serve -c missing.yaml", exitFailed, "missing.yaml"},
+		{"serve", exitFailed, "site is not set"},
+		{"subjects", exitUsage, "unknown command"},
+		{"subject \x1b[2J", exitUsage, `\x1b`},
+		{"subject describe", exitUsage, "accepts 1 arg"},
+		{"subject describe a/b/c --server nowhere", exitUsage, "HOST:PORT"},
+		{"subject send a/b/c go --queue -1s", exitUsage, "--queue"},
+		{"commitment list --state lost", exitUsage, "in-doubt"},
+		{"commitment cancel a/b/c 1", exitUsage, "reason"},
+		{"commitment resolve a/b/c 1 open --reason r", exitUsage, "fulfilled or cancelled"},
+		{"dev --port 65535", exitUsage, "--port"},
+		{"bench --rate 1 --concurrency 1", exitUsage, "concurrency"},
+		{"bench --kill-at 1s", exitUsage, "need --local"},
+		{"bench --local --kill-at 2m", exitUsage, "within the duration"},
+		{"bench --skew NaN", exitUsage, "skew"},
+		{"subject describe a/b/c --timeout 100ms", exitUnavailable, "unavailable"},
+		{"subject journal a/b/c --follow --timeout 100ms --json", exitUnavailable, `{"refusal":{"code":"unavailable"`},
+	} {
+		var out bytes.Buffer
+		require.Equal(t, c.exit, Run(t.Context(), strings.Fields(c.line), nil, &out, &out), "%s: %s", c.line, &out)
+		require.Contains(t, out.String(), c.want, c.line)
+	}
+}
