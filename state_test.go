@@ -49,7 +49,7 @@ func TestCommandsDecodeStrictly(t *testing.T) {
 		return fmt.Sprint(d.Site(), " ", d.Name(), " ", c.N), nil
 	}, tessel.Alias("old"))
 
-	for data, reply := range map[string]string{`{"N": 2} `: `"a x/y 2"`, ``: `"a x/y 0"`} {
+	for data, reply := range map[string]string{`{"N": 2}` + "\n": `"a x/y 2"`, ``: `"a x/y 0"`} {
 		out, refused := decide(k.Hosted(), kind.Input{Command: "old", Data: []byte(data)})
 		require.Nil(t, refused)
 		require.Equal(t, reply, string(out.Reply))

@@ -2,6 +2,7 @@ package tesseltest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"reflect"
 	"sync"
@@ -12,13 +13,16 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 // auditor checks that kinds are pure functions of their journals.
 type auditor struct {
-	// mu guards changed, and is held while any of the kinds' code runs.
+	// mu guards the rest, and is held while a kind decides or applies.
 	mu      sync.Mutex
 	changed []*auditedState
+	// unheard holds the failures of handlers that have no caller to tell.
+	unheard error
 }
 
 // auditedKind makes states that remember what they were asked.
@@ -76,7 +80,10 @@ func (s *auditedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusa
 		d.ids = append(d.ids, in.NewID())
 		return d.ids[len(d.ids)-1]
 	}
-	d.result.Refusal = s.live.Decide(&d.in, &d.result.Output)
+	d.result.Refusal = decide(s.live, &d.in, &d.result.Output)
+	if refused := d.result.Refusal; refused != nil && (in.Settled != nil || in.Overdue != nil) {
+		a.unheard = errors.Join(a.unheard, fmt.Errorf("%s: an action's handler failed: %w", in.Subject, refused))
+	}
 	s.unchecked = append(s.unchecked, d)
 	*out = d.result.Output
 	return d.result.Refusal
@@ -110,7 +117,7 @@ func (a *auditor) audit() error {
 			}
 		}
 	}
-	return nil
+	return a.unheard
 }
 
 func (s *auditedState) checkReplay() error {
@@ -158,8 +165,18 @@ func (d decision) repeat(state kind.State) (again result) {
 		}
 		return id
 	}
-	again.Refusal = state.Decide(&d.in, &again.Output)
+	again.Refusal = decide(state, &d.in, &again.Output)
 	return again
+}
+
+// decide refuses on a panic, as a host does.
+func decide(state kind.State, in *kind.Input, out *kind.Output) (refused *tesselv1.Refusal) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			refused = refusal.New(refusal.HandlerFailed, "panic: %v", cause)
+		}
+	}()
+	return state.Decide(in, out)
 }
 
 // apply passes no positions, which typed kinds never see.

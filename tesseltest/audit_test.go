@@ -87,3 +87,13 @@ func TestEndlessMessagesFailTheTest(t *testing.T) {
 	})
 	require.Contains(t, complaint(t, k, echo), "for ever")
 }
+
+func TestAFailingOutcomeHandlerFailsTheTest(t *testing.T) {
+	k := tessel.Define[int]("k")
+	action := tessel.Action(k, "a", func(*tessel.Decision, int, tessel.Outcome[int]) { panic("boom") })
+	command := tessel.Command(k, "c", func(d *tessel.Decision, _, n int) error {
+		action.Owe(d, n, tessel.Key("taken by the first"))
+		return nil
+	})
+	require.Regexp(t, "an action's handler failed.*boom", complaint(t, k, command))
+}

@@ -21,7 +21,7 @@ import (
 
 // maxCommands is how many of the shard's commands one call may lead to. It
 // ends a test whose subjects answer each other for ever.
-const maxCommands = 20_000
+const maxCommands = 10_000
 
 // cluster is one shard, led without a log, and one host.
 type cluster struct {

@@ -1,0 +1,134 @@
+package freight_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/examples/freight"
+	"github.com/tessel-freight/tessel/tesseltest"
+)
+
+const (
+	job       = "test/job/J-88"
+	container = "test/container/K-4471"
+	t17       = "test/tractor/T-17"
+	t18       = "test/tractor/T-18"
+)
+
+var kinds = []tesseltest.Kind{freight.Jobs, freight.Tractors, freight.Containers}
+
+// dispatch has T-17 move K-4471 to crane 14 by 10:42.
+func dispatch(site *tesseltest.Site, job string) {
+	tesseltest.Send(site, freight.Dispatch, job, freight.Order{
+		Move:       freight.Move{Container: "K-4471", Crane: "14", By: site.Now().Add(42 * time.Minute)},
+		Assignment: freight.Assignment{Tractor: "T-17"},
+	})
+}
+
+func status(site *tesseltest.Site, job string) freight.Status {
+	return tesseltest.State(site, freight.Jobs, job).Status
+}
+
+func TestAJobMovesItsContainer(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job)
+		haul := site.LastCommitment(t17)
+		require.Equal(t, "test/k/"+job, haul.Saved().IdempotencyKey)
+		require.Equal(t, job, tesseltest.State(site, freight.Tractors, t17).Job)
+
+		haul.Complete(nil)
+		site.Advance(time.Hour)
+		require.Equal(t, []freight.Progress{{Status: freight.Accepted}, {Status: freight.Done}}, tesseltest.Events(site, freight.Progressed, job))
+		require.False(t, tesseltest.State(site, freight.Jobs, job).Late)
+		require.Zero(t, tesseltest.State(site, freight.Tractors, t17))
+		require.Equal(t, "crane 14", tesseltest.Send(site, freight.Place, container, freight.Location{Place: "ship"}).Place)
+	})
+}
+
+func TestACrashMidHaulKeepsTheTractorBusyUntilThereIsEvidence(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job)
+		site.Crash()
+		haul := site.LastCommitment(t17)
+		require.Equal(t, tessel.InDoubt, haul.State())
+
+		dispatch(site, "test/job/J-89")
+		require.Equal(t, freight.Unassigned, status(site, "test/job/J-89"))
+
+		haul.CheckFinds(tessel.Fulfilled)
+		require.Equal(t, freight.Done, status(site, job))
+		require.Equal(t, 1, haul.Starts())
+	})
+}
+
+func TestAReassignedJobCannotRunTwice(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job)
+		tesseltest.Send(site, freight.Reassign, job, freight.Assignment{Tractor: "T-18"})
+		second := site.LastCommitment(t18)
+		require.Equal(t, tessel.Cancelled, second.State())
+		require.Zero(t, second.Starts())
+
+		site.LastCommitment(t17).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+	})
+}
+
+func TestAHaulThatNeverStartedCanGoToAnotherTractor(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		site.Disconnect()
+		dispatch(site, job)
+		// The first offer may find the key not yet given up.
+		for range 2 {
+			tesseltest.Send(site, freight.Reassign, job, freight.Assignment{Tractor: "T-18"})
+		}
+		site.Reconnect()
+		site.LastCommitment(t18).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+		require.Equal(t, tessel.Cancelled, site.LastCommitment(t17).State())
+		require.Zero(t, site.LastCommitment(t17).Starts())
+	})
+}
+
+func TestAnOverdueHaulIsLateAndMayStillFail(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job)
+		site.Advance(41 * time.Minute)
+		require.False(t, tesseltest.State(site, freight.Jobs, job).Late)
+		site.Advance(time.Minute)
+		require.True(t, tesseltest.State(site, freight.Jobs, job).Late)
+
+		site.LastCommitment(t17).Fail("the lane is blocked")
+		require.Equal(t, freight.Progress{Status: freight.Failed, Reason: "the lane is blocked"}, tesseltest.State(site, freight.Jobs, job).Progress)
+		_, _, err := freight.Reassign.Send(t.Context(), site, job, freight.Assignment{Tractor: "T-18"})
+		require.Equal(t, "not_under_way", tessel.RefusalCode(err))
+	})
+}
+
+func TestAJobStopsWaitingForASilentTractor(t *testing.T) {
+	tesseltest.Run(t, []tesseltest.Kind{freight.Jobs}, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job)
+		require.Equal(t, freight.Offered, status(site, job))
+		site.Advance(freight.AnswerTime)
+		require.Equal(t, freight.Unassigned, status(site, job))
+	})
+}
+
+func TestKindsNeedADriver(t *testing.T) {
+	_, err := freight.Kinds(tessel.Performer[freight.Move]{})
+	require.ErrorContains(t, err, "has no Do")
+
+	hostables, err := freight.Kinds(tessel.Performer[freight.Move]{
+		Do: func(context.Context, tessel.Call[freight.Move]) ([]byte, error) { return nil, nil },
+	})
+	require.NoError(t, err)
+	var names []string
+	for _, hostable := range hostables {
+		names = append(names, hostable.Hosted().Kind.Name())
+	}
+	require.ElementsMatch(t, []string{"job", "tractor", "container"}, names)
+}
