@@ -34,7 +34,10 @@
 // still written. Then an Answer for every attempt that ends, a repeat's too; of
 // a run of equal Retry, Unknown or Failed answers the first is enough. A caller
 // that is told Queued polls GetOutcome, and writes the Saved or Refused that it
-// learns. One that stops trying writes GaveUp.
+// learns. An attempt that hears nothing on a working connection writes nothing,
+// or dropped requests would go unnoticed. A caller that stops trying writes
+// GaveUp. If the manifest has a scenario, every step of its streams that are not
+// on board must have its Sent, or the record is incomplete.
 //
 // On-board callers: the same, but nothing for a step that is skipped because
 // the tractor is dead, paused, or offline without its subject. After

@@ -82,7 +82,8 @@ const (
 	Rejected
 	// Unknown is the runtime's own answer that the request may have run.
 	Unknown
-	// Failed means that the caller saw its connection fail or fall silent, or could not connect.
+	// Failed means that the caller could not connect, or saw its connection break
+	// or miss its heartbeats.
 	Failed
 	// GaveUp means that the caller stopped trying. It is not an answer from the cluster.
 	GaveUp
