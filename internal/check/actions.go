@@ -1,0 +1,68 @@
+package check
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+)
+
+func (c *checker) actionFact(a *record.Action) Fact {
+	return c.seen(a.At, "the outside system %s the action of commitment %s, under key %q and epoch %d",
+		when(!a.TurnedAway, "runs")+when(a.TurnedAway, "turns away"), a.Commitment, a.Key, a.Epoch)
+}
+
+// loadAction checks the key across all subjects. A second start is a breach even if it was turned away.
+func (s *subject) loadAction(action record.Action) {
+	c := s.checker
+	s.actions = append(s.actions, &action)
+	c.mu.Lock()
+	first := c.keys[action.Key]
+	if first == nil {
+		c.keys[action.Key] = &action
+	}
+	c.mu.Unlock()
+	if first != nil {
+		s.broke(AtMostOnce, "an action was sent twice under one key", c.actionFact(first), c.actionFact(&action))
+	}
+}
+
+func (s *subject) checkAction(a *record.Action) {
+	c, m := s.checker, s.journal.commitments[a.Commitment]
+	// What an action relies on may have been saved after the journal was read.
+	late := a.At.Add(c.Skew) > s.journal.began
+	if m == nil {
+		if !late {
+			s.broke(AtMostOnce, "an action ran without a saved commitment", c.actionFact(a), found("the journal never opens commitment %s", a.Commitment))
+		}
+		return
+	}
+	if m.action == nil || m.action.TurnedAway {
+		m.action = a
+	}
+	var problem string
+	switch {
+	case a.Key != m.key || a.Step != m.step:
+		problem = "an action ran with another key or content than its commitment's"
+	case late && !isFinal(m.state):
+	case m.released == 0:
+		problem = "an action ran without a saved release, or after it was handed back"
+	case a.Epoch != m.releaseEpoch:
+		problem = "an action ran under another epoch than its release's"
+	}
+	if problem != "" {
+		s.broke(AtMostOnce, problem, c.actionFact(a), m.fact())
+	}
+}
+
+// checkOutcome compares a commitment's state with what the outside system did.
+// An operator's ruling is not the runtime's to get right.
+func (s *subject) checkOutcome(m *commitment) {
+	c := s.checker
+	ran := m.action != nil && !m.action.TurnedAway
+	switch {
+	case m.basis == tesselv1.Basis_RULING:
+	case m.state == tesselv1.CommitmentState_FULFILLED && !ran && !c.gaps:
+		s.broke(Commitments, "a commitment is fulfilled, but its action never ran", m.fact(), found("the outside system never ran the key %q", m.key))
+	case m.state == tesselv1.CommitmentState_CANCELLED && (ran || m.action != nil && m.basis == tesselv1.Basis_UNSTARTED):
+		s.broke(Commitments, "a commitment is cancelled, but its action was started", c.actionFact(m.action), m.fact())
+	}
+}
