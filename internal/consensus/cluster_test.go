@@ -326,7 +326,8 @@ func requireAll(t *testing.T, values, wanted []string) {
 	}
 	for _, v := range wanted {
 		if !present[v] {
-			t.Fatalf("the acknowledged value %.20q is missing", v)
+			t.Errorf("the acknowledged value %.20q is missing", v)
+			return
 		}
 	}
 }

@@ -266,6 +266,12 @@ func TestFailureIsFatalOnce(t *testing.T) {
 	}
 }
 
+func raftFrame(m *pb.Message) []byte {
+	o := outbox{frames: map[NodeID]*outFrame{}}
+	o.addRaft(0, kindRaft, m, true)
+	return o.frames[NodeID(m.GetTo())].data
+}
+
 func TestBadInputIsRefused(t *testing.T) {
 	_, err := Open(Config{})
 	require.Error(t, err)
@@ -277,19 +283,14 @@ func TestBadInputIsRefused(t *testing.T) {
 		}
 		require.ErrorContains(t, cl.add(n, 1, nil, state{Mark: Mark{5, 2, []byte{9}}}), "unknown membership version 9")
 
-		frameOf := func(m *pb.Message) []byte {
-			o := outbox{frames: map[NodeID]*outFrame{}}
-			o.addRaft(0, kindRaft, m, true)
-			return o.frames[NodeID(m.GetTo())].data
-		}
 		valid := func(kind pb.MessageType) *pb.Message {
 			return &pb.Message{Type: kind.Enum(), From: new(uint64(b)), To: new(uint64(a)), Term: new(uint64(9))}
 		}
-		whole, gap, misaddressed := frameOf(valid(pb.MsgHeartbeat)), valid(pb.MsgApp), valid(pb.MsgHeartbeat)
+		whole, gap, misaddressed := raftFrame(valid(pb.MsgHeartbeat)), valid(pb.MsgApp), valid(pb.MsgHeartbeat)
 		gap.Entries, misaddressed.To = []*pb.Entry{{Index: new(uint64(7))}}, new(uint64(c))
 		for _, frame := range [][]byte{
 			nil, whole[:len(whole)-1], slices.Concat([]byte{wireVersion + 1}, whole[1:]),
-			frameOf(valid(pb.MsgSnap)), frameOf(gap), frameOf(misaddressed),
+			raftFrame(valid(pb.MsgSnap)), raftFrame(gap), raftFrame(misaddressed),
 		} {
 			cl.node(a).engine.Receive(b, frame)
 		}

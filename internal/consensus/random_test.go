@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestRandomFaults(t *testing.T) { randomFaults(t, 0, 12) }
@@ -15,9 +17,16 @@ func randomFaults(t *testing.T, from, to uint64) {
 	for seed := from; seed < to; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			simulate(t, options{groups: 2, budget: 8 << 10 << (seed % 3 * 3), seed: seed}, func(cl *cluster) {
-				s := storm{cluster: cl, random: rand.New(rand.NewPCG(seed, 2)), backups: map[NodeID][]image{}}
-				s.run()
+			moving := seed%2 == 1
+			simulate(t, options{groups: 2 - int(seed%2), budget: 8 << 10 << (seed % 3 * 3), seed: seed}, func(cl *cluster) {
+				s := storm{cluster: cl, servers: cl.founders, random: rand.New(rand.NewPCG(seed, 2)), backups: map[NodeID][]image{}}
+				if moving {
+					s.runWhileMoving()
+				} else {
+					s.run()
+				}
+				s.converge()
+				s.readers.Wait()
 			})
 		})
 	}
@@ -28,6 +37,7 @@ func randomFaults(t *testing.T, from, to uint64) {
 // all that an acknowledgement promises.
 type storm struct {
 	*cluster
+	servers   []NodeID
 	random    *rand.Rand
 	backups   map[NodeID][]image
 	forgetful NodeID
@@ -35,17 +45,31 @@ type storm struct {
 	readers   sync.WaitGroup
 }
 
+func (s *storm) any() NodeID { return s.servers[s.random.IntN(len(s.servers))] }
+
 func (s *storm) run() {
 	for range 60 {
-		s.fault(s.founders[s.random.IntN(3)])
+		s.fault(s.any())
 		for range s.random.IntN(12) {
 			s.use(GroupID(s.random.IntN(s.groups)))
 			time.Sleep(time.Duration(s.random.Int64N(int64(time.Millisecond) << s.random.IntN(9))))
 		}
 	}
 	s.calm()
+}
+
+func (s *storm) runWhileMoving() {
+	s.servers = []NodeID{a, b, c, d}
+	s.start(d)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	changes := make(chan int, 1)
+	go func() { changes <- s.rotate(ctx) }()
+	s.run()
 	s.converge()
-	s.readers.Wait()
+	time.Sleep(5 * time.Second)
+	cancel()
+	require.Positive(s.t, <-changes)
 }
 
 // use writes and reads on every node that believes that it leads.
@@ -69,7 +93,7 @@ func (s *storm) calm() {
 	for _, resume := range s.resumes {
 		resume()
 	}
-	for _, id := range s.founders {
+	for _, id := range s.servers {
 		if s.node(id) == nil {
 			s.start(id)
 		}
@@ -77,7 +101,7 @@ func (s *storm) calm() {
 }
 
 func (s *storm) fault(id NodeID) {
-	n, other := s.node(id), s.founders[s.random.IntN(3)]
+	n, other := s.node(id), s.any()
 	if n == nil {
 		s.start(id)
 		return

@@ -39,7 +39,7 @@ func (g *Group) admit(m *pb.Message) bool {
 		g.hearLeader(m)
 		g.distrustHeartbeat(m)
 	case pb.MsgAppResp:
-		return !g.holdAck(m)
+		return !g.holdAck(m) && !g.futileRejection(m)
 	case pb.MsgVote, pb.MsgPreVote:
 		if g.belowFloor(m) || g.outlived(m) {
 			return false

@@ -112,17 +112,16 @@ func (r *recovery) readBatches(s *segment) (int, error) {
 	for length := 0; ; {
 		rest := data[length:]
 		header, ok := parseBatchHeader(rest, s.salt)
+		// Nothing is ever written after a segment that has no whole batch.
+		if ok && len(r.empty) > 0 {
+			return 0, fmt.Errorf("%w: %s has lost its batches", ErrDamaged, r.pathOf(r.empty[0]))
+		}
 		if ok && r.started && header.position != r.end {
 			return 0, fmt.Errorf("%w: it breaks off at position %d and resumes at %d", ErrDamaged, r.end, header.position)
 		}
 		if !ok || !header.whole(rest) {
 			if batchFollows(rest, s.salt) {
 				return 0, fmt.Errorf("%w: bad batch at offset %d", ErrDamaged, segmentHeaderSize+length)
-			}
-			// A torn batch leaves the log's position where it was, so a later
-			// segment that goes on from elsewhere shows that this one was damaged.
-			if ok {
-				r.end, r.started = header.position, true
 			}
 			return length, nil
 		}
