@@ -22,6 +22,7 @@ func (catcher) Fatalf(format string, args ...any) { panic(caught(fmt.Sprintf(for
 func complaint(t *testing.T, k Kind, command *tessel.CommandType[int, tessel.None]) (why string) {
 	synctest.Test(t, func(t *testing.T) {
 		site := newSite(catcher{t}, []Kind{k})
+		site.cluster.allowed = 500 // The real bound takes long to reach under the race detector.
 		defer func() {
 			if cause := recover(); cause != nil {
 				why = string(cause.(caught))

@@ -38,12 +38,13 @@ type cluster struct {
 	mu       sync.Mutex
 	index    uint64
 	commands int
+	allowed  int
 	failure  error
 }
 
 func startCluster(t testing.TB, kinds []kind.Hosted) (*cluster, error) {
 	log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	c := &cluster{kinds: kinds, log: log, clock: newClock()}
+	c := &cluster{kinds: kinds, log: log, clock: newClock(), allowed: maxCommands}
 	var err error
 	c.store, err = store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Site: SiteName, Log: log, Fatal: func(err error) { panic(err) }})
 	if err != nil {
@@ -141,8 +142,8 @@ func (c *cluster) apply(command *pb.Command) *pb.Result {
 		c.check(err)
 		batch.Commands = [][]byte{encoded}
 	}
-	if c.commands++; c.commands > maxCommands {
-		c.check(fmt.Errorf("one call led to over %d writes; do subjects or timers set each other off for ever?", maxCommands))
+	if c.commands++; c.commands > c.allowed {
+		c.check(fmt.Errorf("one call led to over %d writes; do subjects or timers set each other off for ever?", c.allowed))
 	}
 	c.index++
 	applied, err := c.shard.Apply([]*pb.Batch{batch}, store.Mark{Index: c.index, Term: 1})
