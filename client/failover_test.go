@@ -159,7 +159,7 @@ func TestEveryAnswerIsTrueUnderFaults(t *testing.T) {
 func (c *cluster) strike(random *rand.Rand) {
 	i := random.IntN(len(addresses))
 	name := addresses[i][:1]
-	switch random.IntN(7) {
+	switch random.IntN(8) {
 	case 0:
 		c.net.Cut(name, "client")
 	case 1:
@@ -169,6 +169,15 @@ func (c *cluster) strike(random *rand.Rand) {
 		c.servers[i] = c.serve(addresses[i], c.site, routes(i, i))
 	case 3:
 		c.script(refusal.Moving)
+	case 4: // A request that ran is then refused, until its deadline.
+		c.onSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			code := refusal.Moving
+			if !req.Retry {
+				c.site.Run(req)
+				code = refusal.Unknown
+			}
+			done(refusal.Receipt(refusal.New(code, "as scripted")))
+		})
 	default:
 		c.net.HealAll()
 		c.script("")
