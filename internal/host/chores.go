@@ -40,7 +40,8 @@ func (a *incarnation) stepChores() {
 	if !a.view.Owes() {
 		return
 	}
-	if a.before(a.quietUntil) && !a.before(a.loadedAt+quietPoll) {
+	if a.before(a.quietUntil-quietPoll) && !a.before(a.loadedAt+quietPoll) {
+		// A long quiet time may have been lifted, which only a new image can tell.
 		a.discard()
 		return
 	}

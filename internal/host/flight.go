@@ -63,15 +63,15 @@ func (a *incarnation) paused() bool {
 // for good, the draft runs no handler. The subject's own work may have lost a
 // race, so it gets a second try first.
 func (a *incarnation) start(cause any) *flight {
-	var veto *tesselv1.Refusal
-	if len(a.refusals) > 0 {
-		_, isRequest := cause.(*request)
-		if refused := a.refusals[cause]; !refused.why.Retryable() && (isRequest || refused.count > 1) {
+	f := &flight{cause: cause}
+	a.draft.Start(&f.Step, a.view, a, a.table.host.clock.Now())
+	if refused, found := a.refusals[cause]; found {
+		var veto *tesselv1.Refusal
+		if _, isRequest := cause.(*request); !refused.why.Retryable() && (isRequest || refused.count > 1) {
 			veto = refused.why
 		}
+		a.draft.Refused(veto)
 	}
-	f := &flight{cause: cause}
-	a.draft.Start(&f.Step, a.view, a, a.table.host.clock.Now(), veto)
 	return f
 }
 

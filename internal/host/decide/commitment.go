@@ -68,7 +68,7 @@ func (d *Draft) cancel(c *tesselv1.Commitment, by, reason string) {
 }
 
 func (d *Draft) requestCancel(c *tesselv1.Commitment) {
-	if c.GetState() == tesselv1.CommitmentState_OPEN && !c.CancelRequested {
+	if c != nil && !c.CancelRequested {
 		d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}})
 	}
 }

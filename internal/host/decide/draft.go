@@ -49,8 +49,9 @@ type Draft struct {
 	host Host
 	step *Step
 	now  time.Time
-	veto *tesselv1.Refusal
 
+	refused bool
+	veto    *tesselv1.Refusal
 	// bytes is an upper bound on the entry's size.
 	bytes int
 	// postponed says why the step cannot be taken now.
@@ -63,13 +64,12 @@ type Draft struct {
 	newID func() string
 }
 
-// Start begins the view's next step. With a veto, no handler runs and the veto
-// stands as its refusal: that is the way past an input whose step the shard refuses.
-func (d *Draft) Start(step *Step, view *View, host Host, now time.Time, veto *tesselv1.Refusal) {
+// Start begins the view's next step.
+func (d *Draft) Start(step *Step, view *View, host Host, now time.Time) {
 	if d.newID == nil {
 		d.newID = func() string { return d.host.NewID() }
 	}
-	*d = Draft{view: view, host: host, step: step, now: now, veto: veto, newID: d.newID}
+	*d = Draft{view: view, host: host, step: step, now: now, newID: d.newID}
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
 	entry.Position, entry.Epoch, entry.Run, entry.Time = view.position+1, view.epoch, view.run, &step.time
@@ -77,6 +77,10 @@ func (d *Draft) Start(step *Step, view *View, host Host, now time.Time, veto *te
 		entry.Begin = &tesselv1.Begin{Host: host.Self()}
 	}
 }
+
+// Refused says that the shard has refused a step for the coming input. With a
+// veto, no handler runs and the veto stands as its refusal.
+func (d *Draft) Refused(veto *tesselv1.Refusal) { d.refused, d.veto = true, veto }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }

@@ -23,8 +23,8 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 			d.doubt(c.Id, outcome.Unknown)
 		}
 	case *tesselv1.Report_Unstarted:
-		// With a veto, the shard has refused the hand-back, so it knows that the run ended.
-		if Released(c) && !d.host.RunEnding(c.Release.Run) && d.veto == nil {
+		// If the shard refused the hand-back, it knows that the run ended.
+		if Released(c) && !d.host.RunEnding(c.Release.Run) && !d.refused {
 			d.HandBack(c.Id)
 		} else {
 			d.Evidence(c, unstarted(d.host.Self().Name, "its run ended without starting it"))

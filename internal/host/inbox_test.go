@@ -1,0 +1,91 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+func in(span time.Duration) *timestamppb.Timestamp { return timestamppb.New(time.Now().Add(span)) }
+
+func queued(name string, s script, expires time.Duration) *tesselv1.InboxItem {
+	request := &tesselv1.QueuedRequest{Id: &tesselv1.RequestID{Name: name}, Command: "run", Data: s.data(), Expires: in(expires)}
+	return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: request}}
+}
+
+func timer(name string, after time.Duration, s script) *tesselv1.Timer {
+	return &tesselv1.Timer{Name: name, Due: in(after), Command: "run", Data: s.data()}
+}
+
+func message(to string, s script) *tesselv1.Message {
+	return &tesselv1.Message{To: to, Command: "run", Data: s.data()}
+}
+
+func TestTheInboxGoesFirstAndRepeatsJoinIt(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(box, queued("stale", script{Note: "stale"}, time.Second))
+		var want []string
+		for i := range 8 { // Several pages.
+			step := script{Note: fmt.Sprint(i), Cancels: []string{string(make([]byte, 50_000))}}
+			s.post(box, queued(fmt.Sprint(i), step, time.Hour))
+			want = append(want, step.Note)
+		}
+		s.post(box, queued("last", script{Note: "last"}, time.Hour))
+		pass(2 * time.Second)
+
+		a := s.start("a")
+		a.delay.Store(int64(time.Millisecond))
+		direct, repeat := a.begin(script{Note: "direct"}.to(box)), a.begin(script{Note: "last"}.named(box, "last"))
+		require.EqualValues(t, 11, direct.wait(t).Position)
+		require.EqualValues(t, 10, repeat.wait(t).Position)
+		require.Equal(t, append(want, "last", "direct"), s.notes(box))
+		requireCode(t, refusal.Expired, a.send(script{Note: "stale"}.named(box, "stale")))
+		require.EqualValues(t, 1, a.Stats().Loads)
+
+		s.post(box, queued("later", script{Note: "later"}, time.Hour))
+		require.EqualValues(t, 13, a.save(box, script{}).Position)
+	})
+}
+
+func TestMessagesAreAppliedOnceInOrder(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.repeat.Store(true)
+		a.save(box, script{Messages: []*tesselv1.Message{
+			message(other, script{Note: "1"}), message(other, script{Refuse: "no"}), message(other, script{Note: "2"}),
+		}})
+		pass(3 * time.Second)
+		require.Equal(t, []string{"1 from " + box, "2 from " + box}, s.notes(other))
+		refused := s.journal(other)[1].Request
+		require.Equal(t, "no", refused.Refusal.Code)
+		require.Nil(t, refused.Id)
+	})
+}
+
+func TestTimers(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{Timers: []*tesselv1.Timer{
+			timer("prompt", time.Second, script{Note: "prompt"}),
+			timer("replaced", 3*time.Second, script{Note: "replaced"}),
+			timer("cancelled", 3*time.Second, script{Note: "cancelled"}),
+			timer("missed", 4*time.Second, script{Note: "missed"}),
+		}})
+		pass(2 * time.Second)
+		s.chosen.Store(nil)
+		pass(10 * time.Second)
+		a.save(box, script{Timers: []*tesselv1.Timer{timer("replaced", 2*time.Second, script{Note: "replacement"}), {Name: "cancelled"}}})
+		s.fence(a, true)
+		s.start("b")
+		pass(10 * time.Second)
+		require.Equal(t, []string{"prompt", "missed late", "replacement"}, s.notes(box))
+		require.Zero(t, s.describe(box).InboxCount)
+		require.Empty(t, s.describe(box).Timers)
+	})
+}
