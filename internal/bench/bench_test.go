@@ -87,7 +87,7 @@ func TestAnHonestStorePassesWhateverTheOrder(t *testing.T) {
 
 func TestEveryKindOfLieIsCaught(t *testing.T) {
 	for name, bend := range map[string]func(m *memory, a Append) Answer{
-		"lost": func(m *memory, a Append) Answer {
+		"lost": func(_ *memory, a Append) Answer {
 			return Answer{Position: a.After + 1, Events: a.After + 1}
 		},
 		"doubled":       func(m *memory, a Append) Answer { m.save(a); return m.save(a) },

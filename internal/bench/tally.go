@@ -22,7 +22,9 @@ type tally struct {
 }
 
 // Two digits keep a quantile within 1% of the truth, and never under it.
-func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, maxDuration.Microseconds(), 2) }
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, maxDuration.Microseconds(), 2)
+}
 
 // add records a wait. That of a failed request counts too.
 func (t *tally) add(l *Load, intended, answered time.Duration, saved bool) {

@@ -32,7 +32,11 @@ const (
 // Main runs a command line and returns its exit code. The first interrupt asks
 // the command to end, and a second ends it.
 func Main(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	endings := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		endings = append(endings, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), endings...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return Run(ctx, args, os.Stdin, os.Stdout, os.Stderr)

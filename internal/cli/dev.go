@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,9 +25,12 @@ const (
 	restartGap = 2 * time.Second
 )
 
+// outliveOutput lets a command clean up even if its output was piped to one that has ended.
+func outliveOutput(*cobra.Command, []string) { signal.Ignore(syscall.SIGPIPE) }
+
 func demoCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "demo", Short: "Watch a commitment outlive the crash of its server", Args: cobra.NoArgs,
+		Use: "demo", Short: "Watch a commitment outlive the crash of its server", Args: cobra.NoArgs, PreRun: outliveOutput,
 		RunE: action(func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) }),
 	}
 }
@@ -35,7 +40,8 @@ func devCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "dev", Short: "Run three servers and a stand-in crane on this machine", Args: cobra.NoArgs}
 	cmd.Flags().IntVar(&options.FirstPort, "port", devPort, "the first of three API ports, or 0 for any free ones")
 	cmd.Flags().StringVar(&options.Dir, "data", "", "keep the data in this folder, instead of deleting it on exit")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		outliveOutput(cmd, args)
 		if last := math.MaxUint16 + 1 - local.Size; options.FirstPort < 0 || options.FirstPort > last {
 			return fmt.Errorf("--port must be from 0 to %d", last)
 		}

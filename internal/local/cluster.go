@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-freight/tessel/internal/config"
 )
 
@@ -95,7 +97,16 @@ func (c *Cluster) makeDir(dir string) (err error) {
 	if c.Dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
-	return os.MkdirAll(c.Dir, 0o700)
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	// A second cluster would overwrite the configs that this one restarts from.
+	lock, err := vfs.Default.Lock(filepath.Join(c.Dir, "local.lock"))
+	if err != nil {
+		return fmt.Errorf("%s is in use by another local cluster, or cannot be locked: %w", c.Dir, err)
+	}
+	c.releases = append(c.releases, func() { _ = lock.Close() })
+	return nil
 }
 
 func (c *Cluster) reserve(port int) (string, error) {
@@ -136,12 +147,12 @@ func (c *Cluster) newProcess(name, command string, settings any) (*Process, erro
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(c.Dir, name+".yaml")
+	path := filepath.Join(c.Dir, name+".generated.yaml")
 	process := &Process{Name: name, Args: []string{command, "--config", path}, LogPath: filepath.Join(c.Dir, name+".log")}
 	return process, os.WriteFile(path, text, 0o600)
 }
 
-// NewWorker writes a worker's config to NAME.yaml in Dir, and returns a process
+// NewWorker writes a worker's config in Dir, and returns a process
 // that would run `COMMAND --config PATH`. The caller starts and ends it.
 func (c *Cluster) NewWorker(name, command string) (*Process, error) {
 	return c.newProcess(name, command, c.settings(name))
