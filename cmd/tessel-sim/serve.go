@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/outside"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+)
+
+func needs(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}
+
+type serverFlags struct {
+	jobFlags
+	name, data, outside                 string
+	peerListen, apiListen, apiAdvertise string
+	peers                               []string
+}
+
+func serverCommand() *cobra.Command {
+	var f serverFlags
+	cmd := &cobra.Command{
+		Use: "server FILE", Short: "Run one of a scenario's servers alone, with no faults", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.serve(cmd, args[0]) },
+	}
+	f.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.name, "name", "", "which server this is: server1, server2, ...")
+	flags.StringSliceVar(&f.peers, "peers", nil, "the peer `addresses` of all the scenario's servers, in order")
+	flags.StringVar(&f.data, "data", "", "the data `folder`")
+	flags.StringVar(&f.outside, "outside", "", "the `address` of the outside system")
+	flags.StringVar(&f.peerListen, "peer-listen", "", "the `address` to listen on for peers (default: its own in --peers)")
+	flags.StringVar(&f.apiListen, "api-listen", "", "the `address` to listen on for the API")
+	flags.StringVar(&f.apiAdvertise, "api-advertise", "", "the `address` at which callers reach the API (default: --api-listen)")
+	needs(cmd, "name", "peers", "data", "outside", "api-listen")
+	return cmd
+}
+
+func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
+	job, err := f.job(cmd, file, "")
+	if err != nil {
+		return err
+	}
+	plan := job.Plan
+	number := slices.IndexFunc(plan.Groups["servers"].Servers, func(server uint32) bool { return plan.ServerName(server) == f.name })
+	switch {
+	case number < 0:
+		return fmt.Errorf("the scenario's servers are server1 to server%d, and not %q", plan.Servers, f.name)
+	case len(f.peers) != plan.Servers:
+		return fmt.Errorf("the scenario has %d servers, and --peers has %d", plan.Servers, len(f.peers))
+	case f.data == "":
+		return errors.New("--data is empty")
+	}
+	cfg := behaviour.ServerConfig(plan, uint32(number), f.peers)
+	cfg.DataDir, cfg.APIListen, cfg.APIAdvertise = f.data, f.apiListen, f.apiAdvertise
+	cfg.PeerListen = cmp.Or(f.peerListen, cfg.PeerListen)
+	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	server, err := behaviour.StartServer(cfg, plan, f.outside)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-cmd.Context().Done():
+	case err = <-server.Failed():
+	}
+	return errors.Join(err, server.Close())
+}
+
+func outsideCommand() *cobra.Command {
+	var listen, recordDir string
+	cmd := &cobra.Command{
+		Use: "outside", Short: "Run the outside system alone, until it is interrupted after the audit", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			system, err := outside.Start(env.Real(), listen, record.Dir(recordDir))
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "the outside system listens on", system.Address())
+			<-cmd.Context().Done()
+			return system.Close()
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "", "the `address` to listen on")
+	cmd.Flags().StringVar(&recordDir, "record", "", "the `folder` of the record")
+	needs(cmd, "listen", "record")
+	return cmd
+}

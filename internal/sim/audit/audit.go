@@ -1,0 +1,133 @@
+// Package audit copies every journal and commitment into the record, through
+// the public API, once a run has settled.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+)
+
+const (
+	workers = 64
+	parts   = 16
+)
+
+// Auditor makes one audit.
+type Auditor struct {
+	Cluster *reach.Cluster
+	Record  *record.Record
+	// Entries counts the entries that have been read.
+	Entries atomic.Int64
+	// Hosts is, after Run, who has run each subject.
+	Hosts [][]Tenure
+}
+
+// Tenure is a host's time with a subject, which lasts until the next tenure.
+type Tenure struct {
+	// Host is empty while no one holds the subject.
+	Host string
+	// From is by the wall clock of Writer, which may have jumped.
+	From   record.Time
+	Writer string
+}
+
+// Run makes the audit. Each call to the cluster has 30 s to succeed.
+func (a *Auditor) Run(ctx context.Context) error {
+	if err := a.copyJournals(ctx); err != nil {
+		return err
+	}
+	part, err := a.Record.Create("audit", record.Live)
+	if err != nil {
+		return err
+	}
+	if err = a.copyCommitments(ctx, part); err == nil {
+		part.Write(&record.Audited{At: a.Cluster.Now()})
+	}
+	return errors.Join(err, part.Close())
+}
+
+func (a *Auditor) copyJournals(ctx context.Context) (err error) {
+	var writers [parts]*record.Writer
+	for i := range writers {
+		if writers[i], err = a.Record.Create(fmt.Sprintf("audit-%d", i+1), record.Journals); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, writers[i].Close()) }()
+	}
+	a.Hosts = make([][]Tenure, len(a.Cluster.IDs))
+	subjects := make([]uint32, len(a.Cluster.IDs))
+	for i := range subjects {
+		subjects[i] = uint32(i)
+	}
+	return reach.Each(ctx, workers, subjects, func(ctx context.Context, worker int, subject uint32) error {
+		return a.copyJournal(ctx, subject, writers[worker%parts])
+	})
+}
+
+func (a *Auditor) copyJournal(ctx context.Context, subject uint32, part *record.Writer) error {
+	site := a.Cluster.Home(subject)
+	request := &tesselv1.ReadJournalRequest{Subject: a.Cluster.IDs[subject], Raw: true}
+	for {
+		copied := record.Journal{Subject: subject, Began: site.Now()}
+		page, err := site.Client.API().ReadJournal(ctx, request)
+		if err != nil && !refusal.Is(err, refusal.NotFound) {
+			return fmt.Errorf("reading the journal of %s: %w", request.Subject, err)
+		}
+		for _, entry := range page.GetEntries() {
+			copied.Entries = append(copied.Entries, record.Link{Raw: entry.Raw, Hash: entry.Hash})
+			a.noteHost(subject, entry.Entry)
+		}
+		if len(copied.Entries) > 0 {
+			request.After = max(page.Entries[len(page.Entries)-1].Entry.GetPosition(), request.After+1)
+		}
+		copied.Complete = request.After >= page.GetHead()
+		part.Write(&copied)
+		a.Entries.Add(int64(len(copied.Entries)))
+		switch {
+		case copied.Complete:
+			return nil
+		case len(copied.Entries) == 0:
+			return fmt.Errorf("the journal of %s has %d entries, but none after %d can be read", request.Subject, page.Head, request.After)
+		}
+	}
+}
+
+func (a *Auditor) noteHost(subject uint32, entry *tesselv1.Entry) {
+	hosts := &a.Hosts[subject]
+	if begin := entry.GetBegin(); begin != nil {
+		name := begin.Host.GetName()
+		*hosts = append(*hosts, Tenure{Host: name, From: record.TimeOf(entry.Time.AsTime()), Writer: name})
+	}
+	if entry.GetHandOver() != nil && len(*hosts) > 0 {
+		*hosts = append(*hosts, Tenure{From: record.TimeOf(entry.Time.AsTime()), Writer: (*hosts)[len(*hosts)-1].Host})
+	}
+}
+
+func (a *Auditor) copyCommitments(ctx context.Context, part *record.Writer) error {
+	numbers := make(map[string]uint32, len(a.Cluster.IDs))
+	for number, id := range a.Cluster.IDs {
+		numbers[id] = uint32(number)
+	}
+	return reach.Each(ctx, workers, a.Cluster.Sites, func(ctx context.Context, _ int, site *reach.Site) error {
+		err := site.Commitments(ctx, new(tesselv1.ListCommitmentsRequest), func(commitment *tesselv1.Commitment) error {
+			subject, simulated := numbers[commitment.Subject]
+			if !simulated {
+				return nil
+			}
+			raw, err := commitment.MarshalVT()
+			part.Write(&record.Commitment{Subject: subject, Raw: raw})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("listing the commitments of %s: %w", site.Name, err)
+		}
+		return nil
+	})
+}

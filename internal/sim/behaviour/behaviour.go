@@ -1,0 +1,62 @@
+// Package behaviour is the kind that every simulated subject has. Its state is
+// a count and a running hash of its events, and its latest payloads. Package
+// record says what its entries must hold.
+package behaviour
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/sim/outside"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+const stepCommand = "step"
+
+// hosted returns the kind, with the state sizes of a plan. Its commitments are carried out on system.
+func hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) {
+	kind := tessel.Define[state](scenario.Kind)
+	noted := tessel.Event(kind, "noted", func(s *state, payload blob) {
+		id, _ := record.Tag(payload)
+		s.add(payload, plan.Setup(id.Subject).State)
+	})
+	work := tessel.Action[state, blob](kind, "work", nil)
+	tessel.CommandWithReply(kind, stepCommand, func(d *tessel.Decision, s state, c command) (blob, error) {
+		tally := s.tally
+		for _, payload := range c.payloads {
+			noted.Record(d, payload)
+			tally.Add(payload)
+		}
+		switch order := c.order.Marshal; c.owes {
+		case owesNothing:
+		case owesUnderOwnKey:
+			work.Owe(d, order(), tessel.Key(c.order.Step.String()))
+		default:
+			work.Owe(d, order())
+		}
+		return tally.Reply(), nil
+	})
+	bound, err := kind.Bind(work.With(tessel.Performer[blob]{Do: performer(system.Do), Check: performer(system.Check)}))
+	if err != nil {
+		return tessel.Hosted{}, err
+	}
+	return bound.Hosted(), nil
+}
+
+func performer(ask func(context.Context, outside.Request) error) func(context.Context, tessel.Call[blob]) ([]byte, error) {
+	return func(ctx context.Context, call tessel.Call[blob]) ([]byte, error) {
+		return nil, ask(ctx, outside.Request{Key: call.IdempotencyKey, Commitment: call.ID, Epoch: call.Epoch, Order: call.Payload})
+	}
+}
+
+// blob is stored as it is.
+type blob []byte
+
+func (b blob) MarshalBinary() ([]byte, error) { return b, nil }
+
+// UnmarshalBinary keeps data, which is part of an entry and so never changes.
+func (b *blob) UnmarshalBinary(data []byte) error {
+	*b = data
+	return nil
+}

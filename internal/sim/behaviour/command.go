@@ -1,0 +1,96 @@
+package behaviour
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+// A command is a record.Order, a byte that says what is owed, and then each
+// payload after its length.
+const (
+	orderBytes  = record.TagBytes + 8
+	lengthBytes = 4
+)
+
+const (
+	owesNothing byte = iota
+	owesUnderMadeKey
+	owesUnderOwnKey
+)
+
+// ownKeyEvery is how many commitments there are for each whose key the application chooses.
+const ownKeyEvery = 4
+
+type command struct {
+	order    record.Order
+	owes     byte
+	payloads [][]byte
+}
+
+// ID names a step in the record.
+func ID(step *scenario.Step) record.StepID {
+	return record.StepID{Subject: step.Subject, Stream: step.Stream, Seq: step.Seq}
+}
+
+// Request builds a step's request to the subject with that id, and sums up its payloads.
+func Request(subject string, step *scenario.Step) (*tesselv1.SendRequest, record.Tally) {
+	id, owes := ID(step), owesNothing
+	if step.Commit {
+		if owes = owesUnderMadeKey; (id.Subject+id.Seq)%ownKeyEvery == 0 {
+			owes = owesUnderOwnKey
+		}
+	}
+	size := orderBytes + 1
+	for event := range step.Events {
+		size += lengthBytes + max(step.Size(event), record.TagBytes)
+	}
+	data := append(make([]byte, 0, size), record.Order{Step: id, Takes: step.Action}.Marshal()...)
+	data = append(data, owes)
+	var tally record.Tally
+	for event := range step.Events {
+		length := max(step.Size(event), record.TagBytes)
+		data = record.AppendPayload(binary.LittleEndian.AppendUint32(data, uint32(length)), id, event, length)
+		tally.Add(data[len(data)-length:])
+	}
+	return &tesselv1.SendRequest{Subject: subject, Command: stepCommand, Data: data}, tally
+}
+
+// StepOf names the step that Request built a request for.
+func StepOf(request *tesselv1.SendRequest) record.StepID {
+	id, _ := record.Tag(request.Data)
+	return id
+}
+
+func (c *command) MarshalBinary() ([]byte, error) {
+	data := append(c.order.Marshal(), c.owes)
+	for _, payload := range c.payloads {
+		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(payload))), payload...)
+	}
+	return data, nil
+}
+
+var errNotAStep = errors.New("this is not a simulated step")
+
+// UnmarshalBinary keeps data, which is part of a request and so never changes.
+func (c *command) UnmarshalBinary(data []byte) error {
+	if len(data) <= orderBytes {
+		return errNotAStep
+	}
+	c.order, _ = record.ParseOrder(data[:orderBytes])
+	c.owes, data = data[orderBytes], data[orderBytes+1:]
+	for len(data) >= lengthBytes {
+		length := uint64(binary.LittleEndian.Uint32(data))
+		if data = data[lengthBytes:]; length > uint64(len(data)) {
+			return errNotAStep
+		}
+		c.payloads, data = append(c.payloads, data[:length:length]), data[length:]
+	}
+	if len(data) > 0 {
+		return errNotAStep
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package behaviour
+
+import (
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/outside"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+// Server is a node with the product's default settings, which hosts the kind.
+type Server struct {
+	*node.Node
+	system *outside.Client
+}
+
+// ServerConfig says who one of a plan's servers is, given the peer addresses
+// of all. The caller adds its data folder, API address, machine and log.
+func ServerConfig(plan *scenario.Plan, number uint32, peers []string) node.Config {
+	site := plan.Sites[plan.SiteOfServer(number)]
+	cfg := node.Config{Cluster: scenario.Kind, Site: site.Name, Name: plan.ServerName(number), PeerListen: peers[number]}
+	for _, server := range site.Servers {
+		cfg.Servers = append(cfg.Servers, node.Member{Name: plan.ServerName(server), Address: peers[server]})
+	}
+	return cfg
+}
+
+// StartServer adds the kind to cfg, and starts a node.
+func StartServer(cfg node.Config, plan *scenario.Plan, outsideAddress string) (*Server, error) {
+	system := outside.NewClient(cfg.Env.Net, outsideAddress)
+	kind, err := hosted(plan, system)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Kinds = append(cfg.Kinds, kind)
+	n, err := node.Start(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{n, system}, nil
+}
+
+// Close stops the node. To the rest of its site it is a crash.
+func (s *Server) Close() error {
+	defer s.system.Close()
+	return s.Node.Close()
+}

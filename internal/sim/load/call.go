@@ -1,0 +1,87 @@
+package load
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// A queued request is looked up after firstPoll, and then ever less often.
+const (
+	firstPoll = 20 * time.Millisecond
+	slowPoll  = 500 * time.Millisecond
+)
+
+// call is one caller's request, from its first attempt to its end. The client
+// makes most retries itself; a call makes the ones that the client leaves to it.
+type call struct {
+	*callers
+	request  *tesselv1.SendRequest
+	repeat   bool
+	deadline time.Time
+}
+
+func (k *call) start() {
+	k.deadline = time.Now().Add(scenario.GiveUpAfter)
+	k.try()
+}
+
+func (k *call) try() { k.client.SendAsync(k.request, k.deadline, k.answered) }
+
+func (k *call) after(delay time.Duration, next func()) {
+	k.group.Go(func(ctx context.Context) {
+		if wait.Sleep(ctx, delay) {
+			next()
+		}
+	})
+}
+
+func (k *call) answered(receipt *tesselv1.Receipt) {
+	step, now := behaviour.StepOf(k.request), k.site.Now()
+	answer, observed := record.AnswerOf(step, now, receipt), k.forget(k.request)
+	stopped := k.group.Context().Err() != nil // The client's last word is then its own.
+	switch {
+	case answer.Status == record.Queued:
+		k.part.Write(&answer)
+		k.group.Go(k.poll)
+	case answer.Status == record.Saved || ends(answer.Status) && !stopped:
+		k.end(&answer)
+	default:
+		if !observed { // No server could be reached.
+			k.part.Write(&record.Answer{Step: step, At: now, Status: record.Failed})
+		}
+		if stopped || time.Until(k.deadline) <= backOff {
+			k.end(&record.Answer{Step: step, At: now, Status: record.GaveUp})
+			return
+		}
+		k.request = client.Again(k.request, receipt)
+		k.after(backOff, k.try)
+	}
+}
+
+func (k *call) end(answer *record.Answer) {
+	k.part.Write(answer)
+	if answer.Status == record.Saved && !k.repeat {
+		k.saved.Add(1)
+	}
+	k.waiting.Add(-1)
+}
+
+// poll waits for a queued request's outcome.
+func (k *call) poll(ctx context.Context) {
+	lookUp := &tesselv1.GetOutcomeRequest{Subject: k.request.Subject, RequestId: k.request.RequestId, Sequence: k.request.Sequence}
+	for pause := firstPoll; wait.Sleep(ctx, pause); pause = min(2*pause, slowPoll) {
+		receipt, err := k.client.API().GetOutcome(ctx, lookUp)
+		answer := record.AnswerOf(behaviour.StepOf(k.request), k.site.Now(), receipt)
+		if err == nil && (answer.Status == record.Saved || answer.Status == record.Refused) {
+			k.end(&answer)
+			return
+		}
+	}
+}

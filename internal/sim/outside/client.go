@@ -1,0 +1,110 @@
+package outside
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/rpc"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+)
+
+// patience is how long a dial may take, or a reply beyond the action's own time.
+const patience = 2 * time.Second
+
+var errClosedKey = errors.New("the outside system never saw the key, and has closed it")
+
+// Client reaches the system over one connection. Its errors are those of a tessel.Performer.
+type Client struct {
+	network env.Network
+	address string
+	// line holds the connection, or nil, while no one is dialling or sending.
+	line chan *line
+}
+
+// line is one connection.
+type line struct {
+	*rpc.Client
+	broken atomic.Bool
+}
+
+func (l *line) drop() {
+	l.broken.Store(true)
+	l.Close()
+}
+
+// NewClient connects when it is first used.
+func NewClient(network env.Network, address string) *Client {
+	c := &Client{network: network, address: address, line: make(chan *line, 1)}
+	c.line <- nil
+	return c
+}
+
+// Do sends an action once, and waits for its end.
+func (c *Client) Do(ctx context.Context, request Request) error {
+	order, _ := record.ParseOrder(request.Order)
+	return c.call(ctx, "Do", request, order.Takes+patience)
+}
+
+// Check asks whether an action ran, and closes its key if it did not.
+func (c *Client) Check(ctx context.Context, request Request) error {
+	return c.call(ctx, "Check", request, patience)
+}
+
+// Close ends the connection. No call may follow.
+func (c *Client) Close() {
+	if line := <-c.line; line != nil {
+		line.drop()
+	}
+	c.line <- nil
+}
+
+func (c *Client) call(ctx context.Context, method string, request Request, limit time.Duration) error {
+	line, err := c.take(ctx)
+	if err != nil {
+		return tessel.NotSent(err)
+	}
+	// Silence means a cut, so the connection goes, with the replies still due on it.
+	silence := time.AfterFunc(limit, line.drop)
+	defer silence.Stop()
+	var ran bool
+	call := line.Go(service+"."+method, request, &ran, make(chan *rpc.Call, 1))
+	c.line <- line
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-call.Done:
+	}
+	switch {
+	case call.Error != nil:
+		line.drop()
+		return fmt.Errorf("no answer from the outside system: %w", call.Error)
+	case !ran:
+		return tessel.Failed(errClosedKey)
+	}
+	return nil
+}
+
+// take returns the connection, which the caller must put back.
+func (c *Client) take(ctx context.Context) (*line, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case open := <-c.line:
+		if open != nil && !open.broken.Load() {
+			return open, nil
+		}
+	}
+	conn, err := c.network.Dial(ctx, c.address)
+	if err != nil {
+		c.line <- nil
+		return nil, err
+	}
+	return &line{Client: rpc.NewClient(conn)}, nil
+}

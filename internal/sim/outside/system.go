@@ -1,0 +1,124 @@
+// Package outside is the stand-in for cranes and other systems on which
+// commitments are carried out, and the client by which hosts reach it.
+//
+// The system runs every action that it is sent, duplicates included, unless a
+// look-up has closed the action's key. Both ends speak net/rpc, which never
+// sends a request twice.
+package outside
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/rpc"
+	"sync"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const service = "Outside"
+
+// Request is an action, or a question about one.
+type Request struct {
+	Key, Commitment string
+	Epoch           uint64
+	// Order is a record.Order.
+	Order []byte
+}
+
+// System is a running outside system.
+type System struct {
+	listener net.Listener
+	group    *wait.Group
+	part     *record.Writer
+}
+
+// Start listens on the machine, and writes each action to a new part of the record.
+func Start(machine env.Env, address string, evidence *record.Record) (*System, error) {
+	listener, err := machine.Net.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	part, err := evidence.Create("outside", record.Live)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	s := &System{listener: listener, group: wait.NewGroup(), part: part}
+	server := rpc.NewServer()
+	if err := server.RegisterName(service, &desk{ctx: s.group.Context(), clock: machine.Clock, part: part, ran: map[string]bool{}}); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.group.Go(func(context.Context) { s.accept(server) })
+	return s, nil
+}
+
+// Address is where the system listens.
+func (s *System) Address() string { return s.listener.Addr().String() }
+
+// Close stops the system, and ends its part of the record.
+func (s *System) Close() error {
+	err := s.listener.Close()
+	s.group.Stop()
+	return errors.Join(err, s.part.Close())
+}
+
+func (s *System) accept(server *rpc.Server) {
+	for {
+		conn, err := s.listener.Accept()
+		if err != nil {
+			return
+		}
+		stop := context.AfterFunc(s.group.Context(), func() { conn.Close() })
+		s.group.Go(func(context.Context) {
+			defer stop()
+			server.ServeConn(conn)
+		})
+	}
+}
+
+// desk holds the methods that are called over the network.
+type desk struct {
+	ctx   context.Context
+	clock env.Clock
+	part  *record.Writer
+
+	mu sync.Mutex
+	// ran is false for a closed key.
+	ran map[string]bool
+}
+
+// Do runs an action, unless its key is closed.
+func (d *desk) Do(request Request, ran *bool) error {
+	order, ok := record.ParseOrder(request.Order)
+	if !ok {
+		return errors.New("this is not an order")
+	}
+	*ran = d.decide(request.Key, true)
+	d.part.Write(&record.Action{
+		At: record.TimeOf(d.clock.Now()), Step: order.Step,
+		Key: request.Key, Commitment: request.Commitment, Epoch: request.Epoch, TurnedAway: !*ran,
+	})
+	if *ran && order.Takes > 0 && !wait.Sleep(d.ctx, order.Takes) {
+		return d.ctx.Err()
+	}
+	return nil
+}
+
+// Check says whether a key has run. If it has not, it never will.
+func (d *desk) Check(request Request, ran *bool) error {
+	*ran = d.decide(request.Key, false)
+	return nil
+}
+
+// decide lets the first word on a key stand.
+func (d *desk) decide(key string, runs bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if ran, known := d.ran[key]; known {
+		return ran
+	}
+	d.ran[key] = runs
+	return runs
+}

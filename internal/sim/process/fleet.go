@@ -1,0 +1,119 @@
+// Package process makes a scenario's servers real processes of the running
+// executable. Kills and pauses are signals. Cuts, stalls and jumps of the clock
+// are sent over a pipe, and applied by the process's env.Env.
+package process
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/runner"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/sim/timeline"
+)
+
+// NewFleet prepares a job's servers, without starting them. Their disks go in
+// folders under disks, and their logs in logs. The running executable must
+// call Serve when it is given ChildCommand.
+func NewFleet(job *runner.Job, disks, logs string) (runner.Fleet, error) {
+	plan := job.Plan
+	addresses, err := freeAddresses(2*plan.Servers + 1)
+	if err := errors.Join(err, os.MkdirAll(disks, 0o700), os.MkdirAll(logs, 0o700)); err != nil {
+		return runner.Fleet{}, err
+	}
+	flush, err := flushTime(disks)
+	if err != nil {
+		return runner.Fleet{}, err
+	}
+	fixed := setup{
+		Scenario: job.Text, OutsideAddress: addresses[0], Peers: addresses[1 : 1+plan.Servers], APIs: addresses[1+plan.Servers:],
+		Threads: threads(runtime.GOMAXPROCS(0), plan.Servers),
+		Lossy:   slices.ContainsFunc(plan.Faults, func(f *scenario.Fault) bool { return f.Disk == scenario.DiskSynced }),
+	}
+	network := &network{here: timeline.Wiring{Cuts: new(fault.Cuts)}}
+	endpoint := func(name string) env.Env {
+		machine := env.Real()
+		machine.Net = fixed.network(plan, name, network.here.Cuts)
+		return machine
+	}
+	fleet := runner.Fleet{APIs: fixed.APIs, Network: network, Outside: endpoint(timeline.Outside), OutsideAddress: fixed.OutsideAddress}
+	for _, site := range plan.Sites {
+		fleet.Callers = append(fleet.Callers, endpoint(timeline.CallersOf(site.Name)))
+	}
+	for number := range uint32(plan.Servers) {
+		name := plan.ServerName(number)
+		s := &server{dir: filepath.Join(disks, name), used: record.Usage{Server: name, Flush: flush}}
+		s.process = &local.Process{Name: name, Args: []string{ChildCommand, s.dir}, LogPath: filepath.Join(logs, name+".log")}
+		fixed.Number = number
+		if err := s.prepare(fixed); err != nil {
+			return runner.Fleet{}, err
+		}
+		fleet.Servers, network.servers = append(fleet.Servers, s), append(network.servers, s)
+	}
+	return fleet, nil
+}
+
+// threads shares the cores out, twice over so that a busy server can use an
+// idle one's. Go's threads spin when they have no work, and many would starve the rest.
+func threads(cores, servers int) int { return min(cores, max(2, 2*cores/servers)) }
+
+// network tells both ends of each cut.
+type network struct {
+	here    timeline.Wiring
+	servers []*server
+}
+
+func (n *network) SetCuts(links []timeline.Link) error {
+	err := n.here.SetCuts(links)
+	for _, s := range n.servers {
+		err = errors.Join(err, s.setCuts(links))
+	}
+	return err
+}
+
+// freeAddresses finds ports on a loopback address of this run's own. Other
+// runs and outgoing connections use other addresses, so none of them takes a
+// port while its server is down.
+func freeAddresses(count int) (addresses []string, err error) {
+	host := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+	for range count {
+		listener, err := env.Real().Net.Listen(host)
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}
+
+// flushTime is the median time of a small write and fsync in a folder.
+func flushTime(dir string) (time.Duration, error) {
+	file, err := os.CreateTemp(dir, "flush-")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	times, block := make([]time.Duration, 31), make([]byte, 4<<10)
+	for i := range times {
+		began := time.Now()
+		_, err := file.WriteAt(block, 0)
+		if err := errors.Join(err, file.Sync()); err != nil {
+			return 0, err
+		}
+		times[i] = time.Since(began)
+	}
+	slices.Sort(times)
+	return times[len(times)/2], nil
+}

@@ -1,0 +1,123 @@
+// Package reach is how the parts of a simulation get at a cluster: through
+// the public API, from where each site's callers sit.
+package reach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Site is one site, as its callers see it.
+type Site struct {
+	Name string
+	// Env is the callers' machine. No fault moves its clock.
+	Env env.Env
+	// Addresses are the API addresses of the site's servers.
+	Addresses []string
+	// Client fails over between them.
+	Client *client.Client
+}
+
+// Now is the time for the record.
+func (s *Site) Now() record.Time { return record.TimeOf(s.Env.Clock.Now()) }
+
+// Connect makes another client at the site, which the caller closes.
+func (s *Site) Connect(addresses []string, options ...client.Option) (*client.Client, error) {
+	return client.New(addresses, append([]client.Option{client.WithDialer(s.Env.Net.Dial)}, options...)...)
+}
+
+// Cluster is all the sites of a plan.
+type Cluster struct {
+	Plan  *scenario.Plan
+	Sites []*Site
+	// IDs gives each subject's id by number.
+	IDs []string
+}
+
+// Connect takes the callers' machine at each of the plan's sites, and the API address of each of its servers.
+func Connect(plan *scenario.Plan, machines []env.Env, addresses []string) (*Cluster, error) {
+	c := &Cluster{Plan: plan, IDs: plan.SubjectIDs()}
+	for i, planned := range plan.Sites {
+		site := &Site{Name: planned.Name, Env: machines[i]}
+		for _, server := range planned.Servers {
+			site.Addresses = append(site.Addresses, addresses[server])
+		}
+		var err error
+		if site.Client, err = site.Connect(site.Addresses); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", site.Name, err), c.Close())
+		}
+		c.Sites = append(c.Sites, site)
+	}
+	return c, nil
+}
+
+// Close closes the sites' clients.
+func (c *Cluster) Close() (err error) {
+	for _, site := range c.Sites {
+		err = errors.Join(err, site.Client.Close())
+	}
+	return err
+}
+
+// Home is a subject's site.
+func (c *Cluster) Home(subject uint32) *Site { return c.Sites[c.Plan.SiteOf(subject)] }
+
+// Now is the time for the record.
+func (c *Cluster) Now() record.Time { return c.Sites[0].Now() }
+
+// SleepUntil reports false if ctx ended before that time.
+func (c *Cluster) SleepUntil(ctx context.Context, at record.Time) bool {
+	for left := at - c.Now(); left > 0; left = at - c.Now() {
+		if !wait.Sleep(ctx, time.Duration(left)) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// AwaitSettled waits until every shard answers, and holds no commitment that is open or in doubt.
+func (c *Cluster) AwaitSettled(ctx context.Context) error {
+	const pause = 100 * time.Millisecond
+	unsettled := []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}
+	for _, site := range c.Sites {
+		for {
+			err := site.Commitments(ctx, &tesselv1.ListCommitmentsRequest{States: unsettled, Limit: 1}, func(owed *tesselv1.Commitment) error {
+				return fmt.Errorf("the commitment %s of %s is still %v", owed.Id, owed.Subject, owed.State)
+			})
+			if err == nil {
+				break
+			}
+			if !wait.Sleep(ctx, pause) {
+				return fmt.Errorf("%s: %w", site.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Commitments visits every page of a listing of the site's commitments, until visit fails.
+func (s *Site) Commitments(ctx context.Context, request *tesselv1.ListCommitmentsRequest, visit func(*tesselv1.Commitment) error) error {
+	for request.Site = s.Name; ; {
+		page, err := s.Client.API().ListCommitments(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, commitment := range page.Commitments {
+			if err := visit(commitment); err != nil {
+				return err
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+// Job is a scenario to run. Run takes it through every phase; its methods are
+// the phases that also work alone, on a cluster that someone else started.
+type Job struct {
+	// Name is the title of its reports.
+	Name string
+	// Text is the scenario file, and Plan what it says.
+	Text   []byte
+	Plan   *scenario.Plan
+	Record *record.Record
+	// Progress, if set, is given a line at a time, from any goroutine.
+	Progress func(line string)
+
+	// zero is time 0, once it is known.
+	zero     atomic.Pointer[time.Time]
+	mu       sync.Mutex
+	warnings []string
+}
+
+// ErrTractors is the error for a scenario that needs tractors.
+var ErrTractors = errors.New("tractors cannot be simulated yet")
+
+// NewJob parses a scenario. With tractorsOnServers, each tractor's subject runs
+// on a server and is sent its on-board steps by ordinary callers.
+func NewJob(name string, text []byte, evidence *record.Record, tractorsOnServers bool) (*Job, error) {
+	plan, err := scenario.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	job := &Job{Name: name, Text: text, Plan: plan, Record: evidence}
+	for _, site := range plan.Sites {
+		if len(site.Servers) < leastServers {
+			return nil, fmt.Errorf("%s: a site needs at least %d servers, and %s has %d", name, leastServers, site.Name, len(site.Servers))
+		}
+	}
+	switch {
+	case plan.Tractors == 0:
+	case !tractorsOnServers:
+		return nil, fmt.Errorf("%s: %w, and the fleet has %d", name, ErrTractors, plan.Tractors)
+	default:
+		for _, stream := range plan.Streams {
+			stream.Onboard = false
+		}
+		job.Name += " (tractors on servers)"
+		job.warn("the subjects of %d tractors ran on servers, so no fault struck a tractor and no event was provisional", plan.Tractors)
+	}
+	return job, nil
+}
+
+// leastServers is how many replicas a shard has.
+const leastServers = 3
+
+// SaveManifest says in the record what was run. skew is how far the clocks of its writers may differ.
+func (j *Job) SaveManifest(start record.Time, skew time.Duration) error {
+	return j.Record.SaveManifest(record.Manifest{
+		Name: j.Name, Scenario: j.Text, Subjects: j.Plan.SubjectIDs(), Start: start, Duration: j.Plan.Duration, Skew: skew,
+	})
+}
+
+// Warnings lists what has not gone as the scenario says.
+func (j *Job) Warnings() []string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.Clone(j.warnings)
+}
+
+func (j *Job) warn(format string, args ...any) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if warning := fmt.Sprintf(format, args...); !slices.Contains(j.warnings, warning) {
+		j.warnings = append(j.warnings, warning)
+	}
+}
+
+func (j *Job) say(format string, args ...any) {
+	if j.Progress == nil {
+		return
+	}
+	when := "set-up"
+	if zero := j.zero.Load(); zero != nil {
+		when = fmt.Sprintf("%.1fs", max(0, time.Since(*zero).Seconds()))
+	}
+	j.Progress(fmt.Sprintf("%7s  %s", when, fmt.Sprintf(format, args...)))
+}

@@ -1,0 +1,111 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/sim/audit"
+	"github.com/tessel-freight/tessel/internal/sim/load"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// Lead lets the callers connect before time 0.
+	Lead          = 500 * time.Millisecond
+	readyPatience = 2 * time.Minute
+	progressEvery = 2 * time.Second
+)
+
+func awaitReady(ctx context.Context, cluster *reach.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	if err := cluster.AwaitSettled(ctx); err != nil {
+		return fmt.Errorf("the cluster is not ready after %v: %w", readyPatience, err)
+	}
+	return nil
+}
+
+// report says a line now and then, until stop is called.
+func (j *Job) report(line func() string) (stop func()) {
+	reporting := wait.NewGroup()
+	reporting.Go(func(ctx context.Context) {
+		for wait.Sleep(ctx, progressEvery) {
+			j.say("%s", line())
+		}
+	})
+	return reporting.Stop
+}
+
+// SetUp waits for the cluster, and gives a share of the subjects their histories, with every commitment settled.
+func (j *Job) SetUp(ctx context.Context, cluster *reach.Cluster, share load.Share) error {
+	if err := awaitReady(ctx, cluster); err != nil {
+		return err
+	}
+	cfg := load.Config{Cluster: cluster, Record: j.Record, Share: share}
+	var saved atomic.Int64
+	began, total := time.Now(), cfg.HistorySteps()
+	stop := j.report(func() string { return fmt.Sprintf("%d of %d steps of history", saved.Load(), total) })
+	err := cfg.GiveHistories(ctx, &saved)
+	if stop(); err != nil {
+		return err
+	}
+	j.say("saved %d steps of history in %v", total, time.Since(began).Round(time.Millisecond))
+	return awaitReady(ctx, cluster)
+}
+
+// Drive runs the traffic, with time 0 at start, until every request has ended or settling has. It closes the traffic.
+func (j *Job) Drive(ctx context.Context, cluster *reach.Cluster, traffic *load.Traffic, start record.Time) error {
+	j.zero.Store(new(time.Now().Add(time.Duration(start - cluster.Now()))))
+	traffic.Start(start)
+	cluster.SleepUntil(ctx, start)
+	var last load.Progress
+	stop := j.report(func() string {
+		now := traffic.Progress()
+		line := fmt.Sprintf("%.0f steps/s saved, %d waiting", float64(now.Saved-last.Saved)/progressEvery.Seconds(), now.Waiting)
+		if now.Late > last.Late {
+			line += fmt.Sprintf("; the generator is behind, and sent %d steps late", now.Late-last.Late)
+		}
+		last = now
+		return line
+	})
+	defer stop()
+	settling, cancel := context.WithTimeout(ctx, j.Plan.Duration+scenario.Settling)
+	defer cancel()
+	if err := traffic.Await(settling); err != nil {
+		j.warn("settling ran out: %v", err)
+	}
+	cluster.SleepUntil(ctx, start.Add(j.Plan.Duration))
+	if warning := traffic.Progress().Warning(); warning != "" {
+		j.warn("%s", warning)
+	}
+	if err := traffic.Close(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// Settle gives commitments until a deadline to be settled.
+func (j *Job) Settle(ctx context.Context, cluster *reach.Cluster, deadline record.Time) {
+	j.say("settling")
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(deadline-cluster.Now()))
+	defer cancel()
+	if err := cluster.AwaitSettled(ctx); err != nil {
+		j.warn("settling ran out: %v", err)
+	}
+}
+
+// Audit copies every journal and commitment into the record, and returns who has run each subject.
+func (j *Job) Audit(ctx context.Context, cluster *reach.Cluster) ([][]audit.Tenure, error) {
+	auditor := &audit.Auditor{Cluster: cluster, Record: j.Record}
+	line := func() string { return fmt.Sprintf("audited %d journal entries", auditor.Entries.Load()) }
+	stop := j.report(line)
+	err := auditor.Run(ctx)
+	stop()
+	j.say("%s", line())
+	return auditor.Hosts, err
+}

@@ -1,0 +1,198 @@
+// Package runner takes a scenario through its phases: set-up, the timeline,
+// settling and the audit. It leaves a record for package check. The fleet may
+// be processes, or machines in memory inside a testing/synctest bubble.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/load"
+	"github.com/tessel-freight/tessel/internal/sim/outside"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/sim/timeline"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Fleet is what a scenario is run on. Names on its network are as package timeline gives them.
+type Fleet struct {
+	// Servers, by number, are down. APIs has their API addresses.
+	Servers []timeline.Machine
+	APIs    []string
+	Network timeline.Network
+	// Callers has, for each site, the machine of its callers.
+	Callers []env.Env
+	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
+	Outside        env.Env
+	OutsideAddress string
+}
+
+// Outcome is what a run shows beside its record.
+type Outcome struct {
+	// Warnings tell of anything that did not go as the scenario says, or that did not finish.
+	Warnings []string `json:"warnings,omitempty"`
+	// FencedWrites counts the refused writes of stale incarnations. It is nil if no site said.
+	FencedWrites *uint64 `json:"fenced_writes,omitempty"`
+}
+
+// Run runs a job on a fleet, and kills its servers at the end. An error means
+// that the run could not be made; a cluster that only fails to finish its work
+// gives warnings, and a record that shows it.
+func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	system, err := outside.Start(fleet.Outside, fleet.OutsideAddress, job.Record)
+	if err != nil {
+		return outcome, err
+	}
+	defer func() { err = errors.Join(err, system.Close()) }()
+	r := &run{Job: job, fleet: fleet}
+	if r.cluster, err = reach.Connect(job.Plan, fleet.Callers, fleet.APIs); err != nil {
+		return outcome, err
+	}
+	defer r.cluster.Close()
+	if r.faults, err = timeline.New(timeline.Config{Cluster: r.cluster, Servers: fleet.Servers, Network: fleet.Network, Say: job.say, Warn: job.warn}); err != nil {
+		return outcome, err
+	}
+	defer r.faults.Close()
+	defer fleet.kill()
+	watch := wait.NewGroup()
+	defer watch.Stop()
+	watch.Go(func(ctx context.Context) { abort(fleet.awaitFailure(ctx)) })
+	if err := r.phases(ctx); err != nil || ctx.Err() != nil {
+		return outcome, cmp.Or(context.Cause(ctx), fleet.failure(), err)
+	}
+	return Outcome{Warnings: job.Warnings(), FencedWrites: r.fenced}, fleet.failure()
+}
+
+func (f Fleet) kill() {
+	for _, server := range f.Servers {
+		server.Kill()
+	}
+}
+
+func (f Fleet) failure() (err error) {
+	for _, server := range f.Servers {
+		err = cmp.Or(err, server.Failure())
+	}
+	return err
+}
+
+func (f Fleet) awaitFailure(ctx context.Context) error {
+	for wait.Sleep(ctx, 100*time.Millisecond) {
+		if err := f.failure(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type run struct {
+	*Job
+	fleet   Fleet
+	cluster *reach.Cluster
+	faults  *timeline.Timeline
+
+	start  record.Time
+	usage  []record.Usage
+	fenced *uint64
+}
+
+func (r *run) phases(ctx context.Context) error {
+	if err := r.setUp(ctx); err != nil {
+		return fmt.Errorf("set-up: %w", err)
+	}
+	if err := r.play(ctx); err != nil {
+		return err
+	}
+	hosts, err := r.Audit(ctx, r.cluster)
+	if err != nil {
+		r.warn("the audit failed: %v", err)
+	}
+	part, err := r.Record.Create("fleet", record.Live)
+	if err != nil {
+		return err
+	}
+	r.faults.Write(part, r.start, hosts)
+	for _, used := range r.usage {
+		part.Write(&used)
+	}
+	return part.Close()
+}
+
+func (r *run) setUp(ctx context.Context) error {
+	r.say("starting %d servers", len(r.fleet.Servers))
+	for _, server := range r.fleet.Servers {
+		if err := server.Start(scenario.DiskSame); err != nil {
+			return err
+		}
+	}
+	if err := r.SetUp(ctx, r.cluster, load.Whole); err != nil {
+		return err
+	}
+	if err := r.faults.KeepDisks(); err != nil {
+		return err
+	}
+	return awaitReady(ctx, r.cluster)
+}
+
+// play runs the timeline, and settles.
+func (r *run) play(ctx context.Context) error {
+	traffic, err := load.Prepare(load.Config{Cluster: r.cluster, Record: r.Record, Share: load.Whole})
+	if err != nil {
+		return err
+	}
+	defer traffic.Close()
+	r.start = r.cluster.Now().Add(Lead)
+	if err := r.SaveManifest(r.start, 0); err != nil {
+		return err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	beside := wait.NewGroup()
+	defer beside.Stop()
+	beside.Go(func(ctx context.Context) {
+		for wait.Sleep(ctx, time.Second) {
+			r.faults.CountFencedWrites(ctx)
+		}
+	})
+	lifted, measured := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(lifted)
+		if err := r.faults.Run(ctx, r.start); err != nil {
+			abort(err)
+		}
+	}()
+	go func() {
+		defer close(measured)
+		r.measure(ctx)
+	}()
+	err = r.Drive(ctx, r.cluster, traffic, r.start)
+	<-lifted
+	<-measured
+	if err == nil {
+		r.Settle(ctx, r.cluster, r.start.Add(r.Plan.Duration+scenario.Settling))
+		r.fenced = r.faults.CountFencedWrites(ctx)
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// measure finds what each server uses during the timeline.
+func (r *run) measure(ctx context.Context) {
+	r.cluster.SleepUntil(ctx, r.start)
+	for _, server := range r.fleet.Servers {
+		r.usage = append(r.usage, server.Usage())
+	}
+	r.cluster.SleepUntil(ctx, r.start.Add(r.Plan.Duration))
+	for i, server := range r.fleet.Servers {
+		before := r.usage[i].CPU
+		r.usage[i] = server.Usage()
+		r.usage[i].CPU -= before
+	}
+}

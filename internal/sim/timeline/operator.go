@@ -1,0 +1,161 @@
+package timeline
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	operatorName = "tessel-sim"
+	// askAgainAfter is the pause before a refused request is repeated.
+	askAgainAfter = time.Second
+	drainPoll     = 100 * time.Millisecond
+	// undoPatience is how long the undoing of a drain or a takeover is repeated.
+	undoPatience = scenario.Settling / 2
+)
+
+// insist repeats a request until it is accepted, and returns the last refusal if ctx ends first.
+func insist(ctx context.Context, request func(context.Context) error) error {
+	var refused error
+	for {
+		err := request(ctx)
+		if err == nil {
+			return nil
+		}
+		if refused == nil || ctx.Err() == nil {
+			refused = err
+		}
+		if !wait.Sleep(ctx, askAgainAfter) {
+			return refused
+		}
+	}
+}
+
+// insistOnAll does the same for some subjects, and warns if any is never accepted.
+func (t *Timeline) insistOnAll(ctx context.Context, what string, subjects []uint32, request func(context.Context, uint32) error) {
+	left := slices.Clone(subjects)
+	err := insist(ctx, func(ctx context.Context) (refused error) {
+		var mu sync.Mutex
+		accepted := map[uint32]bool{}
+		stopped := reach.Each(ctx, askers, left, func(ctx context.Context, _ int, subject uint32) error {
+			err := request(ctx, subject)
+			mu.Lock()
+			defer mu.Unlock()
+			if accepted[subject] = err == nil; err != nil {
+				refused = err
+			}
+			return nil
+		})
+		left = slices.DeleteFunc(left, func(subject uint32) bool { return accepted[subject] })
+		if refused == nil {
+			return stopped
+		}
+		return refused
+	})
+	if err != nil {
+		t.Warn("%s of %d of %d subjects was never accepted: %v", what, len(left), len(subjects), err)
+	}
+}
+
+func (t *Timeline) takeover(hit scenario.Hit) act {
+	subjects := hit.Members.AllSubjects()
+	var before sync.Map // of subjects' descriptions
+	takeOver := func(ctx context.Context, subject uint32) error {
+		known, described := before.Load(subject)
+		if !described {
+			description, err := t.describe(ctx, subject)
+			if err != nil {
+				return err
+			}
+			known = description
+			before.Store(subject, description)
+		}
+		_, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.TakeOverSubject, &tesselv1.TakeOverSubjectRequest{
+			Subject: t.Cluster.IDs[subject], Epoch: known.(*tesselv1.Description).GetEpoch(), By: operatorName, Reason: "the scenario asks for it",
+		})
+		return err
+	}
+	moveBack := func(ctx context.Context, subject uint32) error {
+		known, described := before.Load(subject)
+		if !described {
+			return nil
+		}
+		_, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.MoveSubject, &tesselv1.MoveSubjectRequest{
+			Subject: t.Cluster.IDs[subject], To: known.(*tesselv1.Description).GetPinnedTo(), By: operatorName,
+		})
+		return err
+	}
+	return act{
+		strike: func(ctx context.Context) error {
+			t.insistOnAll(ctx, "the takeover", subjects, takeOver)
+			return nil
+		},
+		lift: func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, undoPatience)
+			defer cancel()
+			t.insistOnAll(ctx, "the move back", subjects, moveBack)
+			return nil
+		},
+	}
+}
+
+// drain counts the drains that overlap on one server.
+type drain struct{ asked atomic.Int32 }
+
+func (t *Timeline) drain(servers []uint32) act {
+	each := func(do func(context.Context, uint32, *reach.Operator, *tesselv1.ServerRequest)) func(context.Context) error {
+		return func(ctx context.Context) error {
+			return together(servers, func(server uint32) error {
+				site := t.plan.SiteOfServer(server)
+				do(ctx, server, t.operators[site], &tesselv1.ServerRequest{Site: t.plan.Sites[site].Name, Server: t.plan.ServerName(server)})
+				return nil
+			})
+		}
+	}
+	return act{each(t.drainOne), each(t.undrainOne)}
+}
+
+func (t *Timeline) drainOne(ctx context.Context, server uint32, operator *reach.Operator, request *tesselv1.ServerRequest) {
+	t.drains[server].asked.Add(1)
+	var status *tesselv1.SiteStatus
+	if err := insist(ctx, func(ctx context.Context) (err error) {
+		status, err = reach.Ask(ctx, operator, tesselv1.AdminClient.DrainServer, request)
+		return err
+	}); err != nil {
+		t.Warn("the drain of %s was never accepted: %v", request.Server, err)
+		return
+	}
+	for !slices.ContainsFunc(status.GetHosts(), func(host *tesselv1.HostStatus) bool { return host.Name == request.Server && host.Drained }) {
+		if !wait.Sleep(ctx, drainPoll) {
+			return
+		}
+		status, _ = reach.Ask(ctx, operator, tesselv1.AdminClient.GetSite, &tesselv1.GetSiteRequest{Site: request.Site}) // Without an answer it is not seen to be drained.
+	}
+	t.Say("%s is drained", request.Server)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.drained = append(t.drained, record.Drained{Server: request.Server, At: t.Cluster.Now()})
+}
+
+func (t *Timeline) undrainOne(ctx context.Context, server uint32, operator *reach.Operator, request *tesselv1.ServerRequest) {
+	ctx, cancel := context.WithTimeout(ctx, undoPatience)
+	defer cancel()
+	t.drains[server].asked.Add(-1)
+	if err := insist(ctx, func(ctx context.Context) (err error) {
+		if t.drains[server].asked.Load() == 0 {
+			_, err = reach.Ask(ctx, operator, tesselv1.AdminClient.UndrainServer, request)
+		}
+		return err
+	}); err != nil {
+		t.Warn("the end of the drain of %s was never accepted: %v", request.Server, err)
+	}
+}

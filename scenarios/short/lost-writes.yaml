@@ -1,0 +1,22 @@
+# The site loses power twice: every server dies at once, and keeps only what it had flushed.
+seed: 15
+duration: 14s
+
+fleet: {sites: 1, servers: 3, subjects: 500}
+
+groups:
+  hot: {subjects: 10, history: 200}
+
+load:
+  - {to: subjects, rate: 600, skew: 0.8, commit: 10%, action: 10ms..400ms, repeat: 10%}
+  - {to: hot, rate: 400, events: 1..3, size: {100B: 90%, 1KiB: 10%}, commit: 5%, repeat: 5%}
+
+readers:
+  - {of: hot, count: 20}
+  - {of: hot, count: 4, replay: true}
+
+faults:
+  - {at: [3s, 9s], kill: servers, disk: synced, for: 1s}
+
+expect:
+  - {saved: 100%, in_doubt: 0%}

@@ -1,0 +1,25 @@
+# A server comes back with its disk as it was at time 0, and then the site loses another.
+seed: 16
+duration: 14s
+
+fleet: {sites: 1, servers: 3, subjects: 500}
+
+groups:
+  hot: {subjects: 10, history: 200}
+  first: {servers: 1}
+  second: {servers: 1}
+
+load:
+  - {to: subjects, rate: 600, skew: 0.8, commit: 10%, action: 10ms..400ms, repeat: 10%}
+  - {to: hot, rate: 400, events: 1..3, size: {100B: 90%, 1KiB: 10%}, commit: 5%, repeat: 5%}
+
+readers:
+  - {of: hot, count: 20}
+  - {of: hot, count: 4, replay: true}
+
+faults:
+  - {at: 4s, kill: first, disk: old, for: 1s}
+  - {at: 9s, kill: second, for: 2s}
+
+expect:
+  - {saved: 100%, in_doubt: 0%}
