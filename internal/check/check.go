@@ -9,6 +9,7 @@ package check
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
+
+// largeRecord is the number of steps from which Check trades time for memory.
+const largeRecord = 2_000_000
 
 // checker is the state of one Check.
 type checker struct {
@@ -52,6 +56,11 @@ func Check(rec *record.Record) (*Result, error) {
 	if err := c.load(rec, parts); err != nil {
 		return nil, err
 	}
+	if c.tableRows() > largeRecord {
+		// The tables hold no pointers, so collecting often is cheap, and by default
+		// the journals' garbage would grow as large as they are.
+		defer debug.SetGCPercent(debug.SetGCPercent(20))
+	}
 	if err := inParallel(len(parts), func(i int) error { return c.audit(rec, parts[i]) }); err != nil {
 		return nil, err
 	}
@@ -83,6 +92,15 @@ func newChecker(rec *record.Record) (*checker, error) {
 		return nil, fmt.Errorf("the record names %d subjects, but its scenario has %d", len(c.subjects), c.plan.Subjects)
 	}
 	return c, nil
+}
+
+func (c *checker) tableRows() (rows int) {
+	for n := range c.subjects {
+		for _, in := range c.subjects[n].streams {
+			rows += len(in.steps)
+		}
+	}
+	return rows
 }
 
 func inParallel(count int, do func(i int) error) error {

@@ -67,6 +67,9 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 	if j.auditor != a {
 		return fmt.Errorf("the journal of %s is in two parts", s.id)
 	}
+	if page.Began == 0 {
+		return errUntimed
+	}
 	j.began, j.complete = page.Began, page.Complete
 	for _, link := range page.Entries {
 		if len(link.Raw) == 0 {

@@ -13,6 +13,9 @@ import (
 // maxSeq bounds one stream's steps to one subject, and so one allocation.
 const maxSeq = 1 << 28
 
+// errUntimed refuses an item whose missing time would quietly exempt it from a check.
+var errUntimed = errors.New("a step, a plain read or a journal page lacks the time at which it began")
+
 // fault is a record.Fault with its end.
 type fault struct {
 	record.Fault
@@ -99,6 +102,9 @@ type loader struct {
 func (l *loader) apply(item record.Item) error {
 	switch item := item.(type) {
 	case *record.Sent:
+		if item.Meant == 0 {
+			return errUntimed
+		}
 		l.lateness.add(Span(item.At-item.Meant), 1)
 		return l.with(item.Step.Subject, func(s *subject) error { return s.loadSent(item, l.torn) })
 	case *record.Answer:
@@ -110,6 +116,9 @@ func (l *loader) apply(item record.Item) error {
 	case *record.Read:
 		return l.with(item.Subject, func(s *subject) error { s.loadRead(item); return nil })
 	case *record.Glance:
+		if item.Began == 0 {
+			return errUntimed
+		}
 		return l.with(item.Subject, func(s *subject) error { s.glances = append(s.glances, *item); return nil })
 	case *record.Action:
 		return l.with(item.Step.Subject, func(s *subject) error { s.loadAction(*item); return nil })

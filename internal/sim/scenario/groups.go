@@ -112,6 +112,11 @@ func (p *Plan) parseGroup(entry pair, earlier []*group) *group {
 	}
 	if in := g.at["in"]; in != nil {
 		p.members(in)
+		for _, name := range names(in) {
+			if name != g.class && slices.Contains([]string{"servers", "tractors", "subjects", "outside"}, name) {
+				fail(in, "%q has no %s to draw", name, g.class)
+			}
+		}
 		for _, parent := range earlier {
 			if !slices.Contains(names(in), parent.name) {
 				continue

@@ -36,7 +36,7 @@ func document(file []byte) (*yaml.Node, error) {
 		return nil, fmt.Errorf("the file has %d bytes; the limit is %d", len(file), maxFileBytes)
 	}
 	var root *yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(file)); ; {
+	for decoder := yaml.NewDecoder(bytes.NewReader(plainText(file))); ; {
 		var doc yaml.Node
 		switch err := decoder.Decode(&doc); {
 		case errors.Is(err, io.EOF) && root == nil:
@@ -52,6 +52,15 @@ func document(file []byte) (*yaml.Node, error) {
 			root = doc.Content[0]
 		}
 	}
+}
+
+// plainText forgives what editors do to a file: no-break spaces, and comments
+// in an old encoding. UTF-16 is left to the YAML library.
+func plainText(file []byte) []byte {
+	if bytes.HasPrefix(file, []byte("\xff\xfe")) || bytes.HasPrefix(file, []byte("\xfe\xff")) {
+		return file
+	}
+	return bytes.ReplaceAll(bytes.ToValidUTF8(file, []byte("\ufffd")), []byte("\u00a0"), []byte(" "))
 }
 
 // syntaxError takes the line from the YAML library's message, which leaves out line 1.

@@ -1,0 +1,219 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+)
+
+const (
+	open      = v1.CommitmentState_OPEN
+	inDoubt   = v1.CommitmentState_IN_DOUBT
+	fulfilled = v1.CommitmentState_FULFILLED
+	cancelled = v1.CommitmentState_CANCELLED
+)
+
+// badRecords gives, for each promise, records that break only it, by the words of the summary.
+var badRecords = map[check.Promise]map[string]func(r *run){
+	check.SavedOnce: {
+		"acknowledged step is not in the journal": func(r *run) { q := r.send(box, sec); r.receipt(q, r.unwritten(q), record.Saved, ms) },
+		"in the journal twice":                    func(r *run) { q := r.send(box, sec); r.receipt(q, r.write(q), record.Saved, ms); r.write(q) },
+		"events differ":                           func(r *run) { q := r.send(box, sec); q.payloads = q.payloads[:1]; r.write(q) },
+		"differ from those that were sent":        func(r *run) { q := r.send(box, sec); q.payloads[1][20]++; r.write(q) },
+		"not at the position":                     func(r *run) { q := r.send(box, sec); r.receipt(q, r.write(q), record.Saved, ms).Position++ },
+		"and epoch that were acknowledged":        func(r *run) { q := r.send(box, sec); r.receipt(q, r.write(q), record.Saved, ms).Epoch++ },
+		"a step that nobody sent":                 func(r *run) { r.write(r.draft(box, sec, 1)) },
+		"something that nobody sent":              func(r *run) { q := r.draft(box, sec, 1); q.payloads[0] = []byte("?"); r.write(q) },
+		"refused for good":                        func(r *run) { q := r.send(box, sec); r.tell(q, record.Refused, "expired", ms); r.write(q) },
+		"both refuses":                            func(r *run) { r.write(r.draft(box, sec, 1)).Request.Refusal = &v1.Refusal{Code: "no"} },
+		"tractor was told is saved":               func(r *run) { r.sync(sec, r.journals[tractor].entries[0]).Position++ },
+		"is saved is not in the journal":          func(r *run) { r.sync(sec, r.journals[tractor].entries[0]).Hash[0]++ },
+		"an acknowledged step is not": func(r *run) {
+			q := r.draft(box, sec, 0)
+			r.add(q.Sent)
+			r.receipt(q, r.unwritten(q), record.Saved, ms)
+		},
+		"saved in set-up":                func(r *run) { r.history(box, 3, 0, 2) },
+		"a step is in the journal twice": func(r *run) { r.history(box, 2, 0, 1, 1) },
+	},
+	check.TrueResults: {
+		"result differs": func(r *run) { q := r.send(box, sec); r.receipt(q, r.write(q), record.Saved, ms).Result++ },
+		"another result than the first": func(r *run) {
+			q := r.send(box, sec)
+			e := r.write(q)
+			r.receipt(q, e, record.Saved, ms)
+			r.receipt(q, e, record.Saved, sec).Position++
+		},
+		"state differs": func(r *run) { r.save(box, sec, ms); r.journals[box].tally = record.Tally{}; r.save(box, 2*sec, ms) },
+		"refusal is not in the journal": func(r *run) {
+			r.add(&record.Answer{Step: r.send(box, sec).Step, At: at(2 * sec), Status: record.Refused, Code: "expired", Position: 2})
+		},
+	},
+	check.Chain: {
+		"hash does not follow": func(r *run) { r.tamper = func(p *record.Journal) { p.Entries[0].Hash[31]++ } },
+		"do not count up":      func(r *run) { r.append(box, &v1.Entry{}).Position++ },
+		"cannot be decoded":    func(r *run) { r.tamper = func(p *record.Journal) { p.Entries[0].Raw = []byte{0xff} } },
+	},
+	check.OneWriter: {
+		"fenced epoch":            func(r *run) { r.begin(box); r.append(box, &v1.Entry{}).Epoch = 1 },
+		"two runs":                func(r *run) { r.append(box, &v1.Entry{}).Run++ },
+		"no entry that begins":    func(r *run) { r.begin(box).Begin = nil },
+		"begun twice":             func(r *run) { r.begin(box).Epoch = 1 },
+		"no epoch":                func(r *run) { r.journals[box].entries[0].Epoch = 0 },
+		"after it had handed":     func(r *run) { r.append(box, &v1.Entry{HandOver: &v1.HandOver{}}); r.save(box, sec, ms) },
+		"merged into the journal": func(r *run) { q := r.provisionalOnly(); r.begin(tractor); r.write(q) },
+	},
+	check.Provisional: {
+		"neither saved nor reported": func(r *run) { r.provisionalOnly() },
+		"nor reported as rejected":   func(r *run) { r.fault("kill", 0, ms, tractor).LosesDisk = true; r.provisionalOnly() },
+		"rejected is in the journal": func(r *run) { q := r.provisionalOnly(); r.write(q); r.tell(q, record.Rejected, "", sec) },
+		"neither kept to nor withdrawn": func(r *run) {
+			q := r.provisionalOnly()
+			r.begin(tractor)
+			r.receipt(q, r.write(q), record.Saved, sec)
+		},
+	},
+	check.Commitments: {
+		"vanished":               func(r *run) { r.commit() },
+		"without its commitment": func(r *run) { q := r.send(box, sec); r.write(q); q.Commit = true },
+		"nobody asked for":       func(r *run) { q := r.send(box, sec); q.Commit = true; r.write(q); r.list(q, open); q.Commit = false },
+		"journal never opened":   func(r *run) { r.list(r.draft(box, sec, 1), cancelled) },
+		"was never opened":       func(r *run) { r.release(r.draft(box, sec, 1)) },
+		"none of the four":       func(r *run) { r.list(r.commit(), 0) },
+		"never released is in":   func(r *run) { r.list(r.commit(), inDoubt) },
+		"under another key":      func(r *run) { r.list(r.commit(), open, func(c *v1.Commitment) { c.IdempotencyKey = "x" }) },
+		"two states": func(r *run) {
+			r.list(r.commit(), open, func(c *v1.Commitment) { c.Settlement = &v1.Settlement{State: cancelled} })
+		},
+		"another state":    func(r *run) { q := r.commit(); r.settle(q, cancelled, v1.Basis_UNSTARTED); r.list(q, open) },
+		"action never ran": func(r *run) { q := r.released(); r.settle(q, fulfilled, v1.Basis_REPORT); r.list(q, fulfilled) },
+		"action was started": func(r *run) {
+			q := r.released()
+			r.act(q)
+			r.settle(q, cancelled, v1.Basis_LOOKUP)
+			r.list(q, cancelled)
+		},
+		"settled a second time": func(r *run) {
+			q := r.commit()
+			r.settle(q, cancelled, v1.Basis_UNSTARTED)
+			r.settle(q, fulfilled, v1.Basis_REPORT)
+			r.list(q, cancelled)
+		},
+		"is not waiting":  func(r *run) { q := r.released(); r.doubt(q); r.release(q); r.list(q, inDoubt) },
+		"is handed back":  func(r *run) { q := r.commit(); r.handBack(q); r.list(q, open) },
+		"is put in doubt": func(r *run) { q := r.commit(); r.doubt(q); r.list(q, open) },
+	},
+	check.AtMostOnce: {
+		"twice under one key":        func(r *run) { q := r.released(); r.act(q); r.doubt(q); r.act(q); r.list(q, inDoubt) },
+		"without a saved commitment": func(r *run) { r.act(r.draft(box, sec, 1)) },
+		"without a saved release":    func(r *run) { q := r.commit(); r.act(q); r.list(q, open) },
+		"after it was handed back":   func(r *run) { q := r.released(); r.act(q); r.handBack(q); r.list(q, open) },
+		"another epoch":              func(r *run) { q := r.released(); r.begin(box); r.act(q); r.list(q, inDoubt) },
+		"another key":                func(r *run) { q := r.released(); r.act(q).Key += "x"; r.list(q, open) },
+	},
+	check.Readers: {
+		"saw a gap":          func(r *run) { r.saveThree(); r.read(5*sec, 1, 2); r.read(6*sec, 4) },
+		"reader saw a gap":   func(r *run) { r.saveThree(); r.read(5*sec, 2, 3).Replay = true },
+		"out of order":       func(r *run) { r.saveThree(); r.read(5*sec, 2, 3); r.read(6*sec, 3, 4) },
+		"older prefix":       func(r *run) { r.saveThree(); r.read(5*sec, 2, 3); r.read(6 * sec).Head = 2 },
+		"other content":      func(r *run) { r.saveThree(); r.read(5*sec, 2, 3).Entries[1].Content++ },
+		"saw entries":        func(r *run) { r.read(5*sec, 1).Entries[0].Position = 2 },
+		"not in the journal": func(r *run) { r.glance(5*sec, 2) },
+		"plain read missed": func(r *run) {
+			r.manifest.Skew = 10 * ms
+			r.save(box, sec, ms)
+			r.glance(sec+12*ms, 1)
+		},
+		"missed what was saved": func(r *run) { r.begin(box); r.glance(sec, 2); r.glance(2*sec, 1) },
+	},
+	check.Answered: {
+		"never answered":   func(r *run) { r.tell(r.send(box, sec), record.GaveUp, "", 30*sec) },
+		"without a reason": func(r *run) { r.tell(r.send(box, sec), record.Retry, "", ms) },
+		"queued request":   func(r *run) { r.tell(r.send(box, sec), record.Queued, "", ms) },
+		"neither ran nor was refused": func(r *run) {
+			q := r.send(box, sec)
+			r.tell(q, record.Queued, "", ms)
+			r.tell(q, record.Refused, "not_found", sec)
+		},
+	},
+}
+
+func (r *run) provisionalOnly() *request {
+	q := r.send(tractor, sec)
+	r.receipt(q, r.unwritten(q), record.Provisional, ms)
+	return q
+}
+
+func (r *run) released() *request {
+	q := r.commit()
+	r.release(q)
+	return q
+}
+
+func (r *run) saveThree() {
+	r.save(box, sec, ms)
+	r.save(box, 2*sec, ms)
+	r.save(box, 3*sec, ms)
+}
+
+func (r *run) glance(began time.Duration, head uint64) {
+	r.add(&record.Glance{Subject: box, Began: at(began), At: at(began + ms), Head: head})
+}
+
+// history claims some set-up steps, and writes those with these numbers.
+func (r *run) history(subject, steps uint32, written ...uint32) {
+	step := func(seq uint32) *request {
+		return makeRequest(record.StepID{Subject: subject, Stream: record.HistoryStream, Seq: seq}, 0, 1)
+	}
+	h := &record.History{Subject: subject}
+	for seq := range steps {
+		h.Add(step(seq).Events, false)
+	}
+	r.add(h)
+	for _, seq := range written {
+		r.write(step(seq))
+	}
+}
+
+func TestBadRecords(t *testing.T) {
+	for _, verdict := range newRun(t).check().Promises {
+		require.NotEmpty(t, badRecords[verdict.Promise], "no bad record for %s", verdict.Promise)
+		for summary, build := range badRecords[verdict.Promise] {
+			t.Run(string(verdict.Promise)+"/"+summary, func(t *testing.T) {
+				r := newRun(t)
+				build(r)
+				broken := r.check().Broken()
+				require.Len(t, broken, 1)
+				require.Equal(t, verdict.Promise, broken[0].Promise)
+				require.Contains(t, broken[0].Shortest.Summary, summary)
+				require.NotEmpty(t, broken[0].Shortest.History)
+			})
+		}
+	}
+}
+
+func TestTheShortestHistoryIsGiven(t *testing.T) {
+	r := newRun(t)
+	long := r.send(crate, sec)
+	r.tell(long, record.Queued, "", ms)
+	r.receipt(long, r.unwritten(long), record.Saved, sec)
+	short := r.send(box, 3*sec)
+	r.receipt(short, r.unwritten(short), record.Saved, ms)
+	r.fault("kill", 3*sec+2*ms, 5*sec, box, crate)
+	r.fault("pause", 15*sec, 16*sec, box, crate)
+
+	verdict := r.check().Broken()[0]
+	require.Equal(t, 2, verdict.Breaches)
+	require.Equal(t, "site1/sim/subject1", verdict.Shortest.Subject)
+	history := verdict.Shortest.History
+	require.Len(t, history, 4)
+	for i, words := range []string{"a caller sends step-1-0-0", "saved at position 2 in epoch 1", "fault: kill server1", "ends at position 1"} {
+		require.Contains(t, history[i].Text, words)
+	}
+	require.Equal(t, check.Span(3*sec+ms), *history[1].At)
+}

@@ -1,0 +1,91 @@
+package report_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/report"
+)
+
+const (
+	ms  = check.Span(time.Millisecond)
+	sec = check.Span(time.Second)
+)
+
+func passed() *check.Result {
+	r := &check.Result{
+		Name: "<b>yard</b>.yaml", Duration: 60 * sec,
+		Promises:     []check.Verdict{{Promise: check.SavedOnce, Statement: "Saved once."}},
+		Expectations: []check.Expectation{{Line: 9, Figure: "p99", Of: "lane", Limit: "20ms", Measured: "31ms", Met: true}},
+		Figures:      check.Figures{Steps: 3_000_000, SavedSteps: 3_000_000, EventsPerSecond: 50_000, Waits: check.Spread{Count: 9, P99: 4 * ms, Max: check.Forever}},
+		Faults:       []check.FaultCost{{Verb: "kill", Targets: []string{"server2"}, At: 20 * sec, Until: 30 * sec, Away: new(600 * ms)}},
+	}
+	for i := range check.Span(60) {
+		in := check.Interval{From: i * sec, To: (i + 1) * sec, Offered: 50_000, Saved: 50_000, Waits: check.Spread{Count: 5, P50: ms, P99: (3 + i%3) * ms, Max: 9 * ms}}
+		if i == 20 {
+			in.Saved, in.Waits.P99, in.Waits.Max = 31_000, 600*ms, check.Forever
+		}
+		r.Timeline = append(r.Timeline, in)
+	}
+	return r
+}
+
+func breach(r *check.Result) {
+	r.Promises[0].Breaches = 2
+	r.Promises[0].Shortest = &check.Breach{Subject: "site1/sim/subject1", Summary: "a step\nis lost", History: []check.Fact{
+		{At: new(20*sec - ms), Text: "the caller is told: <script>saved"}, {Text: "the journal ends at position 1"},
+	}}
+}
+
+func TestTheWorstFindingDecides(t *testing.T) {
+	r := passed()
+	is := func(code int, verdict string) {
+		t.Helper()
+		require.Equal(t, code, report.ExitCode(r))
+		require.Equal(t, verdict, report.Verdict(r))
+	}
+	is(0, "PASSED: every promise held, and 1 of 1 expectations; 3000000 of 3000000 steps saved, 50000 events/s, p99 wait 4ms")
+	r.Expectations[0].Met = false
+	is(1, "MISSED: every promise held, but 1 of 1 expectations did not; line 9: p99 of lane is 31ms, against 20ms")
+	r.Incomplete = []string{"the audit did not finish"}
+	is(3, "INCOMPLETE: the audit did not finish")
+	breach(r)
+	is(2, "BROKEN: saved-once: a step is lost (site1/sim/subject1)")
+}
+
+func TestAGeneratorThatFellBehindSaysSo(t *testing.T) {
+	r := passed()
+	r.Figures.GeneratorLag = check.Spread{P99: 80 * ms, Max: 1234567 * ms / 1000}
+	require.Contains(t, report.Verdict(r), "the load generator fell behind (p99 80ms, at most 1.235s)")
+}
+
+func TestJSON(t *testing.T) {
+	var out bytes.Buffer
+	require.NoError(t, report.WriteJSON(&out, passed()))
+	var decoded struct {
+		Version int
+		Figures struct{ Waits map[string]any }
+	}
+	require.NoError(t, json.Unmarshal(out.Bytes(), &decoded))
+	require.Equal(t, 1, decoded.Version)
+	require.Equal(t, map[string]any{"count": 9.0, "p50_ms": 0.0, "p99_ms": 4.0, "p999_ms": 0.0, "max_ms": nil}, decoded.Figures.Waits)
+}
+
+func TestHTML(t *testing.T) {
+	r := passed()
+	breach(r)
+	var out bytes.Buffer
+	require.NoError(t, report.WriteHTML(&out, r))
+	for _, want := range []string{"&lt;b&gt;yard", "19.999000s", "&lt;script&gt;saved", "kill server2, 20s to 30s", "never saved", `<path class="p99" d="M0.0 `, "3,000,000"} {
+		require.Contains(t, out.String(), want)
+	}
+	for _, unwanted := range []string{"<script", "://", "NaN", "ZgotmplZ"} {
+		require.NotContains(t, out.String(), unwanted)
+	}
+	require.NoError(t, report.WriteHTML(&out, &check.Result{}))
+}
