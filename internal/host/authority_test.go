@@ -104,7 +104,7 @@ func TestAnActionUnderWayFinishesAfterAHandOver(t *testing.T) {
 				a := s.start("a")
 				s.crane.busy.shut()
 				s.crane.ends(ending)
-				id := a.owe(box)
+				id := a.owe()
 				synctest.Wait()
 				s.start("b")
 				require.NoError(t, a.HandOver(t.Context(), box, "", "drain"))
@@ -147,7 +147,7 @@ func TestCloseAnswersEverythingAndHandsNothingOver(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")
 		s.crane.busy.shut()
-		a.owe(box)
+		a.owe()
 		synctest.Wait()
 		a.commands.shut()
 		a.queries.shut()

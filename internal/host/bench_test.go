@@ -125,3 +125,22 @@ func BenchmarkHandOver(b *testing.B) {
 func heldImage() *pb.Image {
 	return &pb.Image{Authority: &pb.Authority{Epoch: 1, Holder: &pb.Run{Id: 1}}, Position: 1, Hash: make([]byte, 32)}
 }
+
+// BenchmarkRestore moves a subject with 1 MiB of state, and a tail just short of
+// its next snapshot, through a real store until it saves a step.
+func BenchmarkRestore(b *testing.B) {
+	s := openSite(b)
+	a := s.start("a", running(scripted{padding: 1 << 20}))
+	for range 9000 {
+		a.begin(script{Note: "x"}.to(box))
+	}
+	a.save(box, script{})
+	for b.Loop() {
+		if err := a.HandOver(b.Context(), box, "", "move"); err != nil {
+			b.Fatal(err)
+		}
+		a.save(box, script{})
+	}
+	snapshot := s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Snapshot
+	b.ReportMetric(float64(s.describe(box).Position-snapshot.Position), "tail-entries")
+}

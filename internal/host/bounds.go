@@ -26,6 +26,7 @@ const (
 	hostLoads      = 256
 	minShardLoads  = 2
 	maxShardLoads  = 32
+	maxWakeBacklog = 20_000 // For each shard.
 	maxShardReads  = 32
 	actionSlots    = 1024 // For each action of each kind.
 	subjectActions = 256

@@ -29,7 +29,7 @@ func (c clock) Uptime() time.Duration { return time.Since(c.start) }
 
 // site is one real shard, with what its leader does for hosts.
 type site struct {
-	t     *testing.T
+	t     testing.TB
 	ctx   context.Context
 	clock clock
 	shard *store.Shard
@@ -48,24 +48,26 @@ type site struct {
 
 func run(t *testing.T, test func(*testing.T, *site)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		db, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "data", Site: "s", Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }})
-		require.NoError(t, err)
-		ctx, cancel := context.WithCancel(context.Background())
-		s := &site{t: t, ctx: ctx, clock: clock{time.Now()}, crane: newCrane()}
-		defer func() {
-			for _, n := range s.nodes {
-				n.Close()
-			}
-			cancel()
-			s.goroutines.Wait()
-			assert.NoError(t, db.Close())
-		}()
-		s.shard, err = db.Shard(0)
-		require.NoError(t, err)
-		s.goroutines.Go(s.lead)
-		test(t, s)
+	synctest.Test(t, func(t *testing.T) { test(t, openSite(t)) })
+}
+
+func openSite(t testing.TB) *site {
+	db, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "data", Site: "s", Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &site{t: t, ctx: ctx, clock: clock{time.Now()}, crane: newCrane()}
+	t.Cleanup(func() {
+		for _, n := range s.nodes {
+			n.Close()
+		}
+		cancel()
+		s.goroutines.Wait()
+		assert.NoError(t, db.Close())
 	})
+	s.shard, err = db.Shard(0)
+	require.NoError(t, err)
+	s.goroutines.Go(s.lead)
+	return s
 }
 
 func (s *site) apply(commands ...*pb.Command) []*pb.Result {
@@ -121,6 +123,9 @@ func (s *site) lead() {
 }
 
 func sleep(ctx context.Context, span time.Duration) bool {
+	if span == 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
@@ -149,9 +154,10 @@ func (s *site) takeOver(id string) {
 	s.accept(&pb.Command{Command: &pb.Command_Takeover{Takeover: &pb.Takeover{Subject: id, Epoch: s.describe(id).GetEpoch(), Reason: "moved"}}})
 }
 
-func (s *site) post(id string, item *tesselv1.InboxItem) {
+// post puts an item in the inbox of box.
+func (s *site) post(item *tesselv1.InboxItem) {
 	s.t.Helper()
-	s.accept(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: id, Item: item}}})
+	s.accept(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: box, Item: item}}})
 }
 
 func (s *site) describe(id string) *tesselv1.Description {
@@ -338,7 +344,7 @@ func (n *node) begin(req *tesselv1.SendRequest) pending {
 	return p
 }
 
-func (p pending) wait(t *testing.T) *tesselv1.Receipt {
+func (p pending) wait(t testing.TB) *tesselv1.Receipt {
 	t.Helper()
 	select {
 	case receipt := <-p:
@@ -362,8 +368,8 @@ func (n *node) save(id string, s script) *tesselv1.Receipt {
 	return receipt
 }
 
-// owe opens a commitment to lift, and returns its id.
-func (n *node) owe(id string) string {
+// owe opens a commitment of box to lift, and returns its id.
+func (n *node) owe() string {
 	n.site.t.Helper()
-	return n.save(id, lift).Commitments[0]
+	return n.save(box, lift).Commitments[0]
 }

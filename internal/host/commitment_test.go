@@ -85,7 +85,7 @@ func TestALapsedLeaseIsConfirmedFirst(t *testing.T) {
 func TestAFailureCancels(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		s.crane.ends(kind.Failed)
-		id := s.start("a").owe(box)
+		id := s.start("a").owe()
 		synctest.Wait()
 		require.Equal(t, "the crane says so", requireSettled(t, s, id, cancelled, tesselv1.Basis_REPORT, 1).Settlement.Reason)
 	})
@@ -95,7 +95,7 @@ func TestAnActionThatWasNotSentWaitsUnreleased(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		s.crane.ends(kind.NotSent)
 		a := s.start("a")
-		id := a.owe(box)
+		id := a.owe()
 		pass(5 * time.Minute)
 		require.InDelta(t, 16, s.crane.tries.Load(), 2)
 		require.Len(t, s.journal(box), 2*int(s.crane.tries.Load()))
@@ -117,7 +117,7 @@ func TestAnUnknownOutcomeIsOnlyEverChecked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				spoil(s.crane)
-				id := s.start("a").owe(box)
+				id := s.start("a").owe()
 				pass(5 * time.Minute)
 				require.Equal(t, inDoubt, s.commitment(box, id).State)
 				require.InDelta(t, 15, s.crane.checks.Load(), 2)
@@ -134,7 +134,7 @@ func TestAnUnknownOutcomeIsOnlyEverChecked(t *testing.T) {
 func strand(s *site, options ...func(*host.Config)) (a, b *node, id string) {
 	a = s.start("a", options...)
 	s.crane.busy.shut()
-	id = a.owe(box)
+	id = a.owe()
 	synctest.Wait()
 	b = s.start("b")
 	s.fence(a, false)
@@ -148,7 +148,7 @@ func TestASuccessorSavesAtOnceAndActsAfterTheQuietTime(t *testing.T) {
 		a.Close()
 		s.crane.busy.open()
 		s.crane.finds(kind.Done)
-		second := b.owe(box)
+		second := b.owe()
 		pass(lease - time.Millisecond)
 		require.Equal(t, inDoubt, s.commitment(box, first).State)
 		require.Nil(t, s.commitment(box, second).Release)
@@ -162,7 +162,7 @@ func TestAQuietTimeThatTheImageMissedStillHolds(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")
 		s.crane.busy.shut()
-		a.owe(box)
+		a.owe()
 		synctest.Wait()
 		b := s.start("b")
 		s.chosen.Store(nil)
@@ -173,7 +173,7 @@ func TestAQuietTimeThatTheImageMissedStillHolds(t *testing.T) {
 			return answer
 		})
 		s.fence(a, false)
-		id := b.owe(box)
+		id := b.owe()
 		pass(lease - time.Millisecond)
 		require.Zero(t, s.crane.called(id))
 		pass(time.Second)
@@ -184,7 +184,7 @@ func TestAQuietTimeThatTheImageMissedStillHolds(t *testing.T) {
 func TestALongQuietTimeCanBeLifted(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a, b, _ := strand(s, func(c *host.Config) { c.Self.LeaseMs = 30 * 60_000 })
-		id := b.owe(box)
+		id := b.owe()
 		pass(time.Minute)
 		require.Zero(t, s.crane.called(id))
 		s.fence(a, true)
@@ -215,7 +215,7 @@ func TestEvidenceAgainstARulingIsFlagged(t *testing.T) {
 				_, _, id := strand(s)
 				pass(5 * time.Second)
 				ruling := &tesselv1.Ruling{Commitment: id, Settlement: &tesselv1.Settlement{State: cancelled, By: "operator"}}
-				s.post(box, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}})
+				s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}})
 				pass(time.Second)
 				testify(s.crane)
 				pass(time.Second)
@@ -233,14 +233,14 @@ func TestCancelling(t *testing.T) {
 		a := s.start("a")
 		s.crane.busy.shut()
 		waiting := a.save(box, script{Opens: []*tesselv1.Promise{{Action: "unbound"}, {Action: "unbound"}}}).Commitments
-		started := a.owe(box)
+		started := a.owe()
 		synctest.Wait()
 		a.answers.shut()
 		p := a.begin(lift.to(box))
 		synctest.Wait()
 		released := s.describe(box).Owes[3].Id
 		a.begin(script{Cancels: []string{waiting[0], started, released, "unknown"}}.to(box))
-		s.post(box, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: waiting[1], By: "operator"}}})
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: waiting[1], By: "operator"}}})
 		synctest.Wait()
 		a.answers.open()
 		p.wait(t)
@@ -334,7 +334,7 @@ func TestAStaleImageRepeatsNoAction(t *testing.T) {
 		a := s.start("a", func(c *host.Config) { c.Memory.Idle = time.Second })
 		s.crane.busy.shut()
 		s.crane.ends(kind.Unknown)
-		id := a.owe(box)
+		id := a.owe()
 		stale := s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}})
 		s.chosen.Store(nil)
 		s.crane.busy.open()
@@ -365,7 +365,7 @@ func TestAReleaseFromALateCopyOfARefusedStepIsCarriedOut(t *testing.T) {
 			s.apply(c)
 			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Overloaded, "full")}
 		})
-		id := a.owe(box)
+		id := a.owe()
 		pass(time.Second)
 		requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1)
 	})

@@ -102,7 +102,8 @@ func (h *Host) sweep() {
 func (t *table) sweep() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	since := t.host.clock.Uptime() - t.host.memory.Idle
+	t.sweptAt = t.host.clock.Uptime()
+	since := t.sweptAt - t.host.memory.Idle
 	for range sweepBatch {
 		a := t.recency.oldest
 		if a == nil || a.idleSince > since && a.run == t.run.Load() && !t.host.overBudget() {

@@ -108,7 +108,9 @@ func (a *incarnation) send(f *flight) {
 	f.oneof.Step, f.command.Command = &f.step, &f.oneof
 	a.inFlight.push(f)
 	a.flightBytes += len(f.Raw)
-	f.asked = a.uptime()
+	if len(f.releases) > 0 {
+		f.asked = a.uptime()
+	}
 	a.table.submit(&f.command, func(result *pb.Result) {
 		f.result.Store(result)
 		a.tell(nil)

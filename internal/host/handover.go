@@ -69,7 +69,7 @@ func (a *incarnation) leave() {
 			return true
 		})
 		a.draft.HandOver(a.leaving.to, a.leaving.reason)
-		a.takeOff(f)
+		a.takeOffOwn(f)
 		a.discard()
 	}
 }

@@ -23,20 +23,21 @@ func timer(name string, after time.Duration, s script) *tesselv1.Timer {
 	return &tesselv1.Timer{Name: name, Due: in(after), Command: "run", Data: s.data()}
 }
 
-func message(to string, s script) *tesselv1.Message {
-	return &tesselv1.Message{To: to, Command: "run", Data: s.data()}
+// message makes a message for other.
+func message(s script) *tesselv1.Message {
+	return &tesselv1.Message{To: other, Command: "run", Data: s.data()}
 }
 
 func TestTheInboxGoesFirstAndRepeatsJoinIt(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
-		s.post(box, queued("stale", script{Note: "stale"}, time.Second))
+		s.post(queued("stale", script{Note: "stale"}, time.Second))
 		var want []string
 		for i := range 8 { // Several pages.
 			step := script{Note: fmt.Sprint(i), Cancels: []string{string(make([]byte, 50_000))}}
-			s.post(box, queued(fmt.Sprint(i), step, time.Hour))
+			s.post(queued(fmt.Sprint(i), step, time.Hour))
 			want = append(want, step.Note)
 		}
-		s.post(box, queued("last", script{Note: "last"}, time.Hour))
+		s.post(queued("last", script{Note: "last"}, time.Hour))
 		pass(2 * time.Second)
 
 		a := s.start("a")
@@ -48,7 +49,7 @@ func TestTheInboxGoesFirstAndRepeatsJoinIt(t *testing.T) {
 		requireCode(t, refusal.Expired, a.send(script{Note: "stale"}.named(box, "stale")))
 		require.EqualValues(t, 1, a.Stats().Loads)
 
-		s.post(box, queued("later", script{Note: "later"}, time.Hour))
+		s.post(queued("later", script{Note: "later"}, time.Hour))
 		require.EqualValues(t, 13, a.save(box, script{}).Position)
 	})
 }
@@ -58,7 +59,7 @@ func TestMessagesAreAppliedOnceInOrder(t *testing.T) {
 		a := s.start("a")
 		a.repeat.Store(true)
 		a.save(box, script{Messages: []*tesselv1.Message{
-			message(other, script{Note: "1"}), message(other, script{Refuse: "no"}), message(other, script{Note: "2"}),
+			message(script{Note: "1"}), message(script{Refuse: "no"}), message(script{Note: "2"}),
 		}})
 		pass(3 * time.Second)
 		require.Equal(t, []string{"1 from " + box, "2 from " + box}, s.notes(other))

@@ -38,6 +38,13 @@ func (p *pool) push(queue *fifo[job], j job) {
 	p.summon()
 }
 
+// backlog is the number of background jobs that wait.
+func (p *pool) backlog() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.background.len()
+}
+
 func (p *pool) summon() {
 	if p.coming {
 		return

@@ -164,7 +164,7 @@ func TestAStepThatTheShardRefusesBecomesARefusal(t *testing.T) {
 			}
 			return nil
 		})
-		s.post(box, queued("q", script{Note: "banned"}, time.Hour))
+		s.post(queued("q", script{Note: "banned"}, time.Hour))
 		bad, good := a.begin(script{Note: "banned"}.to(box)), a.begin(script{Note: "fine"}.to(box))
 		requireCode(t, refusal.Invalid, bad.wait(t))
 		require.EqualValues(t, 3, good.wait(t).Position)
@@ -179,7 +179,7 @@ func TestAShardThatRefusesEverythingIsNotHammered(t *testing.T) {
 				a := s.start("a")
 				a.setRefuse(func(*pb.Command) *pb.Result { return &pb.Result{Verdict: verdict} })
 				require.Equal(t, tesselv1.Status_UNKNOWN, a.send(script{}.to(box)).Status)
-				s.post(box, queued("q", script{Note: "x"}, time.Hour))
+				s.post(queued("q", script{Note: "x"}, time.Hour))
 				pass(10 * time.Second)
 				require.Less(t, a.Stats().Loads, uint64(40))
 				a.refuse.Store(nil)
@@ -202,14 +202,14 @@ func TestAFullOutboxHoldsUpOnlyStepsThatSend(t *testing.T) {
 			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Overloaded, "full")}
 		})
 		a.save(box, script{})
-		sender := script{Messages: []*tesselv1.Message{message(other, script{Note: "hi"})}}
+		sender := script{Messages: []*tesselv1.Message{message(script{Note: "hi"})}}
 		require.Equal(t, tesselv1.Status_UNKNOWN, a.send(sender.to(box)).Status)
 		loads := a.Stats().Loads
 		requireCode(t, refusal.Overloaded, a.send(sender.to(box)))
 		a.save(box, script{})
 		require.Equal(t, loads, a.Stats().Loads)
 
-		s.post(box, queued("q", sender, time.Hour))
+		s.post(queued("q", sender, time.Hour))
 		pass(10 * time.Second)
 		require.EqualValues(t, 1, s.describe(box).InboxCount)
 		a.refuse.Store(nil)

@@ -98,7 +98,7 @@ func TestIdleSubjectsLeaveMemoryAndStayHeld(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				a := s.start("a", running(scripted{padding: 12_000}), func(c *host.Config) { c.Memory = memory })
 				s.crane.busy.shut()
-				id := a.owe(box)
+				id := a.owe()
 				for i := range 100 {
 					a.save(fmt.Sprint(other, i), script{Note: "x", Pad: 12_000})
 					synctest.Wait()

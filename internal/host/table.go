@@ -23,7 +23,9 @@ type table struct {
 	mu       sync.Mutex
 	subjects map[string]*incarnation
 	recency  recency
-	closed   bool
+	// sweptAt is a clock that is good enough for idle times, and costs no system call.
+	sweptAt time.Duration
+	closed  bool
 }
 
 // mail is what has come for a subject since its last turn.
@@ -38,7 +40,7 @@ type mail struct {
 
 func newTable(h *Host, shard uint32, shards int) *table {
 	t := &table{
-		host: h, shard: shard, subjects: map[string]*incarnation{},
+		host: h, shard: shard, subjects: map[string]*incarnation{}, sweptAt: h.clock.Uptime(),
 		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
 		reads: newPool(maxShardReads, &h.goroutines),
 	}
@@ -84,6 +86,9 @@ func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (
 func (t *table) wake(id string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.subjects[id] == nil && t.loads.backlog() >= maxWakeBacklog {
+		return // The leader will ask again.
+	}
 	if a, refused := t.open(id); refused == nil {
 		a.mail.invited, a.mail.woken = t.run.Load(), true
 		t.schedule(a)
@@ -193,7 +198,7 @@ func (t *table) endTurn(a *incarnation, how ending) {
 	case endEmpty:
 		t.remove(a)
 	case endIdle:
-		t.recency.add(a, t.host.clock.Uptime())
+		t.recency.add(a, t.sweptAt)
 		t.evictOverBudget()
 	}
 }
