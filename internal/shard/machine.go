@@ -10,12 +10,16 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 // BatchFormat is the newest format of batch that this version applies.
 const BatchFormat = 1
+
+// maxCommandBytes leaves room for the largest snapshot, and bounds every row.
+const maxCommandBytes = limits.SnapshotBytes + 64<<10
 
 // Applied is what some batches did.
 type Applied struct {
@@ -96,6 +100,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 }
 
 func (m *Machine) applyCommand(encoded []byte) *pb.Result {
+	if refused := checkSize("the command", len(encoded), maxCommandBytes); refused != nil {
+		return refuse(refused)
+	}
 	// The command points into the batch, so whatever is kept of it is copied.
 	var command pb.Command
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -13,7 +14,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		return m.postRequest(p.Subject, p.Item)
 	}
 	id, refused := checkNote(p.Item)
-	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id)); refused != nil {
+	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)
 	}
 	h, row := m.head(p.Subject), m.commitment(p.Subject, id)

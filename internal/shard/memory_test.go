@@ -1,0 +1,116 @@
+package shard_test
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// memory is the simplest tables. It counts what it is asked to do.
+type memory struct {
+	keys     []string
+	rows     map[string][]byte
+	journals map[string][]shard.Link
+	// digest changes whenever the content does. It leaves out the shard's clock.
+	digest        uint64
+	reads, writes int
+}
+
+const clockKey = "T"
+
+var digestSeed = maphash.MakeSeed()
+
+func newMemory() *memory {
+	return &memory{rows: map[string][]byte{}, journals: map[string][]shard.Link{}}
+}
+
+func (m *memory) toggle(key string) {
+	if value, found := m.rows[key]; found && key != clockKey {
+		m.digest ^= maphash.String(digestSeed, key+"="+string(value))
+	}
+}
+
+func (m *memory) between(from, to []byte) []string {
+	i, _ := slices.BinarySearch(m.keys, string(from))
+	j, _ := slices.BinarySearch(m.keys, string(to))
+	return m.keys[i:max(i, j)]
+}
+
+func (m *memory) Get(key []byte) ([]byte, bool, error) {
+	m.reads++
+	value, found := m.rows[string(key)]
+	return bytes.Clone(value), found, nil
+}
+
+func (m *memory) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	m.reads++
+	for _, key := range m.between(from, to) {
+		m.reads++
+		// A visitor that keeps its arguments finds them wiped.
+		k, v := []byte(key), bytes.Clone(m.rows[key])
+		more := visit(k, v)
+		clear(k)
+		clear(v)
+		if !more {
+			break
+		}
+	}
+	return nil
+}
+
+func (m *memory) Put(key, value []byte) error {
+	m.writes++
+	if i, found := slices.BinarySearch(m.keys, string(key)); !found {
+		m.keys = slices.Insert(m.keys, i, string(key))
+	}
+	m.toggle(string(key))
+	m.rows[string(key)] = bytes.Clone(value)
+	m.toggle(string(key))
+	return nil
+}
+
+func (m *memory) Delete(key []byte) error {
+	m.writes++
+	if i, found := slices.BinarySearch(m.keys, string(key)); found {
+		m.keys = slices.Delete(m.keys, i, i+1)
+	}
+	m.toggle(string(key))
+	delete(m.rows, string(key))
+	return nil
+}
+
+func (m *memory) DeleteRange(from, to []byte) error {
+	for _, key := range slices.Clone(m.between(from, to)) {
+		_ = m.Delete([]byte(key))
+	}
+	return nil
+}
+
+func (m *memory) Head(subject string) (uint64, chain.Hash, error) {
+	m.reads++
+	links := m.journals[subject]
+	if len(links) == 0 {
+		return 0, chain.Hash{}, nil
+	}
+	return links[len(links)-1].Position, links[len(links)-1].Hash, nil
+}
+
+func (m *memory) Links(subject string, after uint64, visit func(shard.Link) bool) error {
+	for _, link := range m.journals[subject][after:] {
+		if m.reads++; !visit(link) {
+			break
+		}
+	}
+	return nil
+}
+
+func (m *memory) Append(subject string, link shard.Link) error {
+	m.writes++
+	link.Entry = bytes.Clone(link.Entry)
+	m.journals[subject] = append(m.journals[subject], link)
+	m.digest ^= maphash.Bytes(digestSeed, link.Hash[:])
+	return nil
+}

@@ -1,0 +1,139 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+var day = uint64(limits.RequestMemory.Milliseconds())
+
+func id(sequence uint64) *tesselv1.RequestID {
+	return &tesselv1.RequestID{Name: "id", Sequence: sequence}
+}
+
+func (r *rig) handle(subject string, id *tesselv1.RequestID, data string, takes uint64) *pb.Command {
+	handled := &tesselv1.Handled{Id: id, Digest: chain.Digest(subject, "do", []byte(data)), Data: []byte("reply")}
+	return r.step(subject, &entry{Request: handled, Takes: takes})
+}
+
+func (r *rig) outcome(subject string, id *tesselv1.RequestID) *pb.Outcome {
+	q := &tesselv1.GetOutcomeRequest{Subject: subject, RequestId: id.Name, Sequence: id.Sequence}
+	return r.Query(&pb.Query{Query: &pb.Query_Outcome{Outcome: q}}).GetOutcome()
+}
+
+// bothKinds runs a test with an id that the caller chose, and with a lane.
+func bothKinds(t *testing.T, test func(*rig, *tesselv1.RequestID)) {
+	for name, sequence := range map[string]uint64{"chosen": 0, "lane": 5} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.ok(r.begin(job, runA))
+			test(r, id(sequence))
+		})
+	}
+}
+
+func TestARetryGetsTheFirstResult(t *testing.T) {
+	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
+		require.Nil(r, r.outcome(job, id).Receipt)
+		r.ok(r.handle(job, id, "x", 0))
+		r.ok(st.Fence(runA, false))
+		r.ok(r.begin(job, runB))
+		for _, receipt := range []*tesselv1.Receipt{
+			r.expect(pb.Verdict_DUPLICATE, r.handle(job, id, "x", 0)).Receipt,
+			r.idle(st.Queue(job, id, []byte("x"))).Receipt,
+			r.outcome(job, id).Receipt,
+		} {
+			require.Equal(r, (&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 2, Epoch: 1, Data: []byte("reply")}).String(), receipt.String())
+		}
+		require.EqualValues(r, refusal.IDConflict, r.expect(pb.Verdict_DUPLICATE, r.handle(job, id, "y", 0)).Receipt.Refusal.Code)
+		r.refused(refusal.IDConflict, st.Queue(job, id, []byte("y")))
+	})
+}
+
+func TestAnIDIsRememberedForADayAndThenDropped(t *testing.T) {
+	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
+		r.clock = day - 1
+		r.tick()
+		rows := len(r.tables.rows)
+		r.ok(r.handle(job, id, "x", 0))
+		r.clock, r.wall = 2*day-1, 1<<50
+		r.expect(pb.Verdict_DUPLICATE, r.handle(job, id, "x", 0))
+		require.NotNil(r, r.outcome(job, id).Receipt)
+		r.clock++
+		r.tick()
+		require.Len(r, r.tables.rows, rows)
+		r.ok(r.handle(job, id, "x", 0))
+	})
+}
+
+func TestAQueuedRequestRunsOnlyByLeavingTheInbox(t *testing.T) {
+	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
+		queue := st.Queue(job, id, []byte("x"))
+		require.Equal(r, tesselv1.Status_QUEUED, r.ok(queue).Receipt.Status)
+		for _, r.clock = range []uint64{0, 10 * day} {
+			require.Equal(r, tesselv1.Status_QUEUED, r.idle(queue).Receipt.Status)
+			require.Equal(r, tesselv1.Status_QUEUED, r.expect(pb.Verdict_DUPLICATE, r.handle(job, id, "x", 0)).Receipt.Status)
+		}
+		r.refused(refusal.WrongState, r.take(job))
+		r.refused(refusal.WrongState, r.handle(job, id, "y", 1))
+		r.refused(refusal.WrongState, r.handle(job, id, "x", 2))
+		r.ok(r.handle(job, id, "x", 1))
+		require.Equal(r, tesselv1.Status_SAVED, r.idle(queue).Receipt.Status)
+		require.Empty(r, r.inbox(job))
+	})
+}
+
+func TestATractorIsNotRefusedForAnIDThatItCouldNotKnow(t *testing.T) {
+	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
+		r.ok(r.handle(job, id, "x", 0))
+		r.ok(r.handOver(job, "tractor"))
+		r.ok(r.begin(job, firstBoot))
+		r.ok(r.handle(job, id, "x", 0))
+		require.EqualValues(r, 2, r.outcome(job, id).Receipt.Position)
+	})
+}
+
+func TestALaneBelongsToTheShardAndAChosenIDToItsSubject(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(r.begin(other, runA))
+	r.ok(r.handle(job, id(0), "x", 0))
+	r.ok(r.handle(other, id(0), "x", 0))
+
+	r.ok(r.handle(job, id(1), "x", 0))
+	require.EqualValues(t, refusal.IDConflict, r.expect(pb.Verdict_DUPLICATE, r.handle(other, id(1), "x", 0)).Refusal.Code)
+	r.ok(r.handle(other, id(3), "x", 0))
+	require.EqualValues(t, refusal.Superseded, r.expect(pb.Verdict_DUPLICATE, r.handle(job, id(2), "x", 0)).Receipt.Refusal.Code)
+	r.refused(refusal.Superseded, st.Queue(job, id(2), nil))
+	require.True(t, r.outcome(job, id(1)).Superseded)
+}
+
+func TestAQueuedRequestOutlivesItsLane(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(st.Queue(job, id(1), []byte("x")))
+	r.ok(r.handle(job, id(2), "x", 0))
+	require.Equal(t, tesselv1.Status_QUEUED, r.outcome(job, id(1)).Receipt.Status)
+	r.ok(r.handle(job, id(1), "x", 1))
+	require.EqualValues(t, 3, r.outcome(job, id(1)).Receipt.Position)
+	r.expect(pb.Verdict_DUPLICATE, r.handle(job, id(2), "x", 0))
+}
+
+func TestAPlainStepReadsNothing(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(r.handle(job, id(1), "x", 0))
+	step := r.handle(job, id(2), "x", 0)
+	r.tables.reads, r.tables.writes = 0, 0
+	require.Nil(t, r.ok(step))
+	require.Zero(t, r.tables.reads)
+	require.Equal(t, 2, r.tables.writes, "the entry and the lane")
+}

@@ -1,0 +1,5 @@
+//go:build long
+
+package shard_test
+
+const propertySeeds = 3000

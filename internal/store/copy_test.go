@@ -1,0 +1,110 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/limits"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+func TestAnImportedShardGoesOnLikeItsSource(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	source, target := open(t, vfs.NewMem()), open(t, fs)
+	st.NewWorld(t, target, 2).Run(50)
+	world := st.NewWorld(t, source, 1)
+	for range 3 {
+		world.Run(80)
+		mark, stream, err := source.Export()
+		require.NoError(t, err)
+		world.Run(30)
+		require.NoError(t, target.Import(mark, stream))
+		require.NoError(t, stream.Close())
+		require.Equal(t, mark.Index, target.Durable())
+		for _, r := range []*rig{open(t, crash(fs, 0)), target} {
+			require.Equal(t, mark, r.Mark())
+			r.replay(source.log)
+			r.requireSame(source)
+			require.Equal(t, source.keys(), r.keys())
+		}
+	}
+}
+
+func TestTheLargestSnapshotCanBeCopied(t *testing.T) {
+	source, target, w := open(t, vfs.NewMem()), open(t, vfs.NewMem()), newWriter(job)
+	source.record(w, 1, 1)
+	data := make([]byte, limits.SnapshotBytes)
+	snapshot := &tesselv1.Snapshot{Position: 1, Hash: w.hash[:], Data: data, Checksum: chain.Checksum(data)}
+	require.Nil(t, source.Do(st.Batch(0, 0, st.Snapshot(job, snapshot)), false))
+	mark, content := source.export()
+	require.NoError(t, target.Import(mark, bytes.NewReader(content)))
+	require.Len(t, target.Query(st.Load(job)).GetImage().Snapshot.Data, len(data))
+}
+
+// longAndShort returns a copy of several frames, and a shard that is behind it.
+func longAndShort(t *testing.T, fs vfs.FS) (Mark, []byte, *rig) {
+	source, target := open(t, vfs.NewMem()), open(t, fs)
+	source.record(newWriter(job), 40, frameBytes/10)
+	target.replay(source.log[:2])
+	mark, content := source.export()
+	return mark, content, target
+}
+
+func TestABadCopyChangesNothing(t *testing.T) {
+	mark, content, target := longAndShort(t, vfs.NewMem())
+	keys := target.keys()
+	flipped := func(i int) []byte {
+		bad := bytes.Clone(content)
+		bad[i] ^= 0x40
+		return bad
+	}
+	end, title := len(content)-frameHeaderBytes, frameHeaderBytes+len(copyTitle(shardID, mark))
+	for _, bad := range [][]byte{
+		nil, content[:3], content[:end/2], content[:end], slices.Concat(content[:title], content[end:]),
+		flipped(0), flipped(10), flipped(end / 2), flipped(end + 5),
+	} {
+		require.Error(t, target.Import(mark, bytes.NewReader(bad)))
+		require.EqualValues(t, 2, target.position())
+		require.Equal(t, keys, target.keys())
+	}
+	require.ErrorContains(t, target.Import(markAt(41), bytes.NewReader(content)), "index 40")
+	require.NoError(t, target.Import(mark, bytes.NewReader(content)))
+	require.EqualValues(t, 40, target.position())
+}
+
+// watched calls a function before each read.
+type watched struct {
+	io.Reader
+	before func()
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.before()
+	return w.Reader.Read(p)
+}
+
+func TestHalfAnImportIsNeverServed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	mark, content, target := longAndShort(t, fs)
+	keys, most := target.keys(), 0
+	require.NoError(t, target.Import(mark, watched{bytes.NewReader(content), func() {
+		require.NoError(t, target.Flush())
+		most = max(most, target.keys())
+		require.ErrorContains(t, target.Import(mark, nil), "already")
+		survivor := open(t, crash(fs, 0))
+		for _, r := range []*rig{target, survivor} {
+			require.Equal(t, markAt(2), r.Mark())
+			require.EqualValues(t, 2, r.position())
+		}
+		require.Equal(t, keys, survivor.keys())
+	}}))
+	require.Greater(t, most, keys+30, "the copy was not written as it came")
+	require.EqualValues(t, 40, open(t, crash(fs, 0)).position())
+}
