@@ -105,6 +105,7 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 			r.list(q, cancelled)
 		},
 		"is not waiting":  func(r *run) { q := r.released(); r.doubt(q); r.release(q); r.list(q, inDoubt) },
+		"listed as open":  func(r *run) { q := r.released(); r.doubt(q); r.list(q, open) },
 		"is handed back":  func(r *run) { q := r.commit(); r.handBack(q); r.list(q, open) },
 		"is put in doubt": func(r *run) { q := r.commit(); r.doubt(q); r.list(q, open) },
 	},

@@ -161,6 +161,8 @@ func (m *commitment) disagreement(listed *tesselv1.Commitment) string {
 		return "a commitment is in two states at once"
 	case isFinal(m.state) && state != m.state:
 		return "a commitment is listed in another state than its journal settled it in"
+	case m.state == tesselv1.CommitmentState_IN_DOUBT && state == tesselv1.CommitmentState_OPEN:
+		return "a commitment that its journal has in doubt is listed as open"
 	case state == tesselv1.CommitmentState_IN_DOUBT && m.released == 0:
 		return "a commitment that was never released is in doubt"
 	case listed.IdempotencyKey != m.key:

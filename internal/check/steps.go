@@ -53,11 +53,11 @@ func (s *subject) checkStep(e *tesselv1.Entry) {
 		}
 		return
 	}
-	if e.Request != nil {
+	if !tagged && e.Request != nil {
+		w.id, tagged = j.bare[e.Position]
+	}
+	if tagged {
 		s.checkReply(e)
-		if !tagged {
-			w.id, tagged = j.bare[e.Position]
-		}
 	}
 	switch {
 	case !ok:
