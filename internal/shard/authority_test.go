@@ -28,7 +28,7 @@ func TestWhoMayWrite(t *testing.T) {
 	begins := func(run, epoch uint64) *entry {
 		return &entry{Run: run, Epoch: epoch, Begin: &tesselv1.Begin{Host: hostOf(run)}}
 	}
-	handOver := func(to string) func(*rig) { return func(r *rig) { r.ok(r.handOver(job, to)) } }
+	handOver := func(to string) func(*rig) { return func(r *rig) { r.ok(r.handOver(to)) } }
 	after := func(commands ...*pb.Command) func(*rig) {
 		return func(r *rig) {
 			for _, command := range commands {
@@ -175,10 +175,10 @@ func TestASuccessorWaitsOnlyWhileAnActionMayStart(t *testing.T) {
 func TestABarrierOutlivesLaterEpochsAndThenLapses(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA, plain("c"), st.Release("c")))
-	r.ok(r.handOver(job, ""))
+	r.ok(r.handOver(""))
 	require.Zero(t, r.ok(r.begin(job, runB)).GetQuietMs(), "a planned move waits for nothing")
 	r.ok(st.Fence(runA, false))
-	r.ok(r.handOver(job, ""))
+	r.ok(r.handOver(""))
 	require.EqualValues(t, barrierMS, r.ok(r.begin(job, runC)).QuietMs)
 	r.clock = barrierMS
 	r.tick()
@@ -213,10 +213,25 @@ func TestAFenceTouchesOnlyWhatIsPending(t *testing.T) {
 func TestHeldFollowsMoves(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA, plain("c"), st.Release("c")))
-	r.ok(r.handOver(job, ""))
+	r.ok(r.handOver(""))
 	require.Equal(t, []string{job}, r.last.Stirred)
 	r.ok(r.begin(job, runB))
 	require.Empty(t, r.held(runA, "").Subjects)
 	require.EqualValues(t, 1, r.held(runA, "").Releases)
 	require.Equal(t, []string{job}, r.held(runB, "").Subjects)
+}
+
+func TestTheCacheKeepsTheBusySubjectsWithinItsLimit(t *testing.T) {
+	r := newRig(t)
+	r.cacheBytes = 50_000
+	r.ok(r.begin(job, runA))
+	idle := func(i int) string { return fmt.Sprint("site/idle/", i) }
+	for i := range 1000 {
+		r.ok(r.begin(idle(i), runA))
+		require.NotNil(t, r.machine.CachedAuthority(job))
+	}
+	require.Nil(t, r.machine.CachedAuthority(idle(800)))
+	require.Equal(t, r.image(idle(999)).Authority.String(), r.machine.CachedAuthority(idle(999)).String())
+	r.ok(st.Fence(runA, false))
+	require.Nil(t, r.machine.CachedAuthority(job))
 }

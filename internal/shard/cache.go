@@ -13,6 +13,9 @@ type cache[V any] struct {
 	// overhead is about what a row takes in memory beside its key.
 	overhead int
 	bytes    int
+	// crowded says that rows will soon have to leave. Until then the order of use
+	// is not kept, which spares each step several misses of the processor's cache.
+	crowded bool
 }
 
 func newCache[V any](overhead int) *cache[V] {
@@ -24,6 +27,9 @@ func newCache[V any](overhead int) *cache[V] {
 func (c *cache[V]) get(key string) (row V, found bool) {
 	if c == nil {
 		return row, false
+	}
+	if !c.crowded {
+		return c.rows.Peek(key)
 	}
 	return c.rows.Get(key)
 }
@@ -43,4 +49,5 @@ func (c *cache[V]) trim(limit int) {
 		key, _, _ := c.rows.RemoveOldest()
 		c.bytes -= c.overhead + len(key)
 	}
+	c.crowded = c.bytes > limit-limit/8
 }

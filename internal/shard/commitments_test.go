@@ -15,7 +15,7 @@ import (
 )
 
 func (r *rig) report(ending tesselv1.CommitmentState) *pb.Command {
-	return st.Report(job, "c", r.commitment(job, "c").Release, ending)
+	return st.Report(job, "c", r.commitment("c").Release, ending)
 }
 
 // Each of these leaves commitment "c" of job in one situation.
@@ -23,7 +23,7 @@ func (r *rig) report(ending tesselv1.CommitmentState) *pb.Command {
 func waiting(r *rig)  { r.ok(r.begin(job, runA, plain("c"))) }
 func released(r *rig) { waiting(r); r.ok(r.change(job, st.Release("c"))) }
 func claiming(r *rig) { r.ok(r.begin(job, runA, keyed("c", "k"))) }
-func moved(r *rig)    { released(r); r.ok(r.handOver(job, "")); r.ok(r.begin(job, runB)) }
+func moved(r *rig)    { released(r); r.ok(r.handOver("")); r.ok(r.begin(job, runB)) }
 func orphaned(r *rig) { moved(r); r.ok(st.Fence(runA, false)) }
 func doubted(r *rig)  { orphaned(r); r.ok(r.take(job, st.Doubt("c"))) }
 func retaken(r *rig)  { released(r); r.ok(takeover(1, "")); r.ok(r.begin(job, runA)) }
@@ -171,7 +171,7 @@ func TestAnOrphanShowsAsInDoubtAtOnce(t *testing.T) {
 	r := newRig(t)
 	orphaned(r)
 	listed := r.Query(st.Commitments(&tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{inDoubt}})).GetCommitments()
-	for _, c := range []*tesselv1.Commitment{r.commitment(job, "c"), listed.Commitments[0], r.Query(st.Describe(job)).GetDescription().Owes[0]} {
+	for _, c := range []*tesselv1.Commitment{r.commitment("c"), listed.Commitments[0], r.Query(st.Describe(job)).GetDescription().Owes[0]} {
 		require.Equal(t, inDoubt, c.State)
 		require.Equal(t, "silent", c.Doubt)
 	}
@@ -183,7 +183,7 @@ func TestAnUnstartedReportCountsOnlyBeforeItsRunEnds(t *testing.T) {
 	told(moved, open)(r)
 	handBack := r.take(job, st.HandBack("c"))
 	r.ok(st.Fence(runA, false))
-	require.Equal(t, open, r.commitment(job, "c").State)
+	require.Equal(t, open, r.commitment("c").State)
 	r.ok(handBack)
 
 	r = newRig(t)
@@ -197,7 +197,7 @@ func TestARebootPutsTheEarlierRunsReleasesInDoubt(t *testing.T) {
 	r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c"), plain("d"), st.Release("d")))
 	r.refused(refusal.WrongState, r.begin(job, secondBoot, st.HandBack("c")))
 	require.Nil(t, r.ok(r.begin(job, secondBoot, st.Doubt("c"))), "the earlier run is known to have stopped")
-	require.Equal(t, inDoubt, r.commitment(job, "d").State)
+	require.Equal(t, inDoubt, r.commitment("d").State)
 	r.ok(r.change(job, st.Doubt("d")))
 	r.ok(r.take(job))
 	r.expect(pb.Verdict_RUN_ENDED, confirm(firstBoot, ""))

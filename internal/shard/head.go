@@ -73,7 +73,7 @@ func (m *Machine) save(h *head) {
 // stir tells the caller of Apply that a subject needs its holder, or a new one.
 func (m *Machine) stir(subject string) {
 	if stirred := m.applied.Stirred; len(stirred) == 0 || stirred[len(stirred)-1] != subject {
-		m.applied.Stirred = append(stirred, subject)
+		m.applied.Stirred = append(m.applied.Stirred, subject)
 	}
 }
 

@@ -56,7 +56,7 @@ func TestWhatASubjectMayHaveWaiting(t *testing.T) {
 				r.ok(more(min(c.items-added, 1<<20/(c.bytes+20))))
 			}
 			r.refused(refusal.Overloaded, more(1))
-			r.ok(r.handOver(job, ""))
+			r.ok(r.handOver(""))
 			r.ok(r.begin(job, firstBoot))
 			require.Equal(t, c.unknowable, r.do(more(1)) == nil)
 		})
@@ -103,7 +103,7 @@ func TestMalformedCommands(t *testing.T) {
 			step(&entry{Time: &timestamppb.Timestamp{Nanos: -1}}),
 			step(&entry{Messages: []*tesselv1.Message{{To: "nobody"}}}),
 			step(&entry{Timers: []*tesselv1.Timer{{Due: &timestamppb.Timestamp{Seconds: 1 << 62}}}}),
-			r.handOver(job, "no such/host"),
+			r.handOver("no such/host"),
 			r.change(job, &st.Change{Id: "c"}), r.change(job, plain("")), r.change(job, keyed("d", "a\x00b")),
 			r.change(job, st.Settle("c", inDoubt, byReport)), r.change(job, st.Settle("c", fulfilled, unstarted)),
 			st.Post(job, nil), st.Queue(job, nil, nil), st.Rule(job, "c", open),

@@ -24,8 +24,8 @@ func (r *rig) handle(subject string, id *tesselv1.RequestID, data string, takes 
 	return r.step(subject, &entry{Request: handled, Takes: takes})
 }
 
-func (r *rig) outcome(subject string, id *tesselv1.RequestID) *pb.Outcome {
-	q := &tesselv1.GetOutcomeRequest{Subject: subject, RequestId: id.Name, Sequence: id.Sequence}
+func (r *rig) outcome(id *tesselv1.RequestID) *pb.Outcome {
+	q := &tesselv1.GetOutcomeRequest{Subject: job, RequestId: id.Name, Sequence: id.Sequence}
 	return r.Query(&pb.Query{Query: &pb.Query_Outcome{Outcome: q}}).GetOutcome()
 }
 
@@ -42,14 +42,14 @@ func bothKinds(t *testing.T, test func(*rig, *tesselv1.RequestID)) {
 
 func TestARetryGetsTheFirstResult(t *testing.T) {
 	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
-		require.Nil(r, r.outcome(job, id).Receipt)
+		require.Nil(r, r.outcome(id).Receipt)
 		r.ok(r.handle(job, id, "x", 0))
 		r.ok(st.Fence(runA, false))
 		r.ok(r.begin(job, runB))
 		for _, receipt := range []*tesselv1.Receipt{
 			r.expect(pb.Verdict_DUPLICATE, r.handle(job, id, "x", 0)).Receipt,
 			r.idle(st.Queue(job, id, []byte("x"))).Receipt,
-			r.outcome(job, id).Receipt,
+			r.outcome(id).Receipt,
 		} {
 			require.Equal(r, (&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 2, Epoch: 1, Data: []byte("reply")}).String(), receipt.String())
 		}
@@ -66,7 +66,7 @@ func TestAnIDIsRememberedForADayAndThenDropped(t *testing.T) {
 		r.ok(r.handle(job, id, "x", 0))
 		r.clock, r.wall = 2*day-1, 1<<50
 		r.expect(pb.Verdict_DUPLICATE, r.handle(job, id, "x", 0))
-		require.NotNil(r, r.outcome(job, id).Receipt)
+		require.NotNil(r, r.outcome(id).Receipt)
 		r.clock++
 		r.tick()
 		require.Len(r, r.tables.rows, rows)
@@ -94,10 +94,10 @@ func TestAQueuedRequestRunsOnlyByLeavingTheInbox(t *testing.T) {
 func TestATractorIsNotRefusedForAnIDThatItCouldNotKnow(t *testing.T) {
 	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
 		r.ok(r.handle(job, id, "x", 0))
-		r.ok(r.handOver(job, "tractor"))
+		r.ok(r.handOver("tractor"))
 		r.ok(r.begin(job, firstBoot))
 		r.ok(r.handle(job, id, "x", 0))
-		require.EqualValues(r, 2, r.outcome(job, id).Receipt.Position)
+		require.EqualValues(r, 2, r.outcome(id).Receipt.Position)
 	})
 }
 
@@ -113,7 +113,7 @@ func TestALaneBelongsToTheShardAndAChosenIDToItsSubject(t *testing.T) {
 	r.ok(r.handle(other, id(3), "x", 0))
 	require.EqualValues(t, refusal.Superseded, r.expect(pb.Verdict_DUPLICATE, r.handle(job, id(2), "x", 0)).Receipt.Refusal.Code)
 	r.refused(refusal.Superseded, st.Queue(job, id(2), nil))
-	require.True(t, r.outcome(job, id(1)).Superseded)
+	require.True(t, r.outcome(id(1)).Superseded)
 }
 
 func TestAQueuedRequestOutlivesItsLane(t *testing.T) {
@@ -121,9 +121,9 @@ func TestAQueuedRequestOutlivesItsLane(t *testing.T) {
 	r.ok(r.begin(job, runA))
 	r.ok(st.Queue(job, id(1), []byte("x")))
 	r.ok(r.handle(job, id(2), "x", 0))
-	require.Equal(t, tesselv1.Status_QUEUED, r.outcome(job, id(1)).Receipt.Status)
+	require.Equal(t, tesselv1.Status_QUEUED, r.outcome(id(1)).Receipt.Status)
 	r.ok(r.handle(job, id(1), "x", 1))
-	require.EqualValues(t, 3, r.outcome(job, id(1)).Receipt.Position)
+	require.EqualValues(t, 3, r.outcome(id(1)).Receipt.Position)
 	r.expect(pb.Verdict_DUPLICATE, r.handle(job, id(2), "x", 0))
 }
 

@@ -153,8 +153,8 @@ func (r *rig) image(subject string) *pb.Image { return r.Query(st.Load(subject))
 
 func (r *rig) inbox(subject string) []*tesselv1.InboxItem { return r.image(subject).Inbox.Items }
 
-func (r *rig) commitment(subject, id string) *tesselv1.Commitment {
-	return r.Query(&pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: subject, Id: id}}}).GetCommitment()
+func (r *rig) commitment(id string) *tesselv1.Commitment {
+	return r.Query(&pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: job, Id: id}}}).GetCommitment()
 }
 
 // step puts an entry at the head, by the holder unless it names a run or an epoch.
@@ -191,8 +191,8 @@ func (r *rig) take(subject string, list ...*st.Change) *pb.Command {
 	return r.step(subject, &entry{Takes: r.inbox(subject)[0].Sequence, Commitments: list})
 }
 
-func (r *rig) handOver(subject, to string) *pb.Command {
-	return r.step(subject, &entry{HandOver: &tesselv1.HandOver{To: to}})
+func (r *rig) handOver(to string) *pb.Command {
+	return r.step(job, &entry{HandOver: &tesselv1.HandOver{To: to}})
 }
 
 func (r *rig) fronts() []*pb.Parcels {

@@ -84,5 +84,5 @@ func TestAMissedDeadlineIsOneFlagAndOneMessage(t *testing.T) {
 	require.Equal(t, "missed", r.inbox(job)[0].GetOverdue())
 	r.ok(r.take(job, st.Overdue("missed")))
 	r.refused(refusal.WrongState, r.change(job, st.Overdue("missed")))
-	require.Equal(t, open, r.commitment(job, "missed").State)
+	require.Equal(t, open, r.commitment("missed").State)
 }
