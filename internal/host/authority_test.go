@@ -163,3 +163,40 @@ func TestCloseAnswersEverythingAndHandsNothingOver(t *testing.T) {
 		require.Equal(t, "a", s.describe(box).Holder.Name)
 	})
 }
+
+func TestARequestFromBeforeAFenceBeginsNoEpochAfterIt(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(other, script{})
+		a.queries.shut()
+		early := a.begin(script{}.to(box))
+		synctest.Wait()
+		s.fence(a, false)
+		require.Equal(t, tesselv1.Status_UNKNOWN, a.send(script{}.to(other)).Status)
+		a.queries.open()
+		requireCode(t, refusal.Moving, early.wait(t))
+		require.Empty(t, s.journal(box))
+	})
+}
+
+func TestAReleaseGivenUpBeforeItsRunEndsIsStillCarriedOut(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		s.crane.busy.shut()
+		s.crane.ends(kind.NotSent)
+		id := a.owe()
+		synctest.Wait()
+		b := s.start("b")
+		require.NoError(t, a.HandOver(t.Context(), box, "", "drain"))
+		synctest.Wait()
+		b.commands.shut()
+		s.crane.busy.open()
+		synctest.Wait()
+		s.fence(a, true)
+		s.crane.ends(kind.Done)
+		b.commands.open()
+		pass(time.Second)
+		require.Empty(t, requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1).Doubt)
+		require.Equal(t, []string{"FULFILLED"}, s.notes(box))
+	})
+}

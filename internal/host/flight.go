@@ -65,12 +65,10 @@ func (a *incarnation) paused() bool {
 func (a *incarnation) start(cause any) *flight {
 	f := &flight{cause: cause}
 	a.draft.Start(&f.Step, a.view, a, a.table.host.clock.Now())
-	if refused, found := a.refusals[cause]; found {
-		var veto *tesselv1.Refusal
-		if _, isRequest := cause.(*request); !refused.why.Retryable() && (isRequest || refused.count > 1) {
-			veto = refused.why
+	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
+		if _, isRequest := cause.(*request); isRequest || refused.count > 1 {
+			a.draft.Veto(refused.why)
 		}
-		a.draft.Refused(veto)
 	}
 	return f
 }

@@ -49,9 +49,8 @@ type Draft struct {
 	host Host
 	step *Step
 	now  time.Time
+	veto *tesselv1.Refusal
 
-	refused bool
-	veto    *tesselv1.Refusal
 	// bytes is an upper bound on the entry's size.
 	bytes int
 	// postponed says why the step cannot be taken now.
@@ -78,9 +77,9 @@ func (d *Draft) Start(step *Step, view *View, host Host, now time.Time) {
 	}
 }
 
-// Refused says that the shard has refused a step for the coming input. With a
-// veto, no handler runs and the veto stands as its refusal.
-func (d *Draft) Refused(veto *tesselv1.Refusal) { d.refused, d.veto = true, veto }
+// Veto runs no handler in this step, and stands as their refusal. It is the way
+// past an input whose step the shard refuses.
+func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }

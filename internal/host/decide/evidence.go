@@ -23,8 +23,8 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 			d.doubt(c.Id, outcome.Unknown)
 		}
 	case *tesselv1.Report_Unstarted:
-		// If the shard refused the hand-back, it knows that the run ended.
-		if Released(c) && !d.host.RunEnding(c.Release.Run) && !d.refused {
+		// A report that came after its run ended is behind the notice, so it finds the commitment in doubt.
+		if Released(c) {
 			d.HandBack(c.Id)
 		} else {
 			d.Evidence(c, unstarted(d.host.Self().Name, "its run ended without starting it"))
