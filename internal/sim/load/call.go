@@ -18,21 +18,25 @@ const (
 	slowPoll  = 500 * time.Millisecond
 )
 
-// call is one caller's request, from its first attempt to its end. The client
-// makes most retries itself; a call makes the ones that the client leaves to it.
+// call is one caller's request, from its first attempt to its end. Within each
+// try of scenario.RetryAfter, the client fails over and retries by itself.
 type call struct {
 	*callers
-	request  *tesselv1.SendRequest
-	repeat   bool
-	deadline time.Time
+	request *tesselv1.SendRequest
+	repeat  bool
+	// retryAt ends this try, and giveUpAt the last.
+	retryAt, giveUpAt time.Time
 }
 
 func (k *call) start() {
-	k.deadline = time.Now().Add(scenario.GiveUpAfter)
+	k.giveUpAt = time.Now().Add(scenario.GiveUpAfter)
 	k.try()
 }
 
-func (k *call) try() { k.client.SendAsync(k.request, k.deadline, k.answered) }
+func (k *call) try() {
+	k.retryAt = time.Now().Add(scenario.RetryAfter)
+	k.client.SendAsync(k.request, k.retryAt, k.answered)
+}
 
 func (k *call) after(delay time.Duration, next func()) {
 	k.group.Go(func(ctx context.Context) {
@@ -56,12 +60,12 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 		if !observed { // No server could be reached.
 			k.part.Write(&record.Answer{Step: step, At: now, Status: record.Failed})
 		}
-		if stopped || time.Until(k.deadline) <= backOff {
+		if stopped || time.Now().After(k.giveUpAt) {
 			k.end(&record.Answer{Step: step, At: now, Status: record.GaveUp})
 			return
 		}
 		k.request = client.Again(k.request, receipt)
-		k.after(backOff, k.try)
+		k.after(min(backOff, time.Until(k.retryAt)), k.try)
 	}
 }
 

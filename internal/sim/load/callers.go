@@ -21,7 +21,8 @@ const (
 	maxInFlight = 4 << 20
 	// One step in queueEvery has an id that its caller chose, and may wait in the inbox.
 	queueEvery = 10
-	backOff    = 100 * time.Millisecond
+	// backOff follows a refusal that the client does not retry, such as offline.
+	backOff = 100 * time.Millisecond
 )
 
 // callers sends one site's steps in an open loop: each when it is due,

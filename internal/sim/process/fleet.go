@@ -27,7 +27,7 @@ import (
 // call Serve when it is given ChildCommand.
 func NewFleet(job *runner.Job, disks, logs string) (runner.Fleet, error) {
 	plan := job.Plan
-	addresses, err := freeAddresses(2*plan.Servers + 1)
+	addresses, err := FreeAddresses(2*plan.Servers + 1)
 	if err := errors.Join(err, os.MkdirAll(disks, 0o700), os.MkdirAll(logs, 0o700)); err != nil {
 		return runner.Fleet{}, err
 	}
@@ -81,10 +81,10 @@ func (n *network) SetCuts(links []timeline.Link) error {
 	return err
 }
 
-// freeAddresses finds ports on a loopback address of this run's own. Other
+// FreeAddresses finds ports on a loopback address of this run's own. Other
 // runs and outgoing connections use other addresses, so none of them takes a
 // port while its server is down.
-func freeAddresses(count int) (addresses []string, err error) {
+func FreeAddresses(count int) (addresses []string, err error) {
 	host := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254))
 	for range count {
 		listener, err := env.Real().Net.Listen(host)

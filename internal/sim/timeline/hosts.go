@@ -129,8 +129,10 @@ func (t *Timeline) correctClocks(hosts [][]audit.Tenure) {
 		}
 	}
 	for _, tenures := range hosts {
+		earliest := t.made
 		for i, tenure := range tenures {
-			tenures[i].From = trueTime(jumps[tenure.Writer], tenure.From)
+			earliest = trueTime(jumps[tenure.Writer], tenure.From, earliest)
+			tenures[i].From = earliest
 		}
 	}
 }
@@ -150,12 +152,12 @@ func skewAt(jumps []jump, at record.Time) (skew time.Duration) {
 	return skew
 }
 
-// trueTime finds the earliest time at which a clock showed this reading.
-func trueTime(jumps []jump, shown record.Time) record.Time {
+// trueTime finds the first time, from earliest on, at which a clock showed this reading.
+func trueTime(jumps []jump, shown, earliest record.Time) record.Time {
 	var fitting []record.Time
 	for _, j := range jumps {
 		for _, skew := range []time.Duration{0, skewAt(jumps, j.from), skewAt(jumps, j.to)} {
-			if at := shown.Add(-skew); skewAt(jumps, at) == skew {
+			if at := shown.Add(-skew); at >= earliest && skewAt(jumps, at) == skew {
 				fitting = append(fitting, at)
 			}
 		}

@@ -36,6 +36,8 @@ type Timeline struct {
 	operators []*reach.Operator
 	drains    []drain
 	strikes   []strike
+	// made is before any entry was written.
+	made record.Time
 
 	mu      sync.Mutex
 	drained []record.Drained
@@ -52,7 +54,7 @@ type strike struct {
 func New(cfg Config) (*Timeline, error) {
 	plan := cfg.Cluster.Plan
 	t := &Timeline{
-		Config: cfg, plan: plan, cutter: &cutter{network: cfg.Network, cuts: map[Link]int{}},
+		Config: cfg, plan: plan, made: cfg.Cluster.Now(), cutter: &cutter{network: cfg.Network, cuts: map[Link]int{}},
 		drains: make([]drain, plan.Servers), strikes: make([]strike, len(plan.Hits)), fenced: map[string]*tally{},
 	}
 	for _, server := range cfg.Servers {
