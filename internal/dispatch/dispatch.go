@@ -62,7 +62,7 @@ type Dispatcher struct {
 // New starts a dispatcher.
 func New(cfg Config) *Dispatcher {
 	d := &Dispatcher{Config: cfg, tasks: wait.NewGroup(), parked: wait.NewBell()}
-	for shard := range cfg.Roster.View().Leaders {
+	for shard := range cfg.Roster.View().Shards() {
 		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), tag: rand.Uint64() >> 1, open: map[uint64]*journey{}})
 	}
 	cfg.Mesh.Handle(roster.ForwardChannel, d.forwarded)

@@ -1,12 +1,9 @@
 package dispatch
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -41,31 +38,12 @@ func (d *Dispatcher) place(id string) (host string, _ *tesselv1.Refusal) {
 		d.Leader.Submit(shard, pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}}), func(*pb.Result) {})
 		return "", refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}
-	if host = choose(view, d.Roster.Name(), id, parsed.Kind); host == "" {
+	// Running on the leader saves each step a hop.
+	if own := view.Heard[d.Roster.Name()]; own.Runs(parsed.Kind) && !own.Draining {
+		return d.Roster.Name(), nil
+	}
+	if host = view.Choose(id, parsed.Kind, ""); host == "" {
 		return "", refusal.New(refusal.NoHost, "no running host has the kind %q", parsed.Kind)
 	}
 	return host, nil
-}
-
-// choose picks the host for a vacant subject: the leader if it can, which saves
-// a hop. Otherwise it ranks the hosts by a hash, so that concurrent requests
-// agree. A draining host is the last resort.
-func choose(view *roster.View, leader, id, kind string) (host string) {
-	if own := view.Heard[leader]; own.Runs(kind) && !own.Draining {
-		return leader
-	}
-	var best uint64
-	for name, member := range view.Heard {
-		if !member.Runs(kind) {
-			continue
-		}
-		rank := xxhash.Sum64String(name+"\x00"+id) >> 1
-		if !member.Draining {
-			rank |= 1 << 63
-		}
-		if host == "" || rank > best {
-			host, best = name, rank
-		}
-	}
-	return host
 }

@@ -1,13 +1,16 @@
 package folder
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 )
 
 // Read returns a small file's content.
@@ -66,4 +69,37 @@ func fileID(info fs.FileInfo) string {
 		return fmt.Sprintf("%d:%d", stat.Dev, stat.Ino)
 	}
 	return ""
+}
+
+// ErrDamaged says that a file fails its checksum.
+var ErrDamaged = errors.New("damaged")
+
+// Save replaces a file with a checksummed message, atomically and durably.
+func (f *Folder) Save(name string, m proto.Message) error {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return f.Write(name, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+}
+
+// Load reads what Save wrote.
+func (f *Folder) Load(name string, m proto.Message) error {
+	data, err := f.Read(name)
+	if err != nil {
+		return err
+	}
+	end := len(data) - 8
+	if end < 0 || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
+		return fmt.Errorf("%s: %w", f.Path(name), ErrDamaged)
+	}
+	return proto.Unmarshal(data[:end], m)
+}
+
+// Remove deletes a file, if it exists.
+func (f *Folder) Remove(name string) error {
+	if err := f.fs.Remove(f.Path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/placement"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -18,8 +18,6 @@ const (
 	DefaultShards = 24
 	// MaxShards bounds Config.Shards.
 	MaxShards = 1024
-	// copies is how many replicas each shard has.
-	copies = 3
 )
 
 // Member is a server, as its peers reach it.
@@ -28,24 +26,26 @@ type Member struct{ Name, Address string }
 // Config describes one process.
 type Config struct {
 	Cluster, Site, Name string
-	// Servers are the site's founders, in the same order on every process.
+	// Servers are the site's founders, the same for every process and for good.
+	// A server that is not among them joins the site when it starts.
 	Servers []Member
+	// Contacts are later servers to find the site through, in case no founder is left.
+	Contacts []Member
+	// Rack keeps a shard's replicas apart from each other, if it is set.
+	Rack string
 	// Shards is fixed for the life of the site. Zero means DefaultShards.
 	Shards int
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
-	DataDir                             string
-	PeerListen, APIListen, APIAdvertise string
-	Kinds                               []kind.Hosted
-	Env                                 env.Env
-	Log                                 *slog.Logger
+	DataDir               string
+	PeerListen, APIListen string
+	// The advertised addresses default to those listed or listened on.
+	PeerAdvertise, APIAdvertise string
+	Kinds                       []kind.Hosted
+	Env                         env.Env
+	Log                         *slog.Logger
 }
 
 func (c *Config) isServer() bool { return c.DataDir != "" }
-
-// id returns a founder's Raft id, or zero for any other name.
-func (c *Config) id(name string) consensus.NodeID {
-	return consensus.NodeID(slices.IndexFunc(c.Servers, func(m Member) bool { return m.Name == name }) + 1)
-}
 
 func (c *Config) check() error {
 	if err := errors.Join(subject.CheckLabel("site", c.Site), subject.CheckLabel("name", c.Name)); err != nil {
@@ -54,37 +54,37 @@ func (c *Config) check() error {
 	if c.Shards < 1 || c.Shards > MaxShards {
 		return fmt.Errorf("a site has 1 to %d shards, not %d", MaxShards, c.Shards)
 	}
-	if len(c.Servers) < copies {
-		return fmt.Errorf("a site needs at least %d servers, and %d are listed", copies, len(c.Servers))
+	founders := c.founders()
+	if len(founders) < placement.Copies {
+		return fmt.Errorf("a site needs at least %d servers, and %d are listed", placement.Copies, len(founders))
 	}
-	for i, server := range c.Servers {
-		if c.id(server.Name) != consensus.NodeID(i+1) {
-			return fmt.Errorf("the server %q is listed twice", server.Name)
-		}
+	if len(slices.Compact(slices.Clone(founders))) != len(founders) {
+		return fmt.Errorf("a server is listed twice among %v", founders)
 	}
-	switch listed := c.id(c.Name) != 0; {
-	case c.isServer() && !listed:
-		return fmt.Errorf("%q is not among the site's servers", c.Name)
-	case !c.isServer() && listed:
+	if _, listed := c.addresses()[c.Name]; listed && !c.isServer() {
 		return fmt.Errorf("a worker cannot take the name of the server %q", c.Name)
 	}
 	return nil
 }
 
-// founders returns a shard's first replicas, the preferred leader first.
-func (c *Config) founders(shard int) []consensus.NodeID {
-	ids := make([]consensus.NodeID, copies)
-	for i := range ids {
-		ids[i] = consensus.NodeID((shard+i)%len(c.Servers) + 1)
+func (c *Config) founders() []string {
+	var names []string
+	for _, server := range c.Servers {
+		names = append(names, server.Name)
 	}
-	return ids
+	slices.Sort(names)
+	return names
+}
+
+func (c *Config) addresses() map[string]string {
+	addresses := map[string]string{}
+	for _, server := range slices.Concat(c.Servers, c.Contacts) {
+		addresses[server.Name] = server.Address
+	}
+	return addresses
 }
 
 // layout sums up the settings on which all of a site's processes and disks must agree.
 func (c *Config) layout() string {
-	names := make([]string, len(c.Servers))
-	for i, server := range c.Servers {
-		names[i] = server.Name
-	}
-	return fmt.Sprintf("%d shards, founded by %s", c.Shards, strings.Join(names, ", "))
+	return fmt.Sprintf("%d shards, founded by %s", c.Shards, strings.Join(c.founders(), ", "))
 }

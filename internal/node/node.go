@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,12 +16,15 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/dispatch"
+	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/route"
+	"github.com/tessel-freight/tessel/internal/sitemap"
+	"github.com/tessel-freight/tessel/internal/upkeep"
 )
 
 // lease is how long after asking its shard a server or worker may start an
@@ -34,7 +38,9 @@ type Node struct {
 
 	mesh       *mesh.Mesh
 	roster     *roster.Roster
-	replicas   *replica.Set
+	maps       *sitemap.Keeper
+	groups     *groups
+	upkeep     *upkeep.Keeper
 	router     *route.Router
 	host       *host.Host
 	dispatcher *dispatch.Dispatcher
@@ -72,6 +78,10 @@ func Start(cfg Config) (*Node, error) {
 // Failed delivers the error after which the process cannot go on, such as a lost disk.
 func (n *Node) Failed() <-chan error { return n.failed }
 
+// Leave hands the process's subjects and shards to others, so that a Close
+// afterwards disturbs nothing. It gives up when ctx ends.
+func (n *Node) Leave(ctx context.Context) error { return n.upkeep.Leave(ctx) }
+
 // Close stops the process's parts at once. To the rest of the site it is a crash.
 func (n *Node) Close() error { return n.close() }
 
@@ -92,13 +102,25 @@ func (n *Node) onStop(stop func()) {
 }
 
 func (n *Node) startWorker() error {
-	n.assemble(nil, &pb.Presence{Class: tesselv1.HostClass_WORKER})
-	n.mesh.Start()
+	if err := n.assemble(nil, nil, &pb.Presence{Class: tesselv1.HostClass_WORKER}); err != nil {
+		return err
+	}
+	n.run(nil)
 	return nil
 }
 
+// run sets the assembled parts going.
+func (n *Node) run(replicas upkeep.Replicas) {
+	n.upkeep = upkeep.Start(upkeep.Config{
+		Maps: n.maps, Roster: n.roster, Replicas: replicas, Host: n.host, Shards: n.router,
+		Clock: n.cfg.Env.Clock, Log: n.cfg.Log, Fatal: n.fail,
+	})
+	n.onStop(n.upkeep.Close)
+	n.mesh.Start()
+}
+
 // assemble makes the parts that servers and workers share.
-func (n *Node) assemble(peers net.Listener, presence *pb.Presence) {
+func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Presence) (err error) {
 	cfg := &n.cfg
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
@@ -108,22 +130,28 @@ func (n *Node) assemble(peers net.Listener, presence *pb.Presence) {
 		Name:    cfg.Name, Boot: n.boot, Listener: peers, Env: cfg.Env, Log: cfg.Log,
 	})
 	n.onClose(n.mesh.Close)
-	addresses := map[string]string{}
-	for _, server := range cfg.Servers {
-		addresses[server.Name] = server.Address
+	n.roster = roster.New(roster.Config{
+		Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
+	})
+	n.maps, err = sitemap.Start(sitemap.Config{
+		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
+		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.fail,
+	})
+	if err != nil {
+		return err
 	}
-	n.mesh.SetPeers(addresses)
-	n.roster = roster.New(roster.Config{Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Mesh: n.mesh})
-	n.replicas = replica.NewSet(cfg.Shards)
-	n.router = route.New(n.mesh, n.roster, n.replicas)
+	n.onStop(n.maps.Close)
+	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
+	n.router = route.New(n.mesh, n.roster, n.groups)
 	n.host = host.New(host.Config{
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.replicas, Shards: n.router, Clock: cfg.Env.Clock,
+		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Shards: n.router, Clock: cfg.Env.Clock,
 	})
 	n.onStop(n.router.Close)
 	n.onStop(n.host.Close)
 	n.onStop(n.dispatcher.Close)
+	return nil
 }

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/dispatch"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/replica"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/store"
@@ -41,13 +38,17 @@ func (n *Node) startServer() error {
 	if err != nil {
 		return err
 	}
-	n.assemble(peers, &pb.Presence{
-		Class: tesselv1.HostClass_SERVER, ApiAddress: cmp.Or(cfg.APIAdvertise, api.Addr().String()), StoppedBoots: data.StoppedBoots,
+	err = n.assemble(peers, data, &pb.Presence{
+		Class: tesselv1.HostClass_SERVER, Rack: cfg.Rack, StoppedBoots: data.StoppedBoots,
+		ApiAddress:  cmp.Or(cfg.APIAdvertise, api.Addr().String()),
+		PeerAddress: cmp.Or(cfg.PeerAdvertise, cfg.addresses()[cfg.Name], peers.Addr().String()),
 	})
-	if err := n.startReplicas(data.Path("log"), state); err != nil {
+	if err != nil {
 		return err
 	}
-	n.mesh.Start()
+	n.groups.attach(data, state)
+	n.onClose(n.groups.close)
+	n.run(n.groups)
 	door, err := gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: backend{n.dispatcher, n.router, n.roster}, Listener: api, Env: cfg.Env, Log: cfg.Log,
 	})
@@ -71,30 +72,6 @@ func (n *Node) listen(purpose, address string) (net.Listener, error) {
 		return nil
 	})
 	return listener, nil
-}
-
-func (n *Node) startReplicas(logDir string, state *store.Store) error {
-	cfg := &n.cfg
-	self, transport := cfg.id(cfg.Name), raftTransport{n.mesh, cfg}
-	engine, err := consensus.Open(consensus.Config{ID: self, FS: cfg.Env.FS, Dir: logDir, Transport: transport, Log: cfg.Log, Fatal: n.fail})
-	if err != nil {
-		return err
-	}
-	n.onClose(engine.Close)
-	n.onStop(n.replicas.Close)
-	transport.deliverTo(engine)
-	shared := &replica.Config{
-		Self: self, Engine: engine, Store: state, Roster: n.roster, Clock: cfg.Env.Clock, Log: cfg.Log,
-		Wake: n.dispatcher.Wake, Deliver: n.deliver,
-	}
-	for shard := range cfg.Shards {
-		if founders := cfg.founders(shard); slices.Contains(founders, self) {
-			if err := n.replicas.Add(shared, uint32(shard), founders); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-		}
-	}
-	return nil
 }
 
 // deliver takes parcels to the shard of their receiver or key. Those for

@@ -173,6 +173,7 @@ type Command struct {
 	//	*Command_Takeover
 	//	*Command_Deliver
 	//	*Command_Delivered
+	//	*Command_ServerState
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -287,6 +288,15 @@ func (x *Command) GetDelivered() *Delivered {
 	return nil
 }
 
+func (x *Command) GetServerState() *SetServerState {
+	if x != nil {
+		if x, ok := x.Command.(*Command_ServerState); ok {
+			return x.ServerState
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -325,6 +335,11 @@ type Command_Delivered struct {
 	Delivered *Delivered `protobuf:"bytes,8,opt,name=delivered,proto3,oneof"`
 }
 
+type Command_ServerState struct {
+	// For the control group, which is addressed as the shard after the last.
+	ServerState *SetServerState `protobuf:"bytes,9,opt,name=server_state,json=serverState,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -340,6 +355,8 @@ func (*Command_Takeover) isCommand_Command() {}
 func (*Command_Deliver) isCommand_Command() {}
 
 func (*Command_Delivered) isCommand_Command() {}
+
+func (*Command_ServerState) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -1050,7 +1067,9 @@ type Result struct {
 	// For Parcels: what to tell the shard that sent them.
 	Delivered *Delivered `protobuf:"bytes,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// For a step that begins an epoch: how long it must start no outside action.
-	QuietMs       uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	// From the control group: the version of the site map that shows the change.
+	MapVersion    uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,17 +1153,24 @@ func (x *Result) GetQuietMs() uint64 {
 	return 0
 }
 
+func (x *Result) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"x\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"x\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1a\n" +
-	"\bcommands\x18\x04 \x03(\fR\bcommands\"\xb4\x03\n" +
+	"\bcommands\x18\x04 \x03(\fR\bcommands\"\xf9\x03\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1153,7 +1179,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\v2\x15.tessel.cluster.FenceH\x00R\x05fence\x126\n" +
 	"\btakeover\x18\x06 \x01(\v2\x18.tessel.cluster.TakeoverH\x00R\btakeover\x123\n" +
 	"\adeliver\x18\a \x01(\v2\x17.tessel.cluster.ParcelsH\x00R\adeliver\x129\n" +
-	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdeliveredB\t\n" +
+	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x12C\n" +
+	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverStateB\t\n" +
 	"\acommand\"[\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -1198,7 +1225,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\x99\x02\n" +
+	"\vdestination\"\xba\x02\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1206,7 +1233,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12,\n" +
 	"\areceipt\x18\x05 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x127\n" +
 	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x12\x19\n" +
-	"\bquiet_ms\x18\a \x01(\x04R\aquietMs*`\n" +
+	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x1f\n" +
+	"\vmap_version\x18\b \x01(\x04R\n" +
+	"mapVersion*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -1244,12 +1273,13 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Parcel)(nil),              // 10: tessel.cluster.Parcel
 	(*Delivered)(nil),           // 11: tessel.cluster.Delivered
 	(*Result)(nil),              // 12: tessel.cluster.Result
-	(*tesselv1.Snapshot)(nil),   // 13: tessel.v1.Snapshot
-	(*tesselv1.InboxItem)(nil),  // 14: tessel.v1.InboxItem
-	(*tesselv1.Message)(nil),    // 15: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 16: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 17: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 18: tessel.v1.Receipt
+	(*SetServerState)(nil),      // 13: tessel.cluster.SetServerState
+	(*tesselv1.Snapshot)(nil),   // 14: tessel.v1.Snapshot
+	(*tesselv1.InboxItem)(nil),  // 15: tessel.v1.InboxItem
+	(*tesselv1.Message)(nil),    // 16: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil), // 17: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),    // 18: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),    // 19: tessel.v1.Receipt
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
@@ -1260,20 +1290,21 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	8,  // 5: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
 	9,  // 6: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
 	11, // 7: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	13, // 8: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	14, // 9: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	10, // 10: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	15, // 11: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	16, // 12: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 13: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	17, // 14: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	18, // 15: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	11, // 16: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 8: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	14, // 9: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	15, // 10: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	10, // 11: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	16, // 12: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	17, // 13: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 14: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	18, // 15: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	19, // 16: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	11, // 17: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1281,6 +1312,7 @@ func file_tessel_cluster_command_proto_init() {
 	if File_tessel_cluster_command_proto != nil {
 		return
 	}
+	file_tessel_cluster_site_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Step)(nil),
 		(*Command_Snapshot)(nil),
@@ -1290,6 +1322,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Takeover)(nil),
 		(*Command_Deliver)(nil),
 		(*Command_Delivered)(nil),
+		(*Command_ServerState)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[8].OneofWrappers = []any{
 		(*Parcels_To)(nil),

@@ -37,7 +37,16 @@ type Presence struct {
 	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Earlier lifetimes of this process that have certainly stopped, since it
 	// holds the lock on their data folder.
-	StoppedBoots  []uint64 `protobuf:"fixed64,7,rep,packed,name=stopped_boots,json=stoppedBoots,proto3" json:"stopped_boots,omitempty"`
+	StoppedBoots []uint64 `protobuf:"fixed64,7,rep,packed,name=stopped_boots,json=stoppedBoots,proto3" json:"stopped_boots,omitempty"`
+	PeerAddress  string   `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Rack         string   `protobuf:"bytes,9,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Of the newest site map that it has. Both are 0 until it has one.
+	SiteId     uint64 `protobuf:"fixed64,10,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
+	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// For each group that it leads, or in which it waits.
+	Groups map[uint32]*GroupReport `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How its drain stands, and its counters.
+	Status        *tesselv1.HostStatus `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +126,48 @@ func (x *Presence) GetDraining() bool {
 func (x *Presence) GetStoppedBoots() []uint64 {
 	if x != nil {
 		return x.StoppedBoots
+	}
+	return nil
+}
+
+func (x *Presence) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *Presence) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *Presence) GetSiteId() uint64 {
+	if x != nil {
+		return x.SiteId
+	}
+	return 0
+}
+
+func (x *Presence) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Presence) GetGroups() map[uint32]*GroupReport {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Presence) GetStatus() *tesselv1.HostStatus {
+	if x != nil {
+		return x.Status
 	}
 	return nil
 }
@@ -434,7 +485,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb9\x02\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xef\x04\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -443,11 +494,22 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x14\n" +
 	"\x05hears\x18\x05 \x03(\tR\x05hears\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
-	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x1a8\n" +
+	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x12!\n" +
+	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x12\n" +
+	"\x04rack\x18\t \x01(\tR\x04rack\x12\x17\n" +
+	"\asite_id\x18\n" +
+	" \x01(\x06R\x06siteId\x12\x1f\n" +
+	"\vmap_version\x18\v \x01(\x04R\n" +
+	"mapVersion\x12<\n" +
+	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
+	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
+	"\vGroupsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessel.cluster.GroupReportR\x05value:\x028\x01\"|\n" +
 	"\x03Ask\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12+\n" +
@@ -481,7 +543,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),             // 0: tessel.cluster.Presence
 	(*Ask)(nil),                  // 1: tessel.cluster.Ask
@@ -490,30 +552,36 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Forward)(nil),              // 4: tessel.cluster.Forward
 	(*Return)(nil),               // 5: tessel.cluster.Return
 	nil,                          // 6: tessel.cluster.Presence.LeadsEntry
-	(tesselv1.HostClass)(0),      // 7: tessel.v1.HostClass
-	(*Query)(nil),                // 8: tessel.cluster.Query
-	(*Result)(nil),               // 9: tessel.cluster.Result
-	(*Answer)(nil),               // 10: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 11: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 12: tessel.v1.Receipt
+	nil,                          // 7: tessel.cluster.Presence.GroupsEntry
+	(tesselv1.HostClass)(0),      // 8: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),  // 9: tessel.v1.HostStatus
+	(*Query)(nil),                // 10: tessel.cluster.Query
+	(*Result)(nil),               // 11: tessel.cluster.Result
+	(*Answer)(nil),               // 12: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil), // 13: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),     // 14: tessel.v1.Receipt
+	(*GroupReport)(nil),          // 15: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	7,  // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	8,  // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
 	6,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	2,  // 2: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	8,  // 3: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 4: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	9,  // 5: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
-	10, // 6: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 7: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	11, // 8: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 9: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	12, // 10: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	9,  // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	2,  // 4: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	10, // 5: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 6: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	11, // 7: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	12, // 8: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 9: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	13, // 10: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 11: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	14, // 12: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	15, // 13: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -523,13 +591,14 @@ func file_tessel_cluster_peer_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_query_proto_init()
+	file_tessel_cluster_site_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

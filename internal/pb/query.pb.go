@@ -923,7 +923,9 @@ type Held struct {
 	Subjects []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	More     bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// Unsettled releases to the run, in subjects that it holds or not.
-	Releases      uint32 `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
+	Releases uint32 `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
+	// Those of the subjects that are pinned to the run's host.
+	Pinned        []string `protobuf:"bytes,4,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +979,13 @@ func (x *Held) GetReleases() uint32 {
 		return x.Releases
 	}
 	return 0
+}
+
+func (x *Held) GetPinned() []string {
+	if x != nil {
+		return x.Pinned
+	}
+	return nil
 }
 
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
@@ -1045,11 +1054,12 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"2\n" +
 	"\bListHeld\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"R\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"j\n" +
 	"\x04Held\x12\x1a\n" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1a\n" +
-	"\breleases\x18\x03 \x01(\rR\breleasesB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\breleases\x18\x03 \x01(\rR\breleases\x12\x16\n" +
+	"\x06pinned\x18\x04 \x03(\tR\x06pinnedB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once

@@ -372,7 +372,7 @@ type GroupReport struct {
 	Reached uint64 `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
 	// From the leader: the replicas that are live and up to date.
 	Copies uint32 `protobuf:"varint,2,opt,name=copies,proto3" json:"copies,omitempty"`
-	// From the leader: log entries a second, roughly.
+	// From the leader: commands a second, roughly.
 	Load          uint32   `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
 	WaitingFor    []uint64 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -38,6 +38,7 @@ func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error 
 		if format := batches[i].Format; format != batchFormat {
 			return fmt.Errorf("shard %d, entry %d has format %d; this version reads %d", m.shard, entry.Index, format, batchFormat)
 		}
+		m.commands.Add(uint64(len(batches[i].Commands)))
 	}
 	applied, err := m.state.Apply(batches, store.Mark(through))
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/store"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -25,6 +24,8 @@ type Replica struct {
 	// tenure is nil unless this replica leads and is ready.
 	tenure    atomic.Pointer[tenure]
 	followers followers
+	commands  atomic.Uint64
+	tasks     *wait.Group
 
 	mu          sync.Mutex
 	queue       proposal
@@ -48,11 +49,14 @@ type tenure struct {
 }
 
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
-	return &Replica{Config: cfg, shard: shard, state: state, elected: wait.NewBell(), ready: wait.NewBell()}
+	return &Replica{Config: cfg, shard: shard, state: state, tasks: wait.NewGroup(), elected: wait.NewBell(), ready: wait.NewBell()}
 }
 
-// Status describes the replica's Raft group.
-func (r *Replica) Status() consensus.Status { return r.group.Status() }
+// Raft returns the replica's Raft group.
+func (r *Replica) Raft() *consensus.Group { return r.group }
+
+// Commands counts the commands that the replica has applied since it started.
+func (r *Replica) Commands() uint64 { return r.commands.Load() }
 
 func (r *Replica) run(ctx context.Context) {
 	for {
@@ -76,13 +80,8 @@ func (r *Replica) lead(ctx context.Context, t *tenure) {
 	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.fireTimers, r.wakePending, r.carryParcels} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
-	r.Roster.Announce(func(p *pb.Presence) {
-		if p.Leads == nil {
-			p.Leads = map[uint32]uint64{}
-		}
-		p.Leads[r.shard] = t.term
-	})
-	defer r.Roster.Announce(func(p *pb.Presence) { delete(p.Leads, r.shard) })
+	r.Roster.Lead(r.shard, t.term)
+	defer r.Roster.Lead(r.shard, 0)
 	select {
 	case <-ctx.Done():
 	case <-t.ended:

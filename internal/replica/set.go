@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // Config is what a server's replicas share.
@@ -33,12 +32,11 @@ type Config struct {
 // Set is a server's replicas. A worker's is empty.
 type Set struct {
 	replicas []atomic.Pointer[Replica]
-	tasks    *wait.Group
 }
 
 // NewSet returns an empty set for a site with this many shards.
 func NewSet(shards int) *Set {
-	return &Set{replicas: make([]atomic.Pointer[Replica], shards), tasks: wait.NewGroup()}
+	return &Set{replicas: make([]atomic.Pointer[Replica], shards)}
 }
 
 // Add starts a replica. founders are the shard's first voters, the preferred leader first.
@@ -52,12 +50,23 @@ func (s *Set) Add(cfg *Config, shard uint32, founders []consensus.NodeID) error 
 		return err
 	}
 	s.replicas[shard].Store(r)
-	s.tasks.Go(r.run)
+	r.tasks.Go(r.run)
 	return nil
 }
 
-// Close ends the leaders' duties.
-func (s *Set) Close() { s.tasks.Stop() }
+// Stop takes a shard's replica out of the set, if it is there.
+func (s *Set) Stop(shard uint32) {
+	if r := s.replicas[shard].Swap(nil); r != nil {
+		r.tasks.Stop()
+	}
+}
+
+// Close stops every replica.
+func (s *Set) Close() {
+	for shard := range s.replicas {
+		s.Stop(uint32(shard))
+	}
+}
 
 // Get returns nil if this server has no replica of the shard.
 func (s *Set) Get(shard uint32) *Replica {

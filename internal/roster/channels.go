@@ -11,4 +11,5 @@ const (
 	ReturnChannel
 	// WakeChannel carries a subject's id.
 	WakeChannel
+	MapChannel
 )

@@ -4,12 +4,14 @@
 package roster
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -21,6 +23,7 @@ type Config struct {
 	Boot       uint64
 	Shards     int
 	Presence   *pb.Presence
+	Clock      env.Clock
 	// Mesh must not have started.
 	Mesh *mesh.Mesh
 }
@@ -38,6 +41,7 @@ type Roster struct {
 // New returns a roster that follows the mesh from now on.
 func New(cfg Config) *Roster {
 	r := &Roster{cfg: cfg, own: cfg.Presence}
+	r.view.Store(new(View))
 	cfg.Mesh.Watch(func(string) { r.Announce(func(*pb.Presence) {}) })
 	r.Announce(func(*pb.Presence) {})
 	return r
@@ -66,28 +70,61 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	own := r.own.CloneVT()
 	change(own)
 
-	heard := map[string]Member{}
-	for _, peer := range r.cfg.Mesh.Peers() {
-		presence := new(pb.Presence)
-		if !peer.Silent && peer.Boot != 0 && presence.UnmarshalVT(peer.Status) == nil {
-			heard[peer.Name] = Member{Link{peer.Name, peer.Boot, peer.Generation}, presence}
-		}
-	}
+	old := r.View()
+	heard, strangers := r.listen(old, own.SiteId)
 	own.Hears = own.Hears[:0]
 	for name := range heard {
 		own.Hears = append(own.Hears, name)
 	}
 	slices.Sort(own.Hears)
-	heard[r.cfg.Name] = Member{Link{Name: r.cfg.Name, boot: r.cfg.Boot}, own}
+	heard[r.cfg.Name] = Member{Link: Link{Name: r.cfg.Name, boot: r.cfg.Boot}, Presence: own}
 
-	view, old := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard), r.View()
-	if old != nil && proto.Equal(view.Routes, old.Routes) {
+	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
+	view.Strangers = strangers
+	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes
 	}
 	r.view.Store(view)
-	if old == nil || !proto.Equal(own, r.own) {
+	if old.Heard == nil || !proto.Equal(own, r.own) {
 		r.cfg.Mesh.SetStatus(pb.Encode(own))
 	}
 	r.own = own
 	r.changes.Fire()
+}
+
+// Lead announces that this process leads a group in a term, or with term 0 that it does not.
+func (r *Roster) Lead(group uint32, term uint64) {
+	r.Announce(func(p *pb.Presence) {
+		if p.Leads == nil {
+			p.Leads = map[uint32]uint64{}
+		}
+		if p.Leads[group] = term; term == 0 {
+			delete(p.Leads, group)
+		}
+	})
+}
+
+func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, strangers []string) {
+	heard = map[string]Member{}
+	for _, peer := range r.cfg.Mesh.Peers() {
+		if peer.Silent || peer.Boot == 0 {
+			continue
+		}
+		member := old.Heard[peer.Name]
+		if link := (Link{peer.Name, peer.Boot, peer.Generation}); link != member.Link {
+			member = Member{Link: link, Since: r.cfg.Clock.Uptime()}
+		}
+		if member.Presence == nil || !bytes.Equal(member.encoded, peer.Status) {
+			member.Presence, member.encoded = new(pb.Presence), peer.Status
+			if member.UnmarshalVT(peer.Status) != nil {
+				continue
+			}
+		}
+		if siteID != 0 && member.SiteId != 0 && member.SiteId != siteID {
+			strangers = append(strangers, peer.Name)
+		} else {
+			heard[peer.Name] = member
+		}
+	}
+	return heard, strangers
 }

@@ -1,7 +1,11 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -18,7 +22,10 @@ type Link struct {
 // Member is a process that is heard.
 type Member struct {
 	Link Link
+	// Since is the uptime at which this link was first heard.
+	Since time.Duration
 	*pb.Presence
+	encoded []byte
 }
 
 // Runs reports whether the member has the code for a kind.
@@ -34,7 +41,9 @@ type Leader struct {
 type View struct {
 	// Heard holds the processes that are not silent, this one included.
 	Heard map[string]Member
-	// Leaders is indexed by shard.
+	// Strangers are heard too, but their data is from another site of the same name.
+	Strangers []string
+	// Leaders is indexed by shard, and ends with the control group's.
 	Leaders []Leader
 	// Routes is the same knowledge for clients.
 	Routes *tesselv1.Routes
@@ -43,17 +52,48 @@ type View struct {
 // Link returns the link to a process, which is zero if it is silent.
 func (v *View) Link(name string) Link { return v.Heard[name].Link }
 
+// Shards is how many shards the site has.
+func (v *View) Shards() int { return len(v.Leaders) - 1 }
+
+// Report returns what a group's leader says of it, or nil if it has no leader.
+func (v *View) Report(group uint32) *pb.GroupReport {
+	leader, led := v.Heard[v.Leaders[group].Link.Name]
+	if !led {
+		return nil
+	}
+	return cmp.Or(leader.Groups[group], new(pb.GroupReport))
+}
+
 // Hears reports whether that very lifetime of a host is heard.
 func (v *View) Hears(host *tesselv1.Host) bool {
 	member, heard := v.Heard[host.GetName()]
 	return heard && member.Link.boot == host.GetBoot()
 }
 
+// Choose picks a host for a subject, other than except, or returns "". It ranks
+// the hosts by a hash, so that all who choose agree. A draining host is the last resort.
+func (v *View) Choose(id, kind, except string) (host string) {
+	var best uint64
+	for name, member := range v.Heard {
+		if name == except || !member.Runs(kind) {
+			continue
+		}
+		rank := xxhash.Sum64String(name+"\x00"+id) >> 1
+		if !member.Draining {
+			rank |= 1 << 63
+		}
+		if host == "" || rank > best {
+			host, best = name, rank
+		}
+	}
+	return host
+}
+
 func newView(site, self string, shards int, heard map[string]Member) *View {
-	view := &View{Heard: heard, Leaders: make([]Leader, shards), Routes: &tesselv1.Routes{Site: site}}
+	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	for _, member := range heard {
 		for shard, term := range member.Leads {
-			if int(shard) < shards && term > view.Leaders[shard].Term {
+			if int(shard) <= shards && term > view.Leaders[shard].Term {
 				view.Leaders[shard] = Leader{member.Link, term}
 			}
 		}
@@ -66,7 +106,7 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 		return int32(slices.Index(view.Routes.Servers, heard[name].GetApiAddress()))
 	}
 	view.Routes.Self = index(self)
-	for _, leader := range view.Leaders {
+	for _, leader := range view.Leaders[:shards] {
 		view.Routes.Leaders = append(view.Routes.Leaders, index(leader.Link.Name))
 	}
 	return view

@@ -1,0 +1,135 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+const (
+	planEvery = 250 * time.Millisecond
+	// maxCommands bounds the operators' commands that wait. Senders repeat what is turned down.
+	maxCommands = 64
+)
+
+type command struct {
+	*pb.SetServerState
+	done func(*pb.Result)
+}
+
+// Submit takes an encoded command, or reports false. done gets nil if the outcome is unknown.
+func (r *Replica) Submit(encoded []byte, done func(*pb.Result)) bool {
+	c := new(pb.Command)
+	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil {
+		return false
+	}
+	select {
+	case r.commands <- command{c.GetServerState(), done}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *Replica) run(ctx context.Context) {
+	defer r.Roster.Lead(r.Group, 0)
+	tick := time.NewTicker(planEvery)
+	defer tick.Stop()
+	var sightings sightings
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.stirred:
+			r.mu.Lock()
+			term, elected := r.term, r.elected
+			r.mu.Unlock()
+			if r.Roster.Lead(r.Group, term); elected && term == 0 {
+				r.raft.Notify()
+			}
+		case c := <-r.commands:
+			c.done(r.obey(ctx, &sightings, c.SetServerState))
+		case <-tick.C:
+			current, leads := r.current()
+			survey := sightings.survey(current, r.Roster.View(), r.Clock.Uptime())
+			if !leads {
+				continue
+			}
+			if next := placement.Plan(current, survey); next != nil {
+				r.propose(ctx, next)
+			}
+		}
+	}
+}
+
+// current returns the map to plan from. The first map is not in the log.
+func (r *Replica) current() (_ *pb.SiteMap, leads bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.state.Map == nil {
+		return r.Maps.Map(), r.term != 0
+	}
+	return r.state.Map, r.term != 0
+}
+
+func (r *Replica) obey(ctx context.Context, sightings *sightings, c *pb.SetServerState) *pb.Result {
+	// A command that changes nothing is answered without the log, so the map must be the newest.
+	if r.raft.Barrier(ctx) != nil {
+		return nil
+	}
+	current, _ := r.current()
+	next, refused := placement.SetState(current, sightings.survey(current, r.Roster.View(), r.Clock.Uptime()), c)
+	switch {
+	case refused != nil:
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}
+	case next == nil:
+		return &pb.Result{MapVersion: current.Version}
+	case r.propose(ctx, next):
+		r.Log.Info("a server's state changed", "server", c.Server, "state", c.State)
+		return &pb.Result{MapVersion: next.Version}
+	default:
+		return nil
+	}
+}
+
+// sightings remembers since when each server has been heard, or silent.
+type sightings map[string]sighting
+
+type sighting struct {
+	heard bool
+	since time.Duration
+}
+
+func (s *sightings) survey(m *pb.SiteMap, view *roster.View, now time.Duration) placement.Survey {
+	survey := placement.Survey{Servers: map[string]placement.Sighting{}, Leaders: make([]*pb.GroupReport, len(m.Groups))}
+	earlier := *s
+	*s = sightings{}
+	note := func(name string) {
+		member, heard := view.Heard[name]
+		seen, known := earlier[name]
+		if !known || seen.heard != heard {
+			seen = sighting{heard, now}
+		}
+		(*s)[name] = seen
+		survey.Servers[name] = placement.Sighting{
+			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(),
+			Unwell: member.GetDraining() || member.GetStatus().GetTrouble() != "", Drained: member.GetStatus().GetSafeToStop(),
+		}
+	}
+	for _, server := range m.Servers {
+		note(server.Name)
+	}
+	for name, member := range view.Heard {
+		if member.Class == tesselv1.HostClass_SERVER {
+			note(name)
+		}
+	}
+	for group := range m.Groups {
+		survey.Leaders[group] = view.Report(uint32(group))
+	}
+	return survey
+}

@@ -1,0 +1,104 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+// Status describes a site from one server's map and view. It asks nobody, so
+// it answers when nothing else can.
+func Status(m *pb.SiteMap, view *roster.View) *tesselv1.SiteStatus {
+	status := &tesselv1.SiteStatus{Site: view.Routes.Site}
+	if m == nil {
+		status.Problems = []string{"this server waits for one that knows the site, or for all of the site's founders"}
+	}
+	status.Hosts = hostStatuses(m, view)
+	for _, host := range status.Hosts {
+		switch {
+		case host.State == tesselv1.ServerState_REMOVED:
+		case !host.Heard:
+			status.Problems = append(status.Problems, host.Name+" is silent")
+		case host.Trouble != "":
+			status.Problems = append(status.Problems, host.Name+": "+host.Trouble)
+		}
+	}
+	for _, name := range view.Strangers {
+		status.Problems = append(status.Problems, name+" has data from another cluster, and is ignored")
+	}
+	troubled := map[string][]uint32{}
+	for i := range m.GetGroups() {
+		group := groupStatus(m, view, uint32(i))
+		trouble := groupTrouble(group)
+		if i == len(m.Groups)-1 {
+			if status.Control = group; trouble != "" {
+				status.Problems = append(status.Problems, "the control group: "+trouble)
+			}
+		} else if status.Shards = append(status.Shards, group); trouble != "" {
+			troubled[trouble] = append(troubled[trouble], group.Shard)
+		}
+	}
+	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
+		status.Problems = append(status.Problems, fmt.Sprintf("shards %v: %s", troubled[trouble], trouble))
+	}
+	return status
+}
+
+func hostStatuses(m *pb.SiteMap, view *roster.View) []*tesselv1.HostStatus {
+	hosts := map[string]*tesselv1.HostStatus{}
+	for name, member := range view.Heard {
+		host := cmp.Or(member.Status.CloneVT(), new(tesselv1.HostStatus))
+		host.Name, host.Class, host.Heard, host.ApiAddress = name, member.Class, true, member.ApiAddress
+		hosts[name] = host
+	}
+	for i, server := range m.GetServers() {
+		host := cmp.Or(hosts[server.Name], &tesselv1.HostStatus{Name: server.Name, Class: tesselv1.HostClass_SERVER})
+		host.State, host.Rack = server.State, server.Rack
+		// A silent server's runs are fenced, once every shard has a leader to do it.
+		if !host.Heard && server.State != tesselv1.ServerState_ACTIVE {
+			host.Drained = !slices.Contains(view.Routes.Leaders, -1)
+		}
+		for shard, group := range m.Groups[:len(m.Groups)-1] {
+			if group.Keeps(uint64(i + 1)) {
+				host.Replicas++
+			}
+			if view.Leaders[shard].Link.Name == server.Name {
+				host.Leads++
+			}
+		}
+		hosts[server.Name] = host
+	}
+	return slices.SortedFunc(maps.Values(hosts), func(a, b *tesselv1.HostStatus) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+func groupStatus(m *pb.SiteMap, view *roster.View, group uint32) *tesselv1.ShardStatus {
+	var waitingFor []uint64
+	for _, member := range view.Heard {
+		waitingFor = append(waitingFor, member.Groups[group].GetWaitingFor()...)
+	}
+	slices.Sort(waitingFor)
+	return &tesselv1.ShardStatus{
+		Shard: group, Leader: view.Leaders[group].Link.Name, Replicas: m.Names(m.Groups[group].Want),
+		Copies: view.Report(group).GetCopies(), WaitingFor: m.Names(slices.Compact(waitingFor)), Moving: m.Groups[group].Moving(),
+	}
+}
+
+func groupTrouble(group *tesselv1.ShardStatus) string {
+	var troubles []string
+	if group.Leader == "" {
+		troubles = append(troubles, "no leader among "+strings.Join(group.Replicas, ", "))
+	} else if group.Copies < placement.Copies {
+		troubles = append(troubles, fmt.Sprintf("%d of %d copies are up to date", group.Copies, placement.Copies))
+	}
+	if len(group.WaitingFor) > 0 {
+		troubles = append(troubles, "a restarted replica waits for "+strings.Join(group.WaitingFor, ", "))
+	}
+	return strings.Join(troubles, "; ")
+}

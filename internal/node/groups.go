@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/control"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/replica"
+	"github.com/tessel-freight/tessel/internal/store"
+)
+
+// groups is a process's replicas: of shards, and of the control group, which
+// goes by the number after the last shard's. A worker has none.
+type groups struct {
+	node    *Node
+	shards  *replica.Set
+	control atomic.Pointer[control.Replica]
+
+	data  *folder.Folder
+	state *store.Store
+	// engine is nil until the site map has given this server its Raft id.
+	engine atomic.Pointer[consensus.Engine]
+	shared *replica.Config
+}
+
+// attach gives a server's groups their disk and their way to other servers.
+func (g *groups) attach(data *folder.Folder, state *store.Store) {
+	g.data, g.state = data, state
+	g.transport().deliverTo(&g.engine)
+}
+
+func (g *groups) transport() raftTransport { return raftTransport{g.node.mesh, g.node.maps} }
+
+func (g *groups) isControl(group uint32) bool { return int(group) == g.node.cfg.Shards }
+
+func (g *groups) open() error {
+	if g.shared != nil {
+		return nil
+	}
+	n, cfg := g.node, &g.node.cfg
+	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
+	engine, err := consensus.Open(consensus.Config{
+		ID: self, FS: cfg.Env.FS, Dir: g.data.Path("log"), Transport: g.transport(), Log: cfg.Log, Fatal: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	g.engine.Store(engine)
+	g.shared = &replica.Config{
+		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Wake: n.dispatcher.Wake, Deliver: n.deliver,
+	}
+	return nil
+}
+
+func (g *groups) close() error {
+	g.shards.Close()
+	g.stopControl()
+	if engine := g.engine.Load(); engine != nil {
+		return engine.Close()
+	}
+	return nil
+}
+
+func (g *groups) stopControl() {
+	if r := g.control.Swap(nil); r != nil {
+		r.Close()
+	}
+}
+
+func (g *groups) Start(group uint32, founders []consensus.NodeID) error {
+	if err := g.open(); err != nil {
+		return err
+	}
+	if !g.isControl(group) {
+		return g.shards.Add(g.shared, group, founders)
+	}
+	r, err := control.Start(control.Config{
+		Group: group, Self: g.shared.Self, Engine: g.shared.Engine, Folder: g.data,
+		Maps: g.node.maps, Roster: g.shared.Roster, Clock: g.shared.Clock, Log: g.shared.Log,
+	}, founders)
+	g.control.Store(r)
+	return err
+}
+
+func (g *groups) Erase(group uint32) error {
+	if err := g.open(); err != nil {
+		return err
+	}
+	if g.isControl(group) {
+		g.stopControl()
+		return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), control.Erase(g.data))
+	}
+	g.shards.Stop(group)
+	return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), g.state.Drop(group))
+}
+
+func (g *groups) Raft(group uint32) *consensus.Group {
+	if r := g.shards.Get(group); r != nil {
+		return r.Raft()
+	}
+	if r := g.control.Load(); r != nil && g.isControl(group) {
+		return r.Raft()
+	}
+	return nil
+}
+
+func (g *groups) Commands(group uint32) uint64 {
+	if r := g.shards.Get(group); r != nil {
+		return r.Commands()
+	}
+	return 0
+}
+
+func (g *groups) Trouble() string { return "" }
+
+func (g *groups) Submit(group uint32, command []byte, done func(*pb.Result)) bool {
+	if g.isControl(group) {
+		r := g.control.Load()
+		return r != nil && r.Submit(command, done)
+	}
+	return g.shards.Submit(group, command, done)
+}
+
+func (g *groups) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
+	return g.shards.Query(ctx, shard, q)
+}

@@ -1,0 +1,33 @@
+package pb
+
+import "slices"
+
+// ID returns a server's Raft id, or zero if the map does not list it.
+func (m *SiteMap) ID(name string) uint64 {
+	return uint64(slices.IndexFunc(m.GetServers(), func(s *Server) bool { return s.Name == name }) + 1)
+}
+
+// Server returns the server with a Raft id, or nil if the map does not list it.
+func (m *SiteMap) Server(id uint64) *Server {
+	if id == 0 || id > uint64(len(m.GetServers())) {
+		return nil
+	}
+	return m.Servers[id-1]
+}
+
+// Names returns the names of the servers with these ids.
+func (m *SiteMap) Names(ids []uint64) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = m.Server(id).GetName()
+	}
+	return names
+}
+
+// Keeps reports whether a server must have a replica of the group.
+func (p *Placement) Keeps(id uint64) bool {
+	return slices.Contains(p.Want, id) || slices.Contains(p.Leaving, id)
+}
+
+// Moving reports whether the group has yet to become what is wanted.
+func (p *Placement) Moving() bool { return len(p.Leaving) > 0 }

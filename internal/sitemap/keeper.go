@@ -1,0 +1,198 @@
+// Package sitemap keeps a process's copy of its site's map. Maps spread from
+// process to process and are kept on every server's disk, so a site runs and
+// restarts without its control group.
+package sitemap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	mapFile = "site-map"
+	// complainEvery spaces the log lines of a server that cannot start yet.
+	complainEvery = 5 * time.Second
+)
+
+// Config is a keeper's surroundings.
+type Config struct {
+	// Founders are the names of the site's first servers, in order.
+	Founders []string
+	// Addresses are those that the config gives, by name. They outrank the map's.
+	Addresses map[string]string
+	Shards    int
+	// Folder is nil on a worker.
+	Folder *folder.Folder
+	// Mesh must not have started.
+	Mesh   *mesh.Mesh
+	Roster *roster.Roster
+	Log    *slog.Logger
+	Fatal  func(error)
+}
+
+// Keeper holds the newest map that this process has seen.
+type Keeper struct {
+	cfg     Config
+	current atomic.Pointer[pb.SiteMap]
+	changes wait.Signal
+	tasks   *wait.Group
+
+	mu      sync.Mutex
+	offered *pb.SiteMap
+	offers  wait.Bell
+}
+
+// Start loads the stored map, if there is one, and follows the site from then on.
+func Start(cfg Config) (*Keeper, error) {
+	k := &Keeper{cfg: cfg, tasks: wait.NewGroup(), offers: wait.NewBell()}
+	cfg.Mesh.SetPeers(cfg.Addresses)
+	if cfg.Folder != nil {
+		stored := new(pb.SiteMap)
+		switch err := cfg.Folder.Load(mapFile, stored); {
+		case errors.Is(err, folder.ErrDamaged):
+			cfg.Log.Warn("the site map will be fetched from another server", "error", err)
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		default:
+			if err := k.check(stored); err != nil {
+				return nil, err
+			}
+			k.publish(stored)
+		}
+	}
+	cfg.Mesh.Handle(roster.MapChannel, func(_ string, frame []byte) {
+		if m := new(pb.SiteMap); m.UnmarshalVT(frame) == nil {
+			k.Offer(m)
+		}
+	})
+	k.tasks.Go(k.run)
+	return k, nil
+}
+
+// Close stops the keeper.
+func (k *Keeper) Close() { k.tasks.Stop() }
+
+// Map returns the current map, which is nil until the process has one.
+func (k *Keeper) Map() *pb.SiteMap { return k.current.Load() }
+
+// Watch returns the current map, and a channel that closes when there is a newer one.
+func (k *Keeper) Watch() (*pb.SiteMap, <-chan struct{}) {
+	changed := k.changes.Next()
+	return k.Map(), changed
+}
+
+// Offer adopts a map soon, if it is newer than the current one. It does not block.
+func (k *Keeper) Offer(m *pb.SiteMap) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.offered == nil || m.SiteId == k.offered.SiteId && m.Version > k.offered.Version {
+		k.offered = m
+		k.offers.Ring()
+	}
+}
+
+func (k *Keeper) run(ctx context.Context) {
+	complain := time.NewTicker(complainEvery)
+	defer complain.Stop()
+	told := map[roster.Link]uint64{}
+	for {
+		view, changed := k.cfg.Roster.Watch()
+		if k.Map() == nil {
+			k.found(view)
+		}
+		if err := errors.Join(k.adopt(), k.checkSite(view)); err != nil {
+			k.cfg.Fatal(err)
+			return
+		}
+		told = k.spread(view, told)
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-k.offers:
+		case <-complain.C:
+			if k.Map() == nil {
+				k.cfg.Log.Warn("waiting for a server that knows the site, or for all of its founders", "unheard", k.unheardFounders(view))
+			}
+		}
+	}
+}
+
+func (k *Keeper) adopt() error {
+	k.mu.Lock()
+	m := k.offered
+	k.offered = nil
+	k.mu.Unlock()
+	if current := k.Map(); m == nil || current != nil && (m.SiteId != current.SiteId || m.Version <= current.Version) {
+		return nil
+	}
+	if err := k.check(m); err != nil {
+		return err
+	}
+	if k.cfg.Folder != nil {
+		// A map that is not stored is fetched again after a restart, so a full disk need not stop the server.
+		if err := k.cfg.Folder.Save(mapFile, m); err != nil {
+			k.cfg.Log.Warn("storing the site map", "error", err)
+		}
+	}
+	k.publish(m)
+	return nil
+}
+
+func (k *Keeper) check(m *pb.SiteMap) error {
+	if m.Format != placement.Format {
+		return fmt.Errorf("the site map has format %d, and this version reads format %d", m.Format, placement.Format)
+	}
+	if len(m.Groups) != k.cfg.Shards+1 {
+		return fmt.Errorf("the site has %d shards, not %d", len(m.Groups)-1, k.cfg.Shards)
+	}
+	return nil
+}
+
+func (k *Keeper) publish(m *pb.SiteMap) {
+	addresses := map[string]string{}
+	for _, server := range m.Servers {
+		if server.State != tesselv1.ServerState_REMOVED {
+			addresses[server.Name] = cmp.Or(k.cfg.Addresses[server.Name], server.Address)
+		}
+	}
+	for name, address := range k.cfg.Addresses {
+		if m.ID(name) == 0 {
+			addresses[name] = address
+		}
+	}
+	k.cfg.Mesh.SetPeers(addresses)
+	k.current.Store(m)
+	k.cfg.Roster.Announce(func(p *pb.Presence) { p.SiteId, p.MapVersion = m.SiteId, m.Version })
+	k.changes.Fire()
+}
+
+// spread sends the map to each process that has an older one, once for each link.
+func (k *Keeper) spread(view *roster.View, told map[roster.Link]uint64) map[roster.Link]uint64 {
+	m, stillBehind := k.Map(), map[roster.Link]uint64{}
+	for name, member := range view.Heard {
+		if name == k.cfg.Roster.Name() || member.MapVersion >= m.GetVersion() {
+			continue
+		}
+		if told[member.Link] == m.Version || k.cfg.Mesh.Send(name, roster.MapChannel, pb.Encode(m)) {
+			stillBehind[member.Link] = m.Version
+		}
+	}
+	return stillBehind
+}

@@ -1,0 +1,117 @@
+package upkeep
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+const (
+	reportEvery = 200 * time.Millisecond
+	// countEvery is longer, because each change of a report is news to the whole site.
+	countEvery = 2 * time.Second
+)
+
+// counts are the figures that change all the time.
+type counts struct {
+	at       time.Duration
+	commands map[uint32]uint64
+	load     map[uint32]uint32
+
+	handedOver, fencedWrites uint64
+}
+
+// report keeps what this process says of itself up to date.
+func (k *Keeper) report(ctx context.Context) {
+	tick := time.NewTicker(reportEvery)
+	defer tick.Stop()
+	var counted counts
+	for {
+		m, changed := k.Maps.Watch()
+		if now := k.Clock.Uptime(); counted.commands == nil || now-counted.at >= countEvery {
+			counted = k.count(counted, m, now)
+		}
+		k.announce(m, counted)
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-k.reportIsDue:
+		case <-tick.C:
+		}
+	}
+}
+
+func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
+	next := counts{
+		at: now, commands: map[uint32]uint64{}, load: map[uint32]uint32{},
+		handedOver: k.handedOver.Load(), fencedWrites: k.Host.Stats().FencedWrites,
+	}
+	for i := range m.GetGroups() {
+		if group := uint32(i); k.Replicas != nil && k.Replicas.Raft(group) != nil {
+			commands := k.Replicas.Commands(group)
+			next.commands[group] = commands
+			if earlier, known := last.commands[group]; known && commands >= earlier {
+				rate := float64(commands-earlier) / (now - last.at).Seconds()
+				next.load[group] = uint32(0.75*float64(last.load[group]) + 0.25*rate)
+			}
+		}
+	}
+	return next
+}
+
+func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
+	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites}
+	groups := map[uint32]*pb.GroupReport{}
+	draining := k.leaving.Load()
+	if k.Replicas != nil {
+		status.Trouble = k.Replicas.Trouble()
+		state := m.Server(m.ID(k.Roster.Name())).GetState()
+		draining = draining || status.Trouble != "" || state > tesselv1.ServerState_ACTIVE
+		for i, place := range m.GetGroups() {
+			if group := k.Replicas.Raft(uint32(i)); group != nil {
+				s := steering{status: group.Status(), place: place}
+				if report := s.report(consensus.NodeID(m.ID(k.Roster.Name())), counted.load[uint32(i)]); report != nil {
+					groups[uint32(i)] = report
+				}
+			}
+		}
+	}
+	k.Roster.Announce(func(p *pb.Presence) {
+		if draining && !p.Draining {
+			k.emptied.Store(nil)
+			k.drainBegun.Ring()
+		}
+		if found := k.emptied.Load(); draining && found != nil {
+			status.Drained = found.subjects == 0
+			status.SafeToStop = status.Drained && found.releases == 0 && len(p.Leads) == 0
+		}
+		p.Draining, p.Status, p.Groups = draining, status, groups
+	})
+}
+
+func (s steering) report(self consensus.NodeID, load uint32) *pb.GroupReport {
+	report := new(pb.GroupReport)
+	for _, id := range s.status.WaitingFor {
+		report.WaitingFor = append(report.WaitingFor, uint64(id))
+	}
+	if s.status.Leader != self {
+		if report.WaitingFor == nil {
+			return nil
+		}
+		return report
+	}
+	report.Load = load
+	if s.reached() {
+		report.Reached = s.place.Since
+	}
+	for _, id := range s.status.Voters {
+		if id == self || s.caughtUp(id) {
+			report.Copies++
+		}
+	}
+	return report
+}

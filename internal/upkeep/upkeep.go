@@ -1,0 +1,156 @@
+// Package upkeep brings one process into line with the site map. It starts and
+// erases replicas, steers the members and leadership of the groups that it
+// leads, hands subjects over, and reports how all that stands.
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/sitemap"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Replicas is a server's copies of the shards and of the control group.
+type Replicas interface {
+	// Start runs a replica. founders is empty unless the group is as it was founded.
+	Start(group uint32, founders []consensus.NodeID) error
+	// Erase stops a replica if it runs, and deletes whatever is stored for it.
+	Erase(group uint32) error
+	// Raft returns nil if the replica does not run.
+	Raft(group uint32) *consensus.Group
+	// Commands counts what the replica has applied.
+	Commands(group uint32) uint64
+	// Trouble says what is wrong with the server's disk, if anything.
+	Trouble() string
+}
+
+// Config is the process to keep up.
+type Config struct {
+	Maps   *sitemap.Keeper
+	Roster *roster.Roster
+	// Replicas is nil on a worker.
+	Replicas Replicas
+	Host     *host.Host
+	Shards   host.Cluster
+	Clock    env.Clock
+	Log      *slog.Logger
+	Fatal    func(error)
+}
+
+// Keeper does one process's upkeep.
+type Keeper struct {
+	Config
+	tasks *wait.Group
+
+	// leaving is a drain that the process asked of itself, before it stops.
+	leaving    atomic.Bool
+	handedOver atomic.Uint64
+	// emptied is what the latest pass over the host's subjects found, if it was draining.
+	emptied     atomic.Pointer[emptiness]
+	drainBegun  wait.Bell
+	reportIsDue wait.Bell
+}
+
+// Start begins the upkeep.
+func Start(cfg Config) *Keeper {
+	k := &Keeper{Config: cfg, tasks: wait.NewGroup(), drainBegun: wait.NewBell(), reportIsDue: wait.NewBell()}
+	k.tasks.Go(k.report)
+	k.tasks.Go(k.handOverSubjects)
+	if cfg.Replicas != nil {
+		k.tasks.Go(k.keepReplicas)
+		k.tasks.Go(k.steerGroups)
+	}
+	return k
+}
+
+// Close stops the upkeep.
+func (k *Keeper) Close() { k.tasks.Stop() }
+
+// Leave drains this process, and returns when it is safe to stop. It returns
+// at once if no other process could take over.
+func (k *Keeper) Leave(ctx context.Context) error {
+	k.leaving.Store(true)
+	k.reportIsDue.Ring()
+	for {
+		view, changed := k.Roster.Watch()
+		if view.Heard[k.Roster.Name()].GetStatus().GetSafeToStop() || !k.hasSuccessor(view) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("the hand-over did not finish: %w", ctx.Err())
+		}
+	}
+}
+
+// hasSuccessor reports whether another host that is staying runs one of this host's kinds.
+func (k *Keeper) hasSuccessor(view *roster.View) bool {
+	kinds := view.Heard[k.Roster.Name()].Kinds
+	for name, member := range view.Heard {
+		if name != k.Roster.Name() && !member.Draining && slices.ContainsFunc(kinds, member.Runs) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepReplicas runs the replicas that the map gives this server, and no others.
+func (k *Keeper) keepReplicas(ctx context.Context) {
+	kept := map[uint32]bool{}
+	for {
+		m, changed := k.Maps.Watch()
+		self := m.ID(k.Roster.Name())
+		for i, p := range m.GetGroups() {
+			group, keep := uint32(i), p.Keeps(self)
+			// The first pass erases too, in case a crash cut an erasure short.
+			if was, known := kept[group]; self == 0 || known && was == keep {
+				continue
+			}
+			kept[group] = keep
+			var err error
+			if keep {
+				err = k.Replicas.Start(group, founders(p))
+			} else {
+				err = k.Replicas.Erase(group)
+			}
+			if err != nil {
+				k.Fatal(fmt.Errorf("shard %d: %w", group, err))
+				return
+			}
+		}
+		if m.Server(self).GetState() == tesselv1.ServerState_REMOVED {
+			k.Log.Warn("this server has been removed from its site, and may be stopped")
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// founders returns a group's first voters, its leader first, unless it has been changed since.
+func founders(p *pb.Placement) []consensus.NodeID {
+	if p.Since != placement.Founding {
+		return nil
+	}
+	ids := []consensus.NodeID{consensus.NodeID(p.Leader)}
+	for _, id := range p.Want {
+		if id != p.Leader {
+			ids = append(ids, consensus.NodeID(id))
+		}
+	}
+	return ids
+}
