@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,6 +30,9 @@ func (c *Client) API() tesselv1.SubjectsClient {
 	return api{tesselv1.NewSubjectsClient(anyServer{c}), c}
 }
 
+// Admin returns the operator's API, whose calls fail over like those of API.
+func (c *Client) Admin() tesselv1.AdminClient { return tesselv1.NewAdminClient(anyServer{c}) }
+
 type api struct {
 	tesselv1.SubjectsClient
 	client *Client
@@ -47,7 +51,8 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 	}
-	decides := method == tesselv1.Subjects_CancelCommitment_FullMethodName || method == tesselv1.Subjects_ResolveCommitment_FullMethodName
+	decides := method == tesselv1.Subjects_CancelCommitment_FullMethodName || method == tesselv1.Subjects_ResolveCommitment_FullMethodName ||
+		strings.HasPrefix(method, "/"+tesselv1.Admin_ServiceDesc.ServiceName) && method != tesselv1.Admin_GetSite_FullMethodName
 	patience := readPatience
 	if decides {
 		patience = decisionPatience

@@ -25,6 +25,8 @@ type (
 	Process = config.Process
 	// Member is one of a site's servers.
 	Member = config.Member
+	// Site is another site of the cluster.
+	Site = config.Site
 	// Target is an outside system that the built-in kind may call.
 	Target = config.Target
 )
@@ -33,8 +35,8 @@ type (
 // checks the result. With an empty path it uses the environment alone.
 func LoadConfig(path string) (Config, error) { return config.LoadServer(path, nil) }
 
-// Run serves until ctx ends, and then returns nil. It returns an error if the
-// server cannot start or go on.
+// Run serves until ctx ends, hands its subjects and shards to other servers, and
+// returns nil. It returns an error if the server cannot start or go on.
 func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	cfg, err := cfg.Complete()
 	if err != nil {
@@ -44,6 +46,12 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	for name, target := range cfg.Targets {
 		targets[name] = builtin.Target(target)
 	}
-	own := node.Config{DataDir: cfg.DataDir, PeerListen: cfg.PeerListen, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise}
+	own := node.Config{
+		DataDir: cfg.DataDir, Rack: cfg.Rack, Others: map[string]node.OtherSite{},
+		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise,
+	}
+	for name, site := range cfg.Sites {
+		own.Others[name] = node.OtherSite{Servers: launch.Members(site.Servers), Contacts: launch.Members(site.Contacts), Shards: site.Shards, Host: site.Host}
+	}
 	return launch.Run(ctx, cfg.Process, own, append([]tessel.Hostable{builtin.Log(targets)}, kinds...))
 }

@@ -39,6 +39,7 @@ type InboxItem struct {
 	//	*InboxItem_Cancel
 	//	*InboxItem_Verdict
 	//	*InboxItem_RunEnded
+	//	*InboxItem_Move
 	Item          isInboxItem_Item `protobuf_oneof:"item"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,6 +170,15 @@ func (x *InboxItem) GetRunEnded() *RunEnded {
 	return nil
 }
 
+func (x *InboxItem) GetMove() *MoveWish {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isInboxItem_Item interface {
 	isInboxItem_Item()
 }
@@ -210,6 +220,10 @@ type InboxItem_RunEnded struct {
 	RunEnded *RunEnded `protobuf:"bytes,10,opt,name=run_ended,json=runEnded,proto3,oneof"`
 }
 
+type InboxItem_Move struct {
+	Move *MoveWish `protobuf:"bytes,11,opt,name=move,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -227,6 +241,8 @@ func (*InboxItem_Cancel) isInboxItem_Item() {}
 func (*InboxItem_Verdict) isInboxItem_Item() {}
 
 func (*InboxItem_RunEnded) isInboxItem_Item() {}
+
+func (*InboxItem_Move) isInboxItem_Item() {}
 
 type QueuedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -782,6 +798,60 @@ func (x *KeyVerdict) GetHolderCommitment() string {
 	return ""
 }
 
+// MoveWish asks the holder to hand the subject over.
+type MoveWish struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	HandOver *HandOver              `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
+	// The epoch in which it was asked. Once a later one has begun, a repeat is ignored.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveWish) Reset() {
+	*x = MoveWish{}
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveWish) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveWish) ProtoMessage() {}
+
+func (x *MoveWish) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveWish.ProtoReflect.Descriptor instead.
+func (*MoveWish) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MoveWish) GetHandOver() *HandOver {
+	if x != nil {
+		return x.HandOver
+	}
+	return nil
+}
+
+func (x *MoveWish) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // RunEnded says that what was released to a run, and is unsettled, is in doubt.
 type RunEnded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -793,7 +863,7 @@ type RunEnded struct {
 
 func (x *RunEnded) Reset() {
 	*x = RunEnded{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +875,7 @@ func (x *RunEnded) String() string {
 func (*RunEnded) ProtoMessage() {}
 
 func (x *RunEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +888,7 @@ func (x *RunEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnded.ProtoReflect.Descriptor instead.
 func (*RunEnded) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunEnded) GetRun() uint64 {
@@ -839,7 +909,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xd3\x03\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfe\x03\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -851,7 +921,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\x06cancel\x18\b \x01(\v2\x15.tessel.v1.CancelWishH\x00R\x06cancel\x121\n" +
 	"\averdict\x18\t \x01(\v2\x15.tessel.v1.KeyVerdictH\x00R\averdict\x122\n" +
 	"\trun_ended\x18\n" +
-	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEndedB\x06\n" +
+	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEnded\x12)\n" +
+	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04moveB\x06\n" +
 	"\x04item\"\x99\x01\n" +
 	"\rQueuedRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x18\n" +
@@ -901,7 +972,10 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"commitment\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12%\n" +
 	"\x0eholder_subject\x18\x03 \x01(\tR\rholderSubject\x12+\n" +
-	"\x11holder_commitment\x18\x04 \x01(\tR\x10holderCommitment\"4\n" +
+	"\x11holder_commitment\x18\x04 \x01(\tR\x10holderCommitment\"R\n" +
+	"\bMoveWish\x120\n" +
+	"\thand_over\x18\x01 \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"4\n" +
 	"\bRunEnded\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
@@ -918,7 +992,7 @@ func file_tessel_v1_inbox_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_inbox_proto_rawDescData
 }
 
-var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*InboxItem)(nil),             // 0: tessel.v1.InboxItem
 	(*QueuedRequest)(nil),         // 1: tessel.v1.QueuedRequest
@@ -929,12 +1003,14 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*Ruling)(nil),                // 6: tessel.v1.Ruling
 	(*CancelWish)(nil),            // 7: tessel.v1.CancelWish
 	(*KeyVerdict)(nil),            // 8: tessel.v1.KeyVerdict
-	(*RunEnded)(nil),              // 9: tessel.v1.RunEnded
-	(*RequestID)(nil),             // 10: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 12: tessel.v1.Timer
-	(*Release)(nil),               // 13: tessel.v1.Release
-	(*Settlement)(nil),            // 14: tessel.v1.Settlement
+	(*MoveWish)(nil),              // 9: tessel.v1.MoveWish
+	(*RunEnded)(nil),              // 10: tessel.v1.RunEnded
+	(*RequestID)(nil),             // 11: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 13: tessel.v1.Timer
+	(*Release)(nil),               // 14: tessel.v1.Release
+	(*Settlement)(nil),            // 15: tessel.v1.Settlement
+	(*HandOver)(nil),              // 16: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -944,18 +1020,20 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	6,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
 	7,  // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
 	8,  // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
-	9,  // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
-	10, // 8: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	11, // 9: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	12, // 10: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	13, // 11: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	14, // 12: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	14, // 13: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
+	9,  // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
+	11, // 9: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	12, // 10: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	13, // 11: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	14, // 12: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	15, // 13: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	15, // 14: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	16, // 15: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -976,6 +1054,7 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_Cancel)(nil),
 		(*InboxItem_Verdict)(nil),
 		(*InboxItem_RunEnded)(nil),
+		(*InboxItem_Move)(nil),
 	}
 	file_tessel_v1_inbox_proto_msgTypes[5].OneofWrappers = []any{
 		(*Report_Settled)(nil),
@@ -988,7 +1067,7 @@ func file_tessel_v1_inbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_inbox_proto_rawDesc), len(file_tessel_v1_inbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

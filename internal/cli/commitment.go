@@ -107,12 +107,15 @@ func resolveCommand() *cobra.Command {
 
 // signatureFlags asks who decides and why, which the journal keeps.
 func signatureFlags(cmd *cobra.Command) (by, reason *string) {
+	reason = cmd.Flags().String("reason", "", "why (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
+	return byFlag(cmd), reason
+}
+
+func byFlag(cmd *cobra.Command) *string {
 	var name string
 	if me, err := user.Current(); err == nil {
 		name = me.Username
 	}
-	by = cmd.Flags().String("by", name, "who decides")
-	reason = cmd.Flags().String("reason", "", "why (required)")
-	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
-	return by, reason
+	return cmd.Flags().String("by", name, "who decides")
 }

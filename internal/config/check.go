@@ -34,10 +34,19 @@ func (s Server) Complete() (Server, error) {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
 	if self := s.self(); self != nil {
-		s.PeerListen = cmp.Or(s.PeerListen, self.Address)
-		mistakes = append(mistakes, s.checkListen("peer_listen", s.PeerListen))
+		s.PeerListen, s.PeerAdvertise = cmp.Or(s.PeerListen, self.Address), cmp.Or(s.PeerAdvertise, self.Address)
+	}
+	if s.PeerAdvertise = cmp.Or(s.PeerAdvertise, s.PeerListen); s.PeerListen != "" {
+		mistakes = append(mistakes, cmp.Or(s.checkListen("peer_listen", s.PeerListen), checkReachable("peer_advertise", s.PeerAdvertise)))
 	} else if s.Name != "" {
-		mistakes = append(mistakes, fmt.Errorf("name %q is not among the servers", s.Name))
+		mistakes = append(mistakes, fmt.Errorf("name %q is not among the servers; to join the site as a new server, set peer_listen", s.Name))
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Sites)) {
+		site := s.Sites[name]
+		other := Process{Cluster: s.Cluster, Site: name, Name: s.Site + "." + s.Name, Servers: site.Servers, Contacts: site.Contacts, Shards: site.Shards}
+		if err := other.check(); err != nil {
+			mistakes = append(mistakes, fmt.Errorf("sites: %s: %w", name, err))
+		}
 	}
 	s.APIListen = cmp.Or(s.APIListen, DefaultAPI)
 	s.APIAdvertise = cmp.Or(s.APIAdvertise, s.APIListen)
@@ -65,9 +74,10 @@ func (p Process) check() error {
 	if len(p.Servers) < minServers {
 		mistakes = append(mistakes, fmt.Errorf("servers lists %d; a site needs at least %d", len(p.Servers), minServers))
 	}
-	for i, m := range p.Servers {
+	all := slices.Concat(p.Servers, p.Contacts)
+	for i, m := range all {
 		mistakes = append(mistakes, checkLabel("a server's name", m.Name), checkReachable(fmt.Sprintf("the address of server %q", m.Name), m.Address))
-		if slices.ContainsFunc(p.Servers[:i], func(o Member) bool { return o.Name == m.Name || o.Address == m.Address }) {
+		if slices.ContainsFunc(all[:i], func(o Member) bool { return o.Name == m.Name || o.Address == m.Address }) {
 			mistakes = append(mistakes, fmt.Errorf("server %q repeats an earlier server's name or address", m.Name))
 		}
 	}

@@ -16,8 +16,11 @@ type Process struct {
 	Site string `yaml:"site"`
 	// Name is unique among the site's processes.
 	Name string `yaml:"name"`
-	// Servers lists the site's founding servers, alike on every process.
+	// Servers lists the site's founding servers, alike on every process and for
+	// good. A server that is not among them joins the site when it starts.
 	Servers []Member `yaml:"servers"`
+	// Contacts lists later servers to find the site through, if no founder is left.
+	Contacts []Member `yaml:"contacts,omitempty"`
 	// Shards is fixed when the site is founded. 0 means the default.
 	Shards int `yaml:"shards,omitempty"`
 	// LogLevel defaults to info.
@@ -42,6 +45,9 @@ type Server struct {
 	DataDir string `yaml:"data_dir"`
 	// PeerListen defaults to this server's address in Servers.
 	PeerListen string `yaml:"peer_listen"`
+	// PeerAdvertise is the address that other servers are told. It defaults to
+	// this server's in Servers, or else to PeerListen.
+	PeerAdvertise string `yaml:"peer_advertise,omitempty"`
 	// APIListen defaults to DefaultAPI.
 	APIListen string `yaml:"api_listen"`
 	// APIAdvertise is the address that clients are told. It defaults to APIListen.
@@ -49,8 +55,21 @@ type Server struct {
 	// InsecureNetwork allows listening beyond loopback, although traffic is
 	// neither encrypted nor authenticated.
 	InsecureNetwork bool `yaml:"insecure_network"`
+	// Rack, if set, keeps a shard's replicas in different racks where that can be done.
+	Rack string `yaml:"rack,omitempty"`
+	// Sites names the cluster's other sites, whose requests this server forwards.
+	Sites map[string]Site `yaml:"sites,omitempty"`
 	// Targets names the outside systems that the built-in kind may call.
 	Targets map[string]Target `yaml:"targets,omitempty"`
+}
+
+// Site is another site, as its own config has it.
+type Site struct {
+	Servers  []Member `yaml:"servers"`
+	Contacts []Member `yaml:"contacts,omitempty"`
+	Shards   int      `yaml:"shards,omitempty"`
+	// Host lets that site's subjects be moved to this server, as SITE.NAME.
+	Host bool `yaml:"host,omitempty"`
 }
 
 // Target is an outside system that takes commitments as HTTP calls.

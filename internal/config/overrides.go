@@ -35,7 +35,8 @@ func (p *Process) settings() []Setting {
 		text("cluster", "the cluster's name", &p.Cluster),
 		text("site", "the site's name", &p.Site),
 		text("name", "this process's name", &p.Name),
-		{Key: "servers", Help: "the site's servers, as NAME=HOST:PORT,...", set: p.setServers},
+		{Key: "servers", Help: "the site's servers, as NAME=HOST:PORT,...", set: members(&p.Servers)},
+		{Key: "contacts", Help: "later servers to find the site through, as NAME=HOST:PORT,...", set: members(&p.Contacts)},
 		{Key: "shards", Help: "how many shards the site has", set: func(v string) (err error) {
 			p.Shards, err = strconv.Atoi(v)
 			return err
@@ -50,6 +51,8 @@ func (s *Server) settings() []Setting {
 	return append(s.Process.settings(),
 		text("data_dir", "the folder for this server's data", &s.DataDir),
 		text("peer_listen", "where to listen for servers and workers", &s.PeerListen),
+		text("peer_advertise", "the peer address that other servers are told", &s.PeerAdvertise),
+		text("rack", "this server's rack", &s.Rack),
 		text("api_listen", "where to listen for clients (default "+DefaultAPI+")", &s.APIListen),
 		text("api_advertise", "the API address that clients are told", &s.APIAdvertise),
 		Setting{Key: "insecure_network", Help: "allow listening beyond loopback, unencrypted and unauthenticated", Switch: true,
@@ -67,16 +70,18 @@ func text(key, help string, field *string) Setting {
 	}}
 }
 
-func (p *Process) setServers(list string) error {
-	p.Servers = nil
+func members(field *[]Member) func(string) error {
+	return func(list string) error {
+	*field = nil
 	for item := range strings.SplitSeq(list, ",") {
 		name, address, ok := strings.Cut(strings.TrimSpace(item), "=")
 		if !ok {
 			return fmt.Errorf("%q is not NAME=HOST:PORT", item)
 		}
-		p.Servers = append(p.Servers, Member{name, address})
+		*field = append(*field, Member{name, address})
 	}
 	return nil
+	}
 }
 
 func override(settings []Setting, flags Flags) error {

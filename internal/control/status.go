@@ -54,6 +54,9 @@ func Status(m *pb.SiteMap, view *roster.View) *tesselv1.SiteStatus {
 func hostStatuses(m *pb.SiteMap, view *roster.View) []*tesselv1.HostStatus {
 	hosts := map[string]*tesselv1.HostStatus{}
 	for name, member := range view.Heard {
+		if member.Guest && len(member.Kinds) == 0 {
+			continue
+		}
 		host := cmp.Or(member.Status.CloneVT(), new(tesselv1.HostStatus))
 		host.Name, host.Class, host.Heard, host.ApiAddress = name, member.Class, true, member.ApiAddress
 		hosts[name] = host

@@ -30,7 +30,7 @@ func (d *Dispatcher) place(id string) (host string, _ *tesselv1.Refusal) {
 		return "", refusal.New(refusal.Invalid, "%v", err)
 	}
 	if pin := authority.PinnedTo; pin != "" {
-		if member := view.Heard[pin]; member.Runs(parsed.Kind) && !member.Draining {
+		if view.Takes(pin, parsed.Kind) {
 			return pin, nil
 		}
 		// The receiving end of a move is gone, so any host may have the subject.
@@ -39,7 +39,7 @@ func (d *Dispatcher) place(id string) (host string, _ *tesselv1.Refusal) {
 		return "", refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}
 	// Running on the leader saves each step a hop.
-	if own := view.Heard[d.Roster.Name()]; own.Runs(parsed.Kind) && !own.Draining {
+	if view.Takes(d.Roster.Name(), parsed.Kind) {
 		return d.Roster.Name(), nil
 	}
 	if host = view.Choose(id, parsed.Kind, ""); host == "" {

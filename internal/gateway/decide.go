@@ -104,18 +104,8 @@ func (s *service) post(ctx context.Context, subject string, item *tesselv1.Inbox
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	result, err := at.backend.Command(ctx, at.id, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: subject, Item: item}}})
-	switch {
-	case err != nil:
-		return refusal.New(refusal.Unknown, "the decision may or may not be saved, and is safe to repeat: %v", err)
-	case result.GetVerdict() == pb.Verdict_ACCEPTED:
-		return nil
-	case result.Refusal != nil:
-		return result.Refusal
-	}
-	return refusal.New(refusal.Internal, "shard %d answered %v", at.id, result.Verdict)
+	_, err = at.command(ctx, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: subject, Item: item}}})
+	return err
 }
 
 // await watches the commitment for a short while. c is how it was last seen.

@@ -31,11 +31,31 @@ type Backend interface {
 	Routes() *tesselv1.Routes
 }
 
+// Operator is what only the operator's calls need of a site.
+type Operator interface {
+	// Status waits for a version of the site map, for as long as ctx allows.
+	Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus
+	// Choose picks a host for a subject other than except, or returns "".
+	Choose(subject, except string) string
+	// CanHost reports whether a host could take a subject now.
+	CanHost(host, subject string) bool
+}
+
+// Site is where the calls for one site go.
+type Site struct {
+	Shards   int
+	Backend  Backend
+	Operator Operator
+}
+
 // Config describes a gateway.
 type Config struct {
-	Site    string
-	Shards  int
-	Backend Backend
+	Site     string
+	Shards   int
+	Backend  Backend
+	Operator Operator
+	// Visit finds another site, or returns nil for one that is not known. It may be nil.
+	Visit func(site string) *Site
 	// Listener is closed by Close.
 	Listener net.Listener
 	Env      env.Env
@@ -63,7 +83,7 @@ func Start(config Config) (*Gateway, error) {
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gateway{splitter: newSplitter(config.Listener, log)}
 	subjects := &service{
-		home:    &site{name: config.Site, shards: config.Shards, backend: config.Backend},
+		homeName: config.Site, home: &Site{config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running,
 	}
 	routes, err := newRoutes(subjects)
@@ -79,6 +99,15 @@ func Start(config Config) (*Gateway, error) {
 	g.running.Go(func() { _ = g.grpc.Serve(g.splitter.grpc) })
 	g.running.Go(func() { _ = g.http.Serve(g.splitter.http) })
 	return g, nil
+}
+
+// Finish takes no more calls, and gives those under way until ctx ends. Streams
+// end only with Close, after which their clients go on at another server.
+func (g *Gateway) Finish(ctx context.Context) {
+	_ = g.splitter.listener.Close()
+	g.running.Go(g.grpc.GracefulStop)
+	_ = g.http.Shutdown(ctx)
+	<-ctx.Done()
 }
 
 // Close ends every call and connection. Requests in flight may still run.

@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 )
 
-func newGRPCServer(subjects tesselv1.SubjectsServer, calls *gate) *grpc.Server {
+func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(apiwire.Codec{}),
 		grpc.MaxRecvMsgSize(apiwire.RequestMessageBytes),
@@ -36,6 +36,7 @@ func newGRPCServer(subjects tesselv1.SubjectsServer, calls *gate) *grpc.Server {
 		}),
 	)
 	tesselv1.RegisterSubjectsServer(server, subjects)
+	tesselv1.RegisterAdminServer(server, admin{service: subjects})
 	reflection.Register(server)
 	return server
 }

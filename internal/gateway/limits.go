@@ -39,6 +39,8 @@ const (
 const (
 	// readTimeout outlasts an election.
 	readTimeout = 3 * time.Second
+	// statusTimeout is how long a site's status waits for the site map to show a change.
+	statusTimeout = 500 * time.Millisecond
 	// sendTimeout bounds a single Send whose handler does not finish.
 	sendTimeout = 30 * time.Second
 	// applyTimeout is how long a decision waits for the holder before it is called pending.

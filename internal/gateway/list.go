@@ -28,7 +28,7 @@ func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitm
 	for {
 		part := req.CloneVT()
 		part.PageToken, part.Limit = place.token, limit-uint32(len(page.Commitments))
-		answer, err := shard{at.backend, place.shard}.query(ctx, &pb.Query{Query: &pb.Query_Commitments{Commitments: part}})
+		answer, err := shard{at.Backend, place.shard}.query(ctx, &pb.Query{Query: &pb.Query_Commitments{Commitments: part}})
 		if err != nil {
 			return nil, err
 		}
@@ -49,12 +49,12 @@ func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitm
 }
 
 // listScope finds the site and the shards that a listing covers.
-func (s *service) listScope(req *tesselv1.ListCommitmentsRequest) (at *site, first, last uint32, refused *tesselv1.Refusal) {
+func (s *service) listScope(req *tesselv1.ListCommitmentsRequest) (at *Site, first, last uint32, refused *tesselv1.Refusal) {
 	if req.Subject == "" {
-		if at, refused = s.site(cmp.Or(req.Site, s.home.name)); refused != nil {
+		if at, refused = s.site(cmp.Or(req.Site, s.homeName)); refused != nil {
 			return nil, 0, 0, refused
 		}
-		return at, 0, uint32(at.shards - 1), nil
+		return at, 0, uint32(at.Shards - 1), nil
 	}
 	if at, refused = s.siteOf(req.Subject); refused != nil {
 		return nil, 0, 0, refused
@@ -62,7 +62,7 @@ func (s *service) listScope(req *tesselv1.ListCommitmentsRequest) (at *site, fir
 	if req.Site != "" && req.Site != at.name {
 		return nil, 0, 0, refusal.New(refusal.Invalid, "%s is not of site %.100q", req.Subject, req.Site)
 	}
-	only := subject.Shard(req.Subject, at.shards)
+	only := subject.Shard(req.Subject, at.Shards)
 	return at, only, only, nil
 }
 

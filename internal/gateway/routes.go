@@ -32,7 +32,9 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 	)
 	calls := direct{}
 	calls.RegisterService(&tesselv1.Subjects_ServiceDesc, subjects)
+	calls.RegisterService(&tesselv1.Admin_ServiceDesc, admin{service: subjects})
 	return mux, errors.Join(
+		tesselv1.RegisterAdminHandlerClient(context.Background(), mux, tesselv1.NewAdminClient(calls)),
 		tesselv1.RegisterSubjectsHandlerClient(context.Background(), mux, tesselv1.NewSubjectsClient(calls)),
 		// This replaces the generated route, which wraps each page and has errors of its own form.
 		mux.HandlePath(http.MethodGet, "/v1/follow/{subject=**}", subjects.serveFollow),

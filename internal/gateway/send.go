@@ -49,7 +49,7 @@ func (s *service) submit(req *tesselv1.SendRequest, stream *load, done func(*tes
 	})
 }
 
-func (s *service) admit(req *tesselv1.SendRequest, size int64, stream *load) (*site, *tesselv1.Refusal) {
+func (s *service) admit(req *tesselv1.SendRequest, size int64, stream *load) (*Site, *tesselv1.Refusal) {
 	to, refused := s.siteOf(req.Subject)
 	if refused = firstRefusal(refused, checkSend(req)); refused != nil {
 		return nil, refused

@@ -16,17 +16,12 @@ import (
 // service is the API behind both protocols. Its errors are refusals.
 type service struct {
 	tesselv1.UnimplementedSubjectsServer
-	home    *site
-	lanes   lane.Pool
-	load    load
-	running *sync.WaitGroup
-}
-
-// site is where the calls for one site go.
-type site struct {
-	name    string
-	shards  int
-	backend Backend
+	homeName string
+	home     *Site
+	visit    func(site string) *Site
+	lanes    lane.Pool
+	load     load
+	running  *sync.WaitGroup
 }
 
 // shard is where the calls for one subject go.
@@ -36,15 +31,20 @@ type shard struct {
 }
 
 // site is the one place that decides where a call goes.
-func (s *service) site(name string) (*site, *tesselv1.Refusal) {
-	if name != s.home.name {
-		return nil, refusal.New(refusal.UnknownSite, "this server belongs to site %q, and knows no site %.100q", s.home.name, name)
+func (s *service) site(name string) (*Site, *tesselv1.Refusal) {
+	if name == s.homeName {
+		return s.home, nil
 	}
-	return s.home, nil
+	if s.visit != nil {
+		if other := s.visit(name); other != nil {
+			return other, nil
+		}
+	}
+	return nil, refusal.New(refusal.UnknownSite, "this server belongs to site %q, and knows no site %.100q", s.homeName, name)
 }
 
 // siteOf checks a subject's id and finds its site.
-func (s *service) siteOf(id string) (*site, *tesselv1.Refusal) {
+func (s *service) siteOf(id string) (*Site, *tesselv1.Refusal) {
 	parsed, err := subject.Parse(id)
 	if err != nil {
 		return nil, refusal.New(refusal.Invalid, "%v", err)
@@ -58,7 +58,7 @@ func (s *service) shardOf(id string, checks ...*tesselv1.Refusal) (shard, error)
 	if refused = firstRefusal(refused, firstRefusal(checks...)); refused != nil {
 		return shard{}, refused
 	}
-	return shard{at.backend, subject.Shard(id, at.shards)}, nil
+	return shard{at.Backend, subject.Shard(id, at.Shards)}, nil
 }
 
 // query gives up if the shard does not answer soon.
@@ -73,6 +73,22 @@ func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 		return nil, refused
 	}
 	return nil, refusal.New(refusal.Unavailable, "shard %d did not answer: %v", s.id, err)
+}
+
+// command fails unless the shard accepts it soon.
+func (s shard) command(ctx context.Context, c *pb.Command) (*pb.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	result, err := s.backend.Command(ctx, s.id, c)
+	switch {
+	case err != nil:
+		return nil, refusal.New(refusal.Unknown, "the decision may or may not be saved, and is safe to repeat: %v", err)
+	case result.GetVerdict() == pb.Verdict_ACCEPTED:
+		return result, nil
+	case result.Refusal != nil:
+		return nil, result.Refusal
+	}
+	return nil, refusal.New(refusal.Internal, "shard %d answered %v", s.id, result.Verdict)
 }
 
 // sleep reports whether all of the time passed before ctx ended.

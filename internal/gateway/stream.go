@@ -58,7 +58,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if err != nil {
 			return err
 		}
-		if routes := s.home.backend.Routes(); routes != told {
+		if routes := s.home.Backend.Routes(); routes != told {
 			batch.Routes, told = routes, routes
 		}
 		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {

@@ -13,6 +13,8 @@ import (
 type departure struct {
 	to, reason string
 	callers    []chan<- *tesselv1.Refusal
+	// wish is the inbox item that asked for the move, if one did.
+	wish *tesselv1.InboxItem
 }
 
 // HandOver gives a subject up by a planned move, pinning it to a host unless to
@@ -59,6 +61,9 @@ func (a *incarnation) leave() {
 		a.load(true)
 	default:
 		f := a.start(a.leaving)
+		if wish := a.leaving.wish; wish != nil {
+			a.draft.Take(wish, nil)
+		}
 		a.handBackOrphans()
 		a.ended = slices.DeleteFunc(a.ended, func(at *attempt) bool {
 			if !at.report.GetUnstarted() || !a.current(at) {

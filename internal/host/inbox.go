@@ -71,6 +71,15 @@ func (a *incarnation) read(q *pb.Query, then func(*pb.Answer)) {
 
 func (a *incarnation) stepInbox() bool {
 	item := a.items.first()
+	if wish := item.GetMove(); wish != nil && a.epoch != 0 {
+		a.leaving = &departure{to: wish.HandOver.GetTo(), reason: wish.HandOver.GetReason(), wish: item}
+		a.discard()
+		return true
+	} else if wish != nil {
+		// Only a holder can hand over, so the epoch must first begin and be saved.
+		a.woken = true
+		return a.stepBegin()
+	}
 	var reported *tesselv1.Commitment
 	if report := item.GetReport(); report != nil {
 		var known bool

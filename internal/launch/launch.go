@@ -4,6 +4,7 @@ package launch
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/config"
@@ -11,13 +12,23 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 )
 
-// Run runs a node until ctx ends or the node fails. cfg holds what only a server sets.
+// leaveTime bounds the hand-over before a stop, within the 90 s that systemd allows.
+const leaveTime = time.Minute
+
+// Members converts a list of servers.
+func Members(listed []config.Member) (members []node.Member) {
+	for _, m := range listed {
+		members = append(members, node.Member(m))
+	}
+	return members
+}
+
+// Run runs a node until it fails, or until ctx ends and it has handed over.
+// cfg holds what only a server sets.
 func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []tessel.Hostable) error {
 	cfg.Cluster, cfg.Site, cfg.Name, cfg.Shards = process.Cluster, process.Site, process.Name, process.Shards
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
-	for _, m := range process.Servers {
-		cfg.Servers = append(cfg.Servers, node.Member(m))
-	}
+	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
 	for _, k := range kinds {
 		cfg.Kinds = append(cfg.Kinds, k.Hosted())
 	}
@@ -27,6 +38,11 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	}
 	select {
 	case <-ctx.Done():
+		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTime)
+		defer cancel()
+		if err := n.Leave(leaving); err != nil {
+			cfg.Log.Warn("stopping all the same; the site will take it for a crash", "error", err)
+		}
 	case err = <-n.Failed():
 	}
 	return errors.Join(err, n.Close())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +24,14 @@ const (
 // Member is a server, as its peers reach it.
 type Member struct{ Name, Address string }
 
+// OtherSite says how to reach another site of the cluster.
+type OtherSite struct {
+	Servers, Contacts []Member
+	Shards            int
+	// Host offers this server for that site's subjects to be moved to.
+	Host bool
+}
+
 // Config describes one process.
 type Config struct {
 	Cluster, Site, Name string
@@ -31,6 +40,8 @@ type Config struct {
 	Servers []Member
 	// Contacts are later servers to find the site through, in case no founder is left.
 	Contacts []Member
+	// Others are the cluster's other sites, by name.
+	Others map[string]OtherSite
 	// Rack keeps a shard's replicas apart from each other, if it is set.
 	Rack string
 	// Shards is fixed for the life of the site. Zero means DefaultShards.
@@ -41,13 +52,17 @@ type Config struct {
 	// The advertised addresses default to those listed or listened on.
 	PeerAdvertise, APIAdvertise string
 	Kinds                       []kind.Hosted
-	Env                         env.Env
-	Log                         *slog.Logger
+	// guest marks a worker that stands for a server of another site.
+	guest bool
+	Env   env.Env
+	Log   *slog.Logger
 }
 
 func (c *Config) isServer() bool { return c.DataDir != "" }
 
-func (c *Config) check() error {
+// complete fills in the defaults and checks the result.
+func (c *Config) complete() error {
+	c.Shards, c.Log = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.Log, slog.Default())
 	if err := errors.Join(subject.CheckLabel("site", c.Site), subject.CheckLabel("name", c.Name)); err != nil {
 		return err
 	}

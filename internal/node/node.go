@@ -3,11 +3,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -17,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/dispatch"
 	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -31,6 +30,9 @@ import (
 // action, and so how long a successor holds its own actions back.
 const lease = 500 * time.Millisecond
 
+// lastCalls is how long a server that leaves waits for the calls that it has taken.
+const lastCalls = 300 * time.Millisecond
+
 // Node is a running process.
 type Node struct {
 	cfg  Config
@@ -44,6 +46,8 @@ type Node struct {
 	router     *route.Router
 	host       *host.Host
 	dispatcher *dispatch.Dispatcher
+	gateway    *gateway.Gateway
+	visits     visits
 
 	failed chan error
 	// closers run in reverse.
@@ -53,9 +57,7 @@ type Node struct {
 
 // Start starts a process's parts. It does not wait for the rest of the site.
 func Start(cfg Config) (*Node, error) {
-	cfg.Shards = cmp.Or(cfg.Shards, DefaultShards)
-	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	if err := cfg.check(); err != nil {
+	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, boot: rand.Uint64() | 1, failed: make(chan error, 1)}
@@ -80,7 +82,15 @@ func (n *Node) Failed() <-chan error { return n.failed }
 
 // Leave hands the process's subjects and shards to others, so that a Close
 // afterwards disturbs nothing. It gives up when ctx ends.
-func (n *Node) Leave(ctx context.Context) error { return n.upkeep.Leave(ctx) }
+func (n *Node) Leave(ctx context.Context) error {
+	err := errors.Join(n.upkeep.Leave(ctx), n.visits.leave(ctx))
+	if n.gateway != nil {
+		ctx, cancel := context.WithTimeout(ctx, lastCalls)
+		defer cancel()
+		n.gateway.Finish(ctx)
+	}
+	return err
+}
 
 // Close stops the process's parts at once. To the rest of the site it is a crash.
 func (n *Node) Close() error { return n.close() }
@@ -102,7 +112,7 @@ func (n *Node) onStop(stop func()) {
 }
 
 func (n *Node) startWorker() error {
-	if err := n.assemble(nil, nil, &pb.Presence{Class: tesselv1.HostClass_WORKER}); err != nil {
+	if err := n.assemble(nil, nil, &pb.Presence{Class: tesselv1.HostClass_WORKER, Guest: n.cfg.guest}); err != nil {
 		return err
 	}
 	n.run(nil)

@@ -7,14 +7,10 @@ import (
 	"net"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/dispatch"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 func (n *Node) startServer() error {
@@ -46,16 +42,21 @@ func (n *Node) startServer() error {
 	if err != nil {
 		return err
 	}
+	if err := n.visits.start(cfg); err != nil {
+		return err
+	}
+	n.onClose(n.visits.close)
 	n.groups.attach(data, state)
 	n.onClose(n.groups.close)
 	n.run(n.groups)
-	door, err := gateway.Start(gateway.Config{
-		Site: cfg.Site, Shards: cfg.Shards, Backend: backend{n.dispatcher, n.router, n.roster}, Listener: api, Env: cfg.Env, Log: cfg.Log,
+	n.gateway, err = gateway.Start(gateway.Config{
+		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
+		Listener: api, Env: cfg.Env, Log: cfg.Log,
 	})
 	if err != nil {
 		return err
 	}
-	n.onClose(door.Close)
+	n.onClose(n.gateway.Close)
 	return nil
 }
 
@@ -73,25 +74,3 @@ func (n *Node) listen(purpose, address string) (net.Listener, error) {
 	})
 	return listener, nil
 }
-
-// deliver takes parcels to the shard of their receiver or key. Those for
-// another site stay in their outbox.
-func (n *Node) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
-	if to := parcels.GetTo(); to != "" {
-		if id, _ := subject.Parse(to); id.Site != n.cfg.Site {
-			done(nil)
-			return
-		}
-	}
-	shard := subject.Shard(cmp.Or(parcels.GetTo(), parcels.GetKey()), n.cfg.Shards)
-	n.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}, done)
-}
-
-// backend is the site as the gateway needs it.
-type backend struct {
-	*dispatch.Dispatcher
-	*route.Router
-	roster *roster.Roster
-}
-
-func (b backend) Routes() *tesselv1.Routes { return b.roster.View().Routes }

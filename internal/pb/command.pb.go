@@ -472,7 +472,7 @@ func (x *SaveSnapshot) GetSnapshot() *tesselv1.Snapshot {
 	return nil
 }
 
-// Post puts a request, report, ruling or wish to cancel in an inbox.
+// Post puts a request, report, ruling or wish in an inbox.
 type Post struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`

@@ -46,7 +46,9 @@ type Presence struct {
 	// For each group that it leads, or in which it waits.
 	Groups map[uint32]*GroupReport `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// How its drain stands, and its counters.
-	Status        *tesselv1.HostStatus `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
+	Status *tesselv1.HostStatus `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
+	// It belongs to another site, and runs only the subjects that are pinned to it.
+	Guest         bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *Presence) GetStatus() *tesselv1.HostStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *Presence) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 // Ask goes to a shard's leader.
@@ -485,7 +494,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xef\x04\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x85\x05\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -502,7 +511,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
 	"mapVersion\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
-	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x1a8\n" +
+	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
+	"\x05guest\x18\x0e \x01(\bR\x05guest\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

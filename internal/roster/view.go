@@ -70,12 +70,17 @@ func (v *View) Hears(host *tesselv1.Host) bool {
 	return heard && member.Link.boot == host.GetBoot()
 }
 
+// Takes reports whether a host would take a subject of a kind now.
+func (v *View) Takes(host, kind string) bool {
+	return v.Heard[host].Runs(kind) && !v.Heard[host].Draining
+}
+
 // Choose picks a host for a subject, other than except, or returns "". It ranks
 // the hosts by a hash, so that all who choose agree. A draining host is the last resort.
 func (v *View) Choose(id, kind, except string) (host string) {
 	var best uint64
 	for name, member := range v.Heard {
-		if name == except || !member.Runs(kind) {
+		if name == except || member.Guest || !member.Runs(kind) {
 			continue
 		}
 		rank := xxhash.Sum64String(name+"\x00"+id) >> 1

@@ -16,6 +16,8 @@ type topic = rowKey
 func aboutRequest(id *tesselv1.RequestID) topic { return topic{'q'}.number(id.Sequence).last(id.Name) }
 func aboutRuling(commitment string) topic       { return topic{'r'}.last(commitment) }
 
+func aboutMove() topic { return topic{'m'} }
+
 func aboutReport(outcome byte, commitment string, release *tesselv1.Release) topic {
 	return topic{outcome}.number(release.Position).last(commitment)
 }
@@ -31,6 +33,8 @@ func about(item *tesselv1.InboxItem) topic {
 		return aboutRuling(item.Ruling.Commitment)
 	case *tesselv1.InboxItem_Cancel:
 		return topic{'c'}.last(item.Cancel.Commitment)
+	case *tesselv1.InboxItem_Move:
+		return aboutMove()
 	case *tesselv1.InboxItem_RunEnded:
 		return topic{'e'}.number(item.RunEnded.Run)
 	case *tesselv1.InboxItem_Report:

@@ -13,6 +13,9 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if p.Item.GetRequest() != nil {
 		return m.postRequest(p.Subject, p.Item)
 	}
+	if p.Item.GetMove() != nil {
+		return refuse(m.postMove(p.Subject, p.Item))
+	}
 	id, refused := checkNote(p.Item)
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)
@@ -36,6 +39,30 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		m.save(h)
 	}
 	return refuse(refused)
+}
+
+// postMove leaves a wish for the holder, or for the next one if there is none.
+func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.Refusal {
+	wish := item.GetMove()
+	to := wish.HandOver.GetTo()
+	if refused := cmp.Or(checkSubject(subject), checkPin(to), checkReason(wish.HandOver.GetReason())); refused != nil {
+		return refused
+	}
+	h := m.head(subject)
+	switch earlier := m.waiting(h, aboutMove()).GetMove(); {
+	case wish.Epoch < h.Epoch:
+		return refusal.New(refusal.Moving, "%s has moved since epoch %d", subject, wish.Epoch)
+	case wish.Epoch > h.Epoch || h.Epoch == 0:
+		return wrongState("%s is under epoch %d, not %d", subject, h.Epoch, wish.Epoch)
+	case earlier != nil && earlier.HandOver.GetTo() != to:
+		return refusal.New(refusal.Moving, "%s has yet to make an earlier move", subject)
+	case earlier == nil && h.Run == 0 && h.PinnedTo == to:
+		// It has been handed over as wished, so this is a repeat.
+	case earlier == nil:
+		m.enqueue(h, item)
+		m.save(h)
+	}
+	return nil
 }
 
 func noCommitment(subject, id string) *tesselv1.Refusal {

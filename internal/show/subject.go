@@ -1,6 +1,7 @@
 package show
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -120,6 +121,8 @@ func inboxItem(item *tesselv1.InboxItem) string {
 		return because("wish to cancel commitment "+Text(what.Cancel.GetCommitment()), what.Cancel.GetReason())
 	case *tesselv1.InboxItem_Verdict:
 		return "verdict on the key of commitment " + Text(what.Verdict.GetCommitment())
+	case *tesselv1.InboxItem_Move:
+		return "a wish to move to " + Text(cmp.Or(item.Move.HandOver.GetTo(), "any server"))
 	case *tesselv1.InboxItem_RunEnded:
 		return because(fmt.Sprintf("run %016x ended", what.RunEnded.GetRun()), what.RunEnded.GetReason())
 	}

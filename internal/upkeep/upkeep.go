@@ -5,10 +5,12 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
@@ -78,17 +80,26 @@ func Start(cfg Config) *Keeper {
 func (k *Keeper) Close() { k.tasks.Stop() }
 
 // Leave drains this process, and returns when it is safe to stop. It returns
-// at once if no other process could take over.
+// sooner if no other process could take over, or if a shard stays without a
+// leader, as when a whole site is being stopped.
 func (k *Keeper) Leave(ctx context.Context) error {
 	k.leaving.Store(true)
 	k.reportIsDue.Ring()
+	var stuck <-chan time.Time
 	for {
 		view, changed := k.Roster.Watch()
+		if !slices.Contains(view.Routes.Leaders, -1) {
+			stuck = nil
+		} else if stuck == nil {
+			stuck = time.After(shardTime)
+		}
 		if view.Heard[k.Roster.Name()].GetStatus().GetSafeToStop() || !k.hasSuccessor(view) {
 			return nil
 		}
 		select {
 		case <-changed:
+		case <-stuck:
+			return errors.New("the hand-over cannot finish, since a shard has no leader")
 		case <-ctx.Done():
 			return fmt.Errorf("the hand-over did not finish: %w", ctx.Err())
 		}
@@ -99,7 +110,7 @@ func (k *Keeper) Leave(ctx context.Context) error {
 func (k *Keeper) hasSuccessor(view *roster.View) bool {
 	kinds := view.Heard[k.Roster.Name()].Kinds
 	for name, member := range view.Heard {
-		if name != k.Roster.Name() && !member.Draining && slices.ContainsFunc(kinds, member.Runs) {
+		if name != k.Roster.Name() && !member.Draining && !member.Guest && slices.ContainsFunc(kinds, member.Runs) {
 			return true
 		}
 	}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// moveWait is how long a move is watched before it is shown as pending.
+const moveWait = 2 * time.Second
+
+func moveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "move SUBJECT [HOST]", Short: "Have a subject handed over to a host and pinned there, or with no host unpin it", Args: cobra.RangeArgs(1, 2),
+	}
+	anyServer := cmd.Flags().Bool("any-server", false, "pin it to whichever server suits")
+	by := byFlag(cmd)
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		request := &tesselv1.MoveSubjectRequest{Subject: args[0], To: append(args, "")[1], ToAnyServer: *anyServer, By: *by}
+		now, err := paging.Call(ctx, r.Timeout, r.client.Admin().MoveSubject, request)
+		pending := func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }
+		for end := time.Now().Add(moveWait); err == nil && slices.ContainsFunc(now.Inbox, pending) && time.Now().Before(end); {
+			wait.Sleep(ctx, progressEvery/10)
+			now, err = r.describe(ctx, args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return emit(r, now, show.Description)
+	})
+}
+
+func takeoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "takeover SUBJECT [HOST] --reason TEXT", Args: cobra.RangeArgs(1, 2),
+		Short: "Restart a subject elsewhere without its holder's help, which puts its actions under way in doubt",
+	}
+	stopped := cmd.Flags().Bool("stopped", false, "you know that its holder has stopped, so new actions need not wait out the lease")
+	by, reason := signatureFlags(cmd)
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		now, err := r.describe(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		request := &tesselv1.TakeOverSubjectRequest{Subject: args[0], To: append(args, "")[1], Epoch: now.Epoch, Stopped: *stopped, By: *by, Reason: *reason}
+		if now, err = paging.Call(ctx, r.Timeout, r.client.Admin().TakeOverSubject, request); err != nil {
+			return err
+		}
+		return emit(r, now, show.Description)
+	})
+}
+
+func (r *remote) describe(ctx context.Context, subject string) (*tesselv1.Description, error) {
+	return paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: subject})
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const progressEvery = 200 * time.Millisecond
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status [SITE...]", Short: "Say how each site is, and what anything in it waits for"}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, sites []string) error {
+		all, healthy := len(sites) == 0, true
+		if all {
+			sites = []string{""}
+		}
+		for i := 0; i < len(sites); i++ {
+			status, err := r.site(ctx, sites[i])
+			if err == nil {
+				err = emit(r, status, show.Site)
+			}
+			if err != nil {
+				return err
+			}
+			if healthy = healthy && len(status.Problems) == 0; all && i == 0 {
+				sites = append(sites, slices.DeleteFunc(status.OtherSites, func(name string) bool { return name == status.Site })...)
+			}
+		}
+		if !healthy {
+			return errors.New("not all is well")
+		}
+		return nil
+	})
+}
+
+func (r *remote) site(ctx context.Context, name string) (*tesselv1.SiteStatus, error) {
+	return paging.Call(ctx, r.Timeout, r.client.Admin().GetSite, &tesselv1.GetSiteRequest{Site: name})
+}
+
+func serverCommand() *cobra.Command {
+	return group("server", "Drain and remove servers",
+		serverStateCommand("drain", "Move a server's subjects and leaders away, so that it is safe to stop", tesselv1.AdminClient.DrainServer,
+			func(h *tesselv1.HostStatus) bool { return h.SafeToStop || h.Drained && !h.Heard }),
+		serverStateCommand("undrain", "Put a drained server back to work", tesselv1.AdminClient.UndrainServer,
+			func(*tesselv1.HostStatus) bool { return true }),
+		serverStateCommand("remove", "Drain a server and rebuild its replicas elsewhere, for good", tesselv1.AdminClient.RemoveServer,
+			func(h *tesselv1.HostStatus) bool { return h.State == tesselv1.ServerState_REMOVED }))
+}
+
+type serverCall func(tesselv1.AdminClient, context.Context, *tesselv1.ServerRequest, ...grpc.CallOption) (*tesselv1.SiteStatus, error)
+
+func serverStateCommand(verb, summary string, call serverCall, finished func(*tesselv1.HostStatus) bool) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)}
+	site := cmd.Flags().String("site", "", "the server's site (default: that of the server that is asked)")
+	detach := cmd.Flags().Bool("no-wait", false, "return once it is decided; it goes on in any case")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		ask := func(ctx context.Context, req *tesselv1.ServerRequest, _ ...grpc.CallOption) (*tesselv1.SiteStatus, error) {
+			return call(r.client.Admin(), ctx, req)
+		}
+		status, err := paging.Call(ctx, r.Timeout, ask, &tesselv1.ServerRequest{Site: *site, Server: args[0]})
+		for shown, begun := "", false; err == nil; status, err = r.site(ctx, status.Site) {
+			if i := slices.IndexFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.Name == args[0] }); i >= 0 {
+				host := status.Hosts[i]
+				if line := show.Progress(host); line != shown {
+					shown, err = line, emit(r, host, show.Progress)
+				}
+				active := host.State == tesselv1.ServerState_ACTIVE
+				if err != nil || *detach || finished(host) {
+					return err
+				}
+				if begun && active {
+					return fmt.Errorf("%s was undrained meanwhile", args[0])
+				}
+				begun = !active
+			}
+			if !wait.Sleep(ctx, progressEvery) {
+				return ctx.Err()
+			}
+		}
+		return err
+	})
+}

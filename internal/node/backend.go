@@ -1,0 +1,79 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/control"
+	"github.com/tessel-freight/tessel/internal/dispatch"
+	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/route"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// backend is a site as the gateway needs it.
+type backend struct {
+	*dispatch.Dispatcher
+	*route.Router
+	node *Node
+}
+
+func (n *Node) backend() backend { return backend{n.dispatcher, n.router, n} }
+
+func (b backend) Routes() *tesselv1.Routes { return b.node.roster.View().Routes }
+
+func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus {
+	m, changed := b.node.maps.Watch()
+	for m.GetVersion() < mapVersion && ctx.Err() == nil {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		m, changed = b.node.maps.Watch()
+	}
+	status := control.Status(m, b.node.roster.View())
+	status.OtherSites = slices.Sorted(maps.Keys(b.node.cfg.Others))
+	return status
+}
+
+func (b backend) Choose(id, except string) string {
+	parsed, _ := subject.Parse(id)
+	return b.node.roster.View().Choose(id, parsed.Kind, except)
+}
+
+func (b backend) CanHost(host, id string) bool {
+	parsed, _ := subject.Parse(id)
+	return b.node.roster.View().Takes(host, parsed.Kind)
+}
+
+// visitSite returns nil for a site that the config does not name.
+func (n *Node) visitSite(name string) *gateway.Site {
+	guest := n.visits.to(name)
+	if guest == nil {
+		return nil
+	}
+	return &gateway.Site{Shards: guest.cfg.Shards, Backend: guest.backend(), Operator: guest.backend()}
+}
+
+// deliver takes parcels to the shard of their receiver or key. While that shard
+// is out of reach they stay in their outbox, and leave room for others.
+func (n *Node) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
+	via := n
+	if to, err := subject.Parse(parcels.GetTo()); err == nil && to.Site != n.cfg.Site {
+		via = n.visits.to(to.Site)
+	}
+	if via == nil {
+		done(nil)
+		return
+	}
+	shard := subject.Shard(cmp.Or(parcels.GetTo(), parcels.GetKey()), via.cfg.Shards)
+	if via.roster.View().Leaders[shard].Term == 0 {
+		done(nil)
+		return
+	}
+	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}, done)
+}
