@@ -93,7 +93,7 @@ func outcomeCommand() *cobra.Command {
 func describeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT", Short: "Say who a subject is, what it did and what it owes", Args: cobra.ExactArgs(1)}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		description, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0]})
+		description, err := r.describe(ctx, args[0])
 		if err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func journalCommand() *cobra.Command {
 		read := r.Journal
 		if *follow {
 			// Following waits for ever, so first find out whether any server answers.
-			if _, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0]}); err != nil && !refusal.Is(err, refusal.NotFound) {
+			if _, err := r.describe(ctx, args[0]); err != nil && !refusal.Is(err, refusal.NotFound) {
 				return err
 			}
 			read = r.client.Follow

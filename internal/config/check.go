@@ -33,11 +33,12 @@ func (s Server) Complete() (Server, error) {
 	if s.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
+	advertised := s.PeerListen
 	if self := s.self(); self != nil {
-		s.PeerListen, s.PeerAdvertise = cmp.Or(s.PeerListen, self.Address), cmp.Or(s.PeerAdvertise, self.Address)
+		s.PeerListen, advertised = cmp.Or(s.PeerListen, self.Address), self.Address
 	}
-	if s.PeerAdvertise = cmp.Or(s.PeerAdvertise, s.PeerListen); s.PeerListen != "" {
-		mistakes = append(mistakes, cmp.Or(s.checkListen("peer_listen", s.PeerListen), checkReachable("peer_advertise", s.PeerAdvertise)))
+	if s.PeerListen != "" {
+		mistakes = append(mistakes, cmp.Or(s.checkListen("peer_listen", s.PeerListen), checkReachable("peer_advertise", cmp.Or(s.PeerAdvertise, advertised))))
 	} else if s.Name != "" {
 		mistakes = append(mistakes, fmt.Errorf("name %q is not among the servers; to join the site as a new server, set peer_listen", s.Name))
 	}

@@ -72,15 +72,15 @@ func text(key, help string, field *string) Setting {
 
 func members(field *[]Member) func(string) error {
 	return func(list string) error {
-	*field = nil
-	for item := range strings.SplitSeq(list, ",") {
-		name, address, ok := strings.Cut(strings.TrimSpace(item), "=")
-		if !ok {
-			return fmt.Errorf("%q is not NAME=HOST:PORT", item)
+		*field = nil
+		for item := range strings.SplitSeq(list, ",") {
+			name, address, ok := strings.Cut(strings.TrimSpace(item), "=")
+			if !ok {
+				return fmt.Errorf("%q is not NAME=HOST:PORT", item)
+			}
+			*field = append(*field, Member{name, address})
 		}
-		*field = append(*field, Member{name, address})
-	}
-	return nil
+		return nil
 	}
 }
 

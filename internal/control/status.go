@@ -13,9 +13,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
-// Status describes a site from one server's map and view. It asks nobody, so
-// it answers when nothing else can.
-func Status(m *pb.SiteMap, view *roster.View) *tesselv1.SiteStatus {
+// Status describes a site from one server's map and view, and the hosts that
+// missed its roll call. It needs no leader, so it answers when nothing else can.
+func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteStatus {
 	status := &tesselv1.SiteStatus{Site: view.Routes.Site}
 	if m == nil {
 		status.Problems = []string{"this server waits for one that knows the site, or for all of the site's founders"}
@@ -26,6 +26,10 @@ func Status(m *pb.SiteMap, view *roster.View) *tesselv1.SiteStatus {
 		case host.State == tesselv1.ServerState_REMOVED:
 		case !host.Heard:
 			status.Problems = append(status.Problems, host.Name+" is silent")
+		case slices.Contains(missing, host.Name):
+			status.Problems = append(status.Problems, host.Name+" did not answer")
+		case host.Class == tesselv1.HostClass_SERVER && !view.Heard[host.Name].Recovered:
+			status.Problems = append(status.Problems, host.Name+" is catching up")
 		case host.Trouble != "":
 			status.Problems = append(status.Problems, host.Name+": "+host.Trouble)
 		}

@@ -18,7 +18,7 @@ type admin struct {
 
 // GetSite says how a site is.
 func (a admin) GetSite(ctx context.Context, req *tesselv1.GetSiteRequest) (*tesselv1.SiteStatus, error) {
-	at, refused := a.site(cmp.Or(req.Site, a.homeName))
+	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
 	if refused != nil {
 		return nil, refused
 	}
@@ -47,7 +47,7 @@ func (a admin) RemoveServer(ctx context.Context, req *tesselv1.ServerRequest) (*
 }
 
 func (a admin) setState(ctx context.Context, req *tesselv1.ServerRequest, state tesselv1.ServerState) (*tesselv1.SiteStatus, error) {
-	at, refused := a.site(cmp.Or(req.Site, a.homeName))
+	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
 	if refused = firstRefusal(refused, checkName("server", req.Server)); refused != nil {
 		return nil, refused
 	}

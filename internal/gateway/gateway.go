@@ -43,6 +43,7 @@ type Operator interface {
 
 // Site is where the calls for one site go.
 type Site struct {
+	Name     string
 	Shards   int
 	Backend  Backend
 	Operator Operator
@@ -83,7 +84,7 @@ func Start(config Config) (*Gateway, error) {
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gateway{splitter: newSplitter(config.Listener, log)}
 	subjects := &service{
-		homeName: config.Site, home: &Site{config.Shards, config.Backend, config.Operator}, visit: config.Visit,
+		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running,
 	}
 	routes, err := newRoutes(subjects)

@@ -51,7 +51,7 @@ func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitm
 // listScope finds the site and the shards that a listing covers.
 func (s *service) listScope(req *tesselv1.ListCommitmentsRequest) (at *Site, first, last uint32, refused *tesselv1.Refusal) {
 	if req.Subject == "" {
-		if at, refused = s.site(cmp.Or(req.Site, s.homeName)); refused != nil {
+		if at, refused = s.site(cmp.Or(req.Site, s.home.Name)); refused != nil {
 			return nil, 0, 0, refused
 		}
 		return at, 0, uint32(at.Shards - 1), nil
@@ -59,7 +59,7 @@ func (s *service) listScope(req *tesselv1.ListCommitmentsRequest) (at *Site, fir
 	if at, refused = s.siteOf(req.Subject); refused != nil {
 		return nil, 0, 0, refused
 	}
-	if req.Site != "" && req.Site != at.name {
+	if req.Site != "" && req.Site != at.Name {
 		return nil, 0, 0, refusal.New(refusal.Invalid, "%s is not of site %.100q", req.Subject, req.Site)
 	}
 	only := subject.Shard(req.Subject, at.Shards)

@@ -42,7 +42,7 @@ func (s *service) submit(req *tesselv1.SendRequest, stream *load, done func(*tes
 	if req.RequestId == "" {
 		done = s.identify(req, done)
 	}
-	to.backend.Send(req, func(receipt *tesselv1.Receipt) {
+	to.Backend.Send(req, func(receipt *tesselv1.Receipt) {
 		s.load.remove(size)
 		stream.remove(size)
 		done(receipt)

@@ -16,12 +16,11 @@ import (
 // service is the API behind both protocols. Its errors are refusals.
 type service struct {
 	tesselv1.UnimplementedSubjectsServer
-	homeName string
-	home     *Site
-	visit    func(site string) *Site
-	lanes    lane.Pool
-	load     load
-	running  *sync.WaitGroup
+	home    *Site
+	visit   func(site string) *Site
+	lanes   lane.Pool
+	load    load
+	running *sync.WaitGroup
 }
 
 // shard is where the calls for one subject go.
@@ -32,7 +31,7 @@ type shard struct {
 
 // site is the one place that decides where a call goes.
 func (s *service) site(name string) (*Site, *tesselv1.Refusal) {
-	if name == s.homeName {
+	if name == s.home.Name {
 		return s.home, nil
 	}
 	if s.visit != nil {
@@ -40,7 +39,7 @@ func (s *service) site(name string) (*Site, *tesselv1.Refusal) {
 			return other, nil
 		}
 	}
-	return nil, refusal.New(refusal.UnknownSite, "this server belongs to site %q, and knows no site %.100q", s.homeName, name)
+	return nil, refusal.New(refusal.UnknownSite, "this server belongs to site %q, and knows no site %.100q", s.home.Name, name)
 }
 
 // siteOf checks a subject's id and finds its site.

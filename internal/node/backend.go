@@ -35,7 +35,8 @@ func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteSt
 		}
 		m, changed = b.node.maps.Watch()
 	}
-	status := control.Status(m, b.node.roster.View())
+	view, missing := b.node.roster.CallRoll(ctx)
+	status := control.Status(m, view, missing)
 	status.OtherSites = slices.Sorted(maps.Keys(b.node.cfg.Others))
 	return status
 }
@@ -56,7 +57,7 @@ func (n *Node) visitSite(name string) *gateway.Site {
 	if guest == nil {
 		return nil
 	}
-	return &gateway.Site{Shards: guest.cfg.Shards, Backend: guest.backend(), Operator: guest.backend()}
+	return &gateway.Site{Name: name, Shards: guest.cfg.Shards, Backend: guest.backend(), Operator: guest.backend()}
 }
 
 // deliver takes parcels to the shard of their receiver or key. While that shard

@@ -141,7 +141,7 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 	})
 	n.onClose(n.mesh.Close)
 	n.roster = roster.New(roster.Config{
-		Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
+		Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
 	})
 	n.maps, err = sitemap.Start(sitemap.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,

@@ -48,7 +48,9 @@ type Presence struct {
 	// How its drain stands, and its counters.
 	Status *tesselv1.HostStatus `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
 	// It belongs to another site, and runs only the subjects that are pinned to it.
-	Guest         bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
+	// Each of its replicas runs, and holds all that it may have acknowledged before a restart.
+	Recovered     bool `protobuf:"varint,15,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Presence) GetStatus() *tesselv1.HostStatus {
 func (x *Presence) GetGuest() bool {
 	if x != nil {
 		return x.Guest
+	}
+	return false
+}
+
+func (x *Presence) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
 	}
 	return false
 }
@@ -494,7 +503,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x85\x05\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xa3\x05\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -512,7 +521,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"mapVersion\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
-	"\x05guest\x18\x0e \x01(\bR\x05guest\x1a8\n" +
+	"\x05guest\x18\x0e \x01(\bR\x05guest\x12\x1c\n" +
+	"\trecovered\x18\x0f \x01(\bR\trecovered\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

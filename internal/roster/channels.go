@@ -12,4 +12,7 @@ const (
 	// WakeChannel carries a subject's id.
 	WakeChannel
 	MapChannel
+	// These two carry a nonce, there and back.
+	RollCallChannel
+	PresentChannel
 )

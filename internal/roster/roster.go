@@ -19,11 +19,11 @@ import (
 
 // Config describes this process.
 type Config struct {
-	Site, Name string
-	Boot       uint64
-	Shards     int
-	Presence   *pb.Presence
-	Clock      env.Clock
+	Cluster, Site, Name string
+	Boot                uint64
+	Shards              int
+	Presence            *pb.Presence
+	Clock               env.Clock
 	// Mesh must not have started.
 	Mesh *mesh.Mesh
 }
@@ -33,6 +33,7 @@ type Roster struct {
 	cfg     Config
 	view    atomic.Pointer[View]
 	changes wait.Signal
+	calls   rollCalls
 
 	mu  sync.Mutex
 	own *pb.Presence
@@ -42,6 +43,7 @@ type Roster struct {
 func New(cfg Config) *Roster {
 	r := &Roster{cfg: cfg, own: cfg.Presence}
 	r.view.Store(new(View))
+	r.answerRollCalls()
 	cfg.Mesh.Watch(func(string) { r.Announce(func(*pb.Presence) {}) })
 	r.Announce(func(*pb.Presence) {})
 	return r
@@ -80,7 +82,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	heard[r.cfg.Name] = Member{Link: Link{Name: r.cfg.Name, boot: r.cfg.Boot}, Presence: own}
 
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
-	view.Strangers = strangers
+	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes
 	}

@@ -122,7 +122,7 @@ func inboxItem(item *tesselv1.InboxItem) string {
 	case *tesselv1.InboxItem_Verdict:
 		return "verdict on the key of commitment " + Text(what.Verdict.GetCommitment())
 	case *tesselv1.InboxItem_Move:
-		return "a wish to move to " + Text(cmp.Or(item.Move.HandOver.GetTo(), "any server"))
+		return "wish to move to " + Text(cmp.Or(what.Move.GetHandOver().GetTo(), "any server"))
 	case *tesselv1.InboxItem_RunEnded:
 		return because(fmt.Sprintf("run %016x ended", what.RunEnded.GetRun()), what.RunEnded.GetReason())
 	}

@@ -66,17 +66,21 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites}
 	groups := map[uint32]*pb.GroupReport{}
-	draining := k.leaving.Load()
+	draining, self := k.leaving.Load(), m.ID(k.Roster.Name())
+	recovered := self != 0
 	if k.Replicas != nil {
 		status.Trouble = k.Replicas.Trouble()
-		state := m.Server(m.ID(k.Roster.Name())).GetState()
+		state := m.Server(self).GetState()
 		draining = draining || status.Trouble != "" || state > tesselv1.ServerState_ACTIVE
 		for i, place := range m.GetGroups() {
 			if group := k.Replicas.Raft(uint32(i)); group != nil {
 				s := steering{status: group.Status(), place: place}
-				if report := s.report(consensus.NodeID(m.ID(k.Roster.Name())), counted.load[uint32(i)]); report != nil {
+				recovered = recovered && !s.status.Recovering
+				if report := s.report(consensus.NodeID(self), counted.load[uint32(i)]); report != nil {
 					groups[uint32(i)] = report
 				}
+			} else if place.Keeps(self) {
+				recovered = false
 			}
 		}
 	}
@@ -89,7 +93,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && len(p.Leads) == 0
 		}
-		p.Draining, p.Status, p.Groups = draining, status, groups
+		p.Draining, p.Recovered, p.Status, p.Groups = draining, recovered, status, groups
 	})
 }
 

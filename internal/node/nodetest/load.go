@@ -1,0 +1,99 @@
+package nodetest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Append is a request that appends one event of a type to a subject of the built-in kind.
+func Append(subject, eventType string) *tesselv1.SendRequest {
+	data := pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: eventType}}})
+	return &tesselv1.SendRequest{Subject: subject, Command: "append.proto", Data: data}
+}
+
+// Events returns the type of each event in a journal, by its entry's position.
+func Events(t *testing.T, c *client.Client, subject string) map[uint64]string {
+	events, read := map[uint64]string{}, &tesselv1.ReadJournalRequest{Subject: subject}
+	for {
+		page, err := c.API().ReadJournal(context.Background(), read)
+		require.NoError(t, err)
+		for _, link := range page.Entries {
+			for _, event := range link.Entry.Events {
+				events[link.Entry.Position] += event.Type
+			}
+			read.After = link.Entry.Position
+		}
+		if read.After >= page.Head {
+			return events
+		}
+	}
+}
+
+// Load appends to some subjects, each in turn, and remembers every receipt.
+type Load struct {
+	Subjects []string
+
+	t      *testing.T
+	client *client.Client
+	tasks  *wait.Group
+
+	mu       sync.Mutex
+	saved    map[string]map[uint64]string
+	failures []error
+	longest  time.Duration
+}
+
+// StartLoad sends each of count subjects a request every so often, and retries it for minutes.
+func (s *Site) StartLoad(count int, every time.Duration) *Load {
+	l := &Load{t: s.T, client: s.Client(), tasks: wait.NewGroup(), saved: map[string]map[uint64]string{}}
+	s.T.Cleanup(l.tasks.Stop)
+	for i := range count {
+		subject := fmt.Sprintf("%s/log/%d", s.Name, i)
+		l.Subjects, l.saved[subject] = append(l.Subjects, subject), map[uint64]string{}
+	}
+	for _, subject := range l.Subjects {
+		l.tasks.Go(func(ctx context.Context) {
+			for n := 0; n == 0 || wait.Sleep(ctx, every); n++ {
+				l.send(subject, fmt.Sprint("e", n))
+			}
+		})
+	}
+	return l
+}
+
+func (l *Load) send(subject, event string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
+	began := time.Now()
+	receipt, err := l.client.Send(ctx, Append(subject, event))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.failures = append(l.failures, fmt.Errorf("%s of %s: %w", event, subject, err))
+		return
+	}
+	l.saved[subject][receipt.Position] += event
+	l.longest = max(l.longest, time.Since(began))
+}
+
+// Verify stops the load, and checks that every request was saved and that the
+// journals hold exactly those. It returns the longest wait, in fake time.
+func (l *Load) Verify() time.Duration {
+	l.t.Helper()
+	l.tasks.Stop()
+	require.Empty(l.t, l.failures)
+	for _, subject := range l.Subjects {
+		require.Equal(l.t, l.saved[subject], Events(l.t, l.client, subject), subject)
+	}
+	return l.longest
+}
