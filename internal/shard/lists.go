@@ -55,13 +55,10 @@ func commitmentRange(q *tesselv1.ListCommitmentsRequest) (from, to rowKey, _ *te
 	return from, prefix.end(), nil
 }
 
-// heldPage is small, since each subject's row is read for its pin.
-const heldPage = 1000
-
 func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 	held := new(pb.Held)
 	if run := v.run(q.GetRun()); run != nil && !run.Ended {
-		held.Subjects, held.More = v.subjectsUnder(heldTable.key().number(q.Run), q.After, page{items: heldPage, bytes: unbounded})
+		held.Subjects, held.More = v.subjectsUnder(heldTable.key().number(q.Run), q.After, pageOf(0))
 	}
 	for _, subject := range held.Subjects {
 		if v.subjectRow(subject).PinnedTo != "" {
