@@ -1,0 +1,91 @@
+package runner_test
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/report"
+	"github.com/tessel-freight/tessel/internal/sim/runner"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/sim/timeline"
+)
+
+const outsideAddress = timeline.Outside + ":1"
+
+// memoryServer is a Machine that can only be killed and cut off.
+type memoryServer struct {
+	timeline.Machine
+	cfg     node.Config
+	plan    *scenario.Plan
+	network *fault.MemNetwork
+	running *behaviour.Server
+}
+
+func (s *memoryServer) Start(scenario.Disk) (err error) {
+	s.cfg.Env.Net = s.network.Boot(s.cfg.Name)
+	s.running, err = behaviour.StartServer(s.cfg, s.plan, outsideAddress)
+	return err
+}
+
+func (s *memoryServer) Kill() {
+	if s.running != nil {
+		s.network.Kill(s.cfg.Name)
+		s.running.Close()
+		s.running = nil
+	}
+}
+
+func (s *memoryServer) Usage() record.Usage { return record.Usage{Server: s.cfg.Name} }
+func (s *memoryServer) Failure() error      { return nil }
+
+func memoryFleet(plan *scenario.Plan) runner.Fleet {
+	network := fault.NewMemNetwork(1, time.Millisecond, 2*time.Millisecond)
+	machine := func(name string) env.Env {
+		return env.Env{Machine: name, FS: vfs.NewMem(), Net: network.Boot(name), Clock: fault.NewFakeClock()}
+	}
+	fleet := runner.Fleet{
+		Network: &timeline.Wiring{Cuts: &network.Cuts}, Callers: []env.Env{machine(timeline.CallersOf("site1"))},
+		Outside: machine(timeline.Outside), OutsideAddress: outsideAddress,
+	}
+	for number := range uint32(plan.Servers) {
+		cfg := behaviour.ServerConfig(plan, number, []string{"server1:1", "server2:1", "server3:1"})
+		cfg.DataDir, cfg.APIListen, cfg.Shards = "/data", cfg.Name+":2", 3
+		cfg.Env, cfg.Log = machine(cfg.Name), slog.New(slog.DiscardHandler)
+		fleet.Servers, fleet.APIs = append(fleet.Servers, &memoryServer{cfg: cfg, plan: plan, network: network}), append(fleet.APIs, cfg.APIListen)
+	}
+	return fleet
+}
+
+func TestARunWorksInMemoryOnFakeTime(t *testing.T) {
+	job, err := runner.NewJob("memory", []byte(`seed: 1
+duration: 10s
+fleet: {sites: 1, servers: 3, subjects: 30}
+groups: {one: {subjects: 1}}
+load: [{to: subjects, rate: 50, commit: 20%, repeat: 20%}]
+readers: [{of: subjects, count: 3}]
+faults: [{at: 1s, kill: one, for: 2s}, {at: 5s, cut: servers, for: 3s}]
+expect: [{saved: 100%, in_doubt: 0%}]
+`), record.Memory(), false)
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		outcome, err := runner.Run(t.Context(), job, memoryFleet(job.Plan))
+		require.NoError(t, err)
+		require.Empty(t, outcome.Warnings)
+	})
+	result, err := check.Check(job.Record)
+	require.NoError(t, err)
+	require.Equal(t, report.ExitPassed, report.ExitCode(result), report.Verdict(result))
+	require.Len(t, result.Faults, 2)
+	require.Greater(t, result.Figures.Waits.Max, check.Span(2800*time.Millisecond), "the cut shows in full")
+}
