@@ -80,6 +80,27 @@ func TestWipedVoterThatJoinsEmptyStillWaitsForAllVoters(t *testing.T) {
 	})
 }
 
+func TestRestartWaitsForAVoterWhosePromotionNobodyHasApplied(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.start(d)
+		cl.change((*Group).AddLearner, d)
+		cl.converge()
+		time.Sleep(tickInterval)
+		old, commit := cl.backup(b), cl.status(a).Commit
+		for _, n := range cl.running() {
+			n.stall("apply")
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), tickInterval)
+		defer cancel()
+		require.ErrorIs(t, cl.node(a).group(0).Promote(ctx, d), context.DeadlineExceeded)
+		require.Greater(t, cl.status(a).Commit, commit)
+		cl.crash(d)
+		cl.restartFrom(b, old)
+		time.Sleep(time.Second)
+		require.Equal(t, []NodeID{d}, cl.status(b).WaitingFor)
+	})
+}
+
 func TestWrongFoundersOnAnEmptyDiskAreCorrectedByTheLog(t *testing.T) {
 	simulate(t, options{}, func(cl *cluster) {
 		cl.start(d)

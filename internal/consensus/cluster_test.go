@@ -212,8 +212,8 @@ func (cl *cluster) tear(percent int, ids ...NodeID) {
 	})
 	for _, n := range victims {
 		require.Empty(cl.t, n.fatal, "node %d failed", n.id)
-		close(n.dead)
 		n.engine.cancel()
+		close(n.dead)
 	}
 	for _, n := range victims {
 		require.NoError(cl.t, n.engine.Close())
@@ -239,8 +239,8 @@ func (cl *cluster) status(id NodeID) Status { return cl.node(id).group(0).Status
 
 func (cl *cluster) values(id NodeID) []string { return cl.node(id).machine(0).snapshot().Values }
 
-// await returns how much fake time passed until a condition held.
-func (cl *cluster) await(what string, condition func() bool) time.Duration {
+// await lets fake time pass until a condition holds.
+func (cl *cluster) await(what string, condition func() bool) {
 	cl.t.Helper()
 	start := time.Now()
 	for synctest.Wait(); !condition(); synctest.Wait() {
@@ -256,7 +256,6 @@ func (cl *cluster) await(what string, condition func() bool) time.Duration {
 		}
 		time.Sleep(max(hop, min(time.Since(start)/20, pollInterval)))
 	}
-	return time.Since(start)
 }
 
 // leader returns the node that claims a group in the highest term, or nil.

@@ -79,11 +79,6 @@ func TestFailoverFollowsDetectionAtOnceWithoutSplitVotes(t *testing.T) {
 	}{
 		"killed":  {func(cl *cluster) { cl.crash(a) }, 0},
 		"cut off": {func(cl *cluster) { cl.isolate(a) }, detectionTime},
-		"noticed unevenly": {func(cl *cluster) {
-			cl.cut(a, b)
-			time.Sleep(170 * time.Millisecond)
-			cl.isolate(a)
-		}, detectionTime},
 		"with one follower behind": {func(cl *cluster) {
 			cl.cut(a, b)
 			for id := GroupID(0); id < 24; id += 3 {
@@ -104,6 +99,21 @@ func TestFailoverFollowsDetectionAtOnceWithoutSplitVotes(t *testing.T) {
 				cl.heal()
 				cl.converge()
 			})
+		})
+	}
+}
+
+// Whatever the gap between the two followers noticing, their campaigns may overlap but do not split.
+func TestOverlappingCampaignsDoNotSplitTheVote(t *testing.T) {
+	for gap := time.Duration(0); gap < 200*time.Millisecond; gap += pollInterval {
+		simulate(t, options{}, func(cl *cluster) {
+			cl.only(func(_ NodeID, m message) bool { return m.from != a })
+			cl.cut(a, c)
+			time.Sleep(gap)
+			cl.isolate(a)
+			time.Sleep(detectionTime + 2*pollInterval)
+			require.Contains(t, []NodeID{b, c}, cl.status(b).Leader, "gap %s", gap)
+			require.EqualValues(t, 3, cl.status(b).Term, "gap %s", gap)
 		})
 	}
 }

@@ -73,6 +73,8 @@ type Group struct {
 // peer is what a replica knows of another, beyond Raft's own record.
 type peer struct {
 	heardAt time.Duration
+	// probeAt is the earliest time for the next probe of its log.
+	probeAt time.Duration
 	// nonce is the last one that it asked with.
 	nonce      uint64
 	recovering bool

@@ -1,6 +1,10 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 const (
 	// maxBacklogBytes bounds a follower's committed, unapplied entries. Past it
@@ -40,6 +44,8 @@ func (g *Group) admit(m *pb.Message) bool {
 		g.distrustHeartbeat(m)
 	case pb.MsgAppResp:
 		return !g.holdAck(m) && !g.futileRejection(m)
+	case pb.MsgHeartbeatResp:
+		return !g.probedJustNow(m)
 	case pb.MsgVote, pb.MsgPreVote:
 		if g.belowFloor(m) || g.outlived(m) {
 			return false
@@ -56,4 +62,41 @@ func (g *Group) admit(m *pb.Message) bool {
 
 func (g *Group) backlogged() bool {
 	return g.log.totalAt(g.log.commit)-g.log.totalAt(g.applied.index) > maxBacklogBytes || g.engine.logFull()
+}
+
+// progress returns the leader's record of a message's sender, if the message is of its term.
+func (g *Group) progress(m *pb.Message) (record tracker.Progress, ok bool) {
+	if g.leads() && m.GetTerm() == g.leadership.Term {
+		g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if id == m.GetFrom() {
+				record, ok = p, true
+			}
+		})
+	}
+	return record, ok
+}
+
+// futileRejection reports whether a follower rejects what the leader has on
+// record for it. Raft would answer by sending the same entries again, as fast
+// as the network allows, until the follower raises the term.
+func (g *Group) futileRejection(m *pb.Message) bool {
+	if !m.GetReject() {
+		return false
+	}
+	record, ok := g.progress(m)
+	return ok && m.GetIndex() <= record.Match
+}
+
+// probedJustNow limits how often a follower that takes no entries is sent them
+// again. Raft does so after each heartbeat, and every Barrier makes one.
+func (g *Group) probedJustNow(m *pb.Message) bool {
+	if record, ok := g.progress(m); !ok || record.State != tracker.StateProbe {
+		return false
+	}
+	p := g.peer(NodeID(m.GetFrom()))
+	if g.engine.now < p.probeAt {
+		return true
+	}
+	p.probeAt = g.engine.now + tickInterval/2
+	return false
 }

@@ -231,15 +231,6 @@ func (g *Group) watchGain(lacking bool) {
 	}
 }
 
-// futileRejection reports whether a follower rejects what the leader has on
-// record for it. Raft would answer by sending the same entries again, as fast
-// as the network allows, until the follower raises the term.
-func (g *Group) futileRejection(m *pb.Message) bool {
-	return m.GetReject() && m.GetTerm() == g.leadership.Term && slices.ContainsFunc(g.followers(), func(f Follower) bool {
-		return f.ID == NodeID(m.GetFrom()) && m.GetIndex() <= f.Match
-	})
-}
-
 // holdAck keeps back an acknowledgement of what the leader has not flushed
 // itself. Otherwise it could commit an entry, restart without it, and vouch
 // for a follower that has lost it too.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -53,12 +54,16 @@ func TestEmptyFollowerCatchesUpUnderTheSameLeader(t *testing.T) {
 		cl.write(0, 5, 0)
 		appends := 0
 		cl.only(func(to NodeID, m message) bool {
-			if to == c && m.group == 0 && m.raft.GetType() == pb.MsgApp {
+			if to == c && m.group == 0 && len(m.raft.GetEntries()) > 0 {
 				appends++
 			}
 			return true
 		})
 		cl.restartFrom(c, emptyImage())
+		cl.write(0, 1, 0)
+		for range 500 {
+			require.NoError(t, cl.node(a).group(0).Barrier(context.Background()))
+		}
 		cl.converge()
 		cl.set(func() { require.Less(t, appends, 50, "the leader resends in a tight loop") })
 	})

@@ -52,7 +52,7 @@ func mustOpen(t require.TestingT, fs vfs.FS) *owner {
 
 func (o *owner) add(size int) {
 	data := make([]byte, size)
-	rand.NewChaCha8([32]byte{byte(len(o.records)), byte(size)}).Read(data)
+	_, _ = rand.NewChaCha8([32]byte{byte(len(o.records)), byte(size)}).Read(data)
 	o.records = append(o.records, record{o.Append(data[:size/2], data[size/2:]), data})
 }
 
