@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -94,7 +94,8 @@ func TestAllServersAtOnce(t *testing.T) {
 	})
 }
 
-// A frozen holder wakes with a request in hand that its own state would accept.
+// A frozen holder wakes with a request in hand that its own state would accept,
+// and with reads that its own copy would answer wrongly.
 func TestWokenHostIsRefused(t *testing.T) {
 	needsLinux(t)
 	s := startSite(t)
@@ -121,7 +122,13 @@ func TestWokenHostIsRefused(t *testing.T) {
 	request := appendRequest(subject, after("stale"))
 	request.RequestId = "stale"
 	require.NoError(t, stream.Send(&tesselv1.SendBatch{Requests: []*tesselv1.SendRequest{request}, Tags: []uint64{1}}))
+	reads := s.queueReads(conn, subject)
 	require.NoError(t, stale.Thaw())
+	for _, read := range reads {
+		var head tesselv1.Description
+		require.NoError(t, read.RecvMsg(&head))
+		require.GreaterOrEqual(t, head.Position, second.Position, "the woken server read from its stale copy")
+	}
 
 	var answer *tesselv1.ReceiptBatch
 	for len(answer.GetReceipts()) == 0 {
@@ -131,10 +138,6 @@ func TestWokenHostIsRefused(t *testing.T) {
 	require.NotEqual(t, tesselv1.Status_SAVED, answer.Receipts[0].Status)
 	_, err = s.client.Send(s.context(), request)
 	require.True(t, refusal.Is(err, refusal.WrongPosition), "%v", err)
-
-	head, err := paging.Call(t.Context(), patience, tesselv1.NewSubjectsClient(conn).Describe, &tesselv1.DescribeRequest{Subject: subject})
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, head.Position, second.Position)
 
 	s.crane.Release()
 	s.awaitCommitment(subject, first.Commitments[0], settled)
@@ -146,6 +149,18 @@ func TestWokenHostIsRefused(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"first", "second"}, events)
+}
+
+// queueReads leaves calls of Describe in a frozen server's socket, to be the first thing that it sees.
+func (s *site) queueReads(conn *grpc.ClientConn, subject string) (reads []grpc.ClientStream) {
+	for range 16 {
+		read, err := conn.NewStream(s.context(), &grpc.StreamDesc{}, tesselv1.Subjects_Describe_FullMethodName)
+		require.NoError(s.t, err)
+		require.NoError(s.t, read.SendMsg(&tesselv1.DescribeRequest{Subject: subject}))
+		reads = append(reads, read)
+	}
+	time.Sleep(50 * time.Millisecond) // gRPC writes in the background.
+	return reads
 }
 
 func TestKeyWantedByTwoSubjectsRunsOnce(t *testing.T) {

@@ -135,7 +135,7 @@ func (p *Process) Stop() {
 	p.Kill()
 }
 
-// Freeze suspends the process, leaving its connections open.
+// Freeze suspends the process, leaving its connections open, and waits until it has stopped.
 func (p *Process) Freeze() error { return p.setFrozen(true) }
 
 // Thaw lets a frozen process go on.

@@ -73,7 +73,13 @@ func TestFreezeKillAndRestart(t *testing.T) {
 	require.Positive(t, usage.PeakMemoryBytes)
 
 	require.NoError(t, p.Freeze())
-	awaitState(t, p.PID(), "T")
+	threads, err := procfs.AllThreads(p.PID())
+	require.NoError(t, err)
+	for _, thread := range threads {
+		stat, err := thread.Stat()
+		require.NoError(t, err)
+		require.Equal(t, "T", stat.State)
+	}
 	require.NoError(t, p.Thaw())
 	awaitState(t, p.PID(), "SR")
 	p.Kill()

@@ -18,10 +18,19 @@ func childAttributes() *syscall.SysProcAttr {
 }
 
 func setFrozen(process *os.Process, frozen bool) error {
-	if frozen {
-		return process.Signal(syscall.SIGSTOP)
+	if !frozen {
+		return process.Signal(syscall.SIGCONT)
 	}
-	return process.Signal(syscall.SIGCONT)
+	if err := process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	// On a busy machine, threads run on for a while after the signal is sent.
+	for {
+		err := unix.Waitid(unix.P_PID, process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
 }
 
 // reservePort binds a loopback port, any free one if port is 0, without

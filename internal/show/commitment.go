@@ -62,6 +62,9 @@ func Decided(d *tesselv1.Decided) string {
 	if d.Pending {
 		return Commitment(d.Commitment) + "\nThe decision is saved, and waits for the subject's host to apply it."
 	}
+	if !d.Commitment.GetState().Settled() {
+		return Commitment(d.Commitment) + "\nIt is not cancelled: its action may have started."
+	}
 	return Commitment(d.Commitment)
 }
 
