@@ -72,9 +72,9 @@ func (d *draft) forbidsDoubt(row *pb.CommitmentRow) string {
 	if c.Release == nil || c.State != tesselv1.CommitmentState_OPEN {
 		return "it is not open and released"
 	}
-	// An orphan shows as in doubt already, so any step may record that. A tractor
-	// that rebooted offline does not know the sequence of the notice.
-	ended := d.orphaned(row) || d.taken.GetRunEnded().GetRun() == c.Release.Run
+	// Once the run has ended any step may record the doubt, since a tractor that
+	// rebooted offline knows neither the notice nor the reports that wait for it.
+	ended := d.orphaned(row) || d.live[c.Release.Run] == nil || d.taken.GetRunEnded().GetRun() == c.Release.Run
 	return unless(ended || d.owns(c) || d.reportOn(c) != nil, "the run that has the release has neither ended nor reported")
 }
 

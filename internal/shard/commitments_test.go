@@ -203,6 +203,15 @@ func TestARebootPutsTheEarlierRunsReleasesInDoubt(t *testing.T) {
 	r.expect(pb.Verdict_RUN_ENDED, confirm(firstBoot, ""))
 }
 
+func TestARebootedTractorMayDoubtDespiteAReportThatItHasNotSeen(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c")))
+	r.ok(r.report(open))
+	r.ok(r.begin(job, secondBoot))
+	r.ok(r.change(job, st.Doubt("c")))
+	r.ok(r.take(job, st.Settle("c", cancelled, unstarted)))
+}
+
 func TestAHandOverReleasesNothing(t *testing.T) {
 	r := newRig(t)
 	waiting(r)

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,12 +85,14 @@ func (r *rig) tick() { r.apply(st.Batch(r.clock, r.wall)) }
 
 func (r *rig) Do(batch *pb.Batch, repeat bool) *pb.Result {
 	r.Helper()
+	// The batch is split into its clock, its command and its alarms, in that order,
+	// so that the command's writes can be told apart.
+	alarms := st.Batch(0, batch.WallUnixMs)
+	batch.WallUnixMs = math.MinInt64
 	r.apply(st.Batch(batch.ClockMs, batch.WallUnixMs))
 	var command pb.Command
 	_ = command.UnmarshalVT(batch.Commands[0])
 	before, writes := r.tables.digest, r.tables.writes
-	// Nothing more may come due, so that every write is the command's own.
-	batch.WallUnixMs = -1 << 62
 	result := r.apply(batch)[0]
 	if result.GetVerdict() != pb.Verdict_ACCEPTED {
 		require.Equal(r, writes, r.tables.writes, "a refused command wrote")
@@ -98,6 +101,9 @@ func (r *rig) Do(batch *pb.Batch, repeat bool) *pb.Result {
 	if note := command.GetPost() != nil && command.GetPost().Item.GetRequest() == nil; repeat && !note {
 		require.Equal(r, before, r.tables.digest, "a repeat changed the state: %v", &command)
 	}
+	applied := r.last
+	r.apply(alarms)
+	r.last = applied
 	return result
 }
 

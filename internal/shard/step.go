@@ -17,6 +17,8 @@ type draft struct {
 	entry *tesselv1.Entry
 	// A tractor cannot know what reached the shard while it was away.
 	byTractor bool
+	// live has the runs that had not ended before this step.
+	live map[uint64]*pb.RunRow
 	// rebooted is the run that this step ends by beginning, or 0.
 	rebooted    uint64
 	taken       *tesselv1.InboxItem
@@ -43,7 +45,7 @@ func (m *Machine) step(step *pb.Step) *pb.Result {
 	if link.Position != h.position+1 || previous != h.hash {
 		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
 	}
-	d := draft{head: h, entry: entry, byTractor: isTractor(m.live[entry.Run].GetHost())}
+	d := draft{head: h, entry: entry, live: m.live, byTractor: isTractor(m.live[entry.Run].GetHost())}
 	if entry.Begin != nil {
 		d.byTractor = isTractor(entry.Begin.Host)
 		if m.live[h.Run] != nil {

@@ -81,7 +81,7 @@ func (w *World) move(subject string) {
 	case n < 63:
 		w.late = append(w.late, w.honestStep(subject, image))
 	case n < 76 && len(w.history) > 0:
-		w.do(pick(w, w.history...))
+		w.do(pick(w, pick(w, w.history, w.history[max(0, len(w.history)-4):])...))
 	case n < 86:
 		w.carry()
 	default:
