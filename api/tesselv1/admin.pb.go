@@ -341,7 +341,8 @@ type SiteStatus struct {
 	// The group that decides membership and placement.
 	Control *ShardStatus `protobuf:"bytes,5,opt,name=control,proto3" json:"control,omitempty"`
 	// The names of the other sites that this one knows.
-	OtherSites    []string `protobuf:"bytes,6,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
+	OtherSites    []string         `protobuf:"bytes,6,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
+	Tractors      []*TractorStatus `protobuf:"bytes,10,rep,name=tractors,proto3" json:"tractors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *SiteStatus) GetControl() *ShardStatus {
 func (x *SiteStatus) GetOtherSites() []string {
 	if x != nil {
 		return x.OtherSites
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetTractors() []*TractorStatus {
+	if x != nil {
+		return x.Tractors
 	}
 	return nil
 }
@@ -655,7 +663,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\x1a\x18tessel/v1/subjects.proto\"$\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rServerRequest\x12\x12\n" +
@@ -672,7 +680,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\bR\astopped\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xec\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xa2\x02\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -681,7 +689,9 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x16.tessel.v1.ShardStatusR\x06shards\x120\n" +
 	"\acontrol\x18\x05 \x01(\v2\x16.tessel.v1.ShardStatusR\acontrol\x12\x1f\n" +
 	"\vother_sites\x18\x06 \x03(\tR\n" +
-	"otherSites\"\x93\x03\n" +
+	"otherSites\x124\n" +
+	"\btractors\x18\n" +
+	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\"\x93\x03\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -747,32 +757,34 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*SiteStatus)(nil),             // 5: tessel.v1.SiteStatus
 	(*HostStatus)(nil),             // 6: tessel.v1.HostStatus
 	(*ShardStatus)(nil),            // 7: tessel.v1.ShardStatus
-	(HostClass)(0),                 // 8: tessel.v1.HostClass
-	(*Description)(nil),            // 9: tessel.v1.Description
+	(*TractorStatus)(nil),          // 8: tessel.v1.TractorStatus
+	(HostClass)(0),                 // 9: tessel.v1.HostClass
+	(*Description)(nil),            // 10: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
 	7,  // 1: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
 	7,  // 2: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	8,  // 3: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	0,  // 4: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	1,  // 5: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 6: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 7: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 8: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 9: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	4,  // 10: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	5,  // 11: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	5,  // 12: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	5,  // 13: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	5,  // 14: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	9,  // 15: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	9,  // 16: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	8,  // 3: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	9,  // 4: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	0,  // 5: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	1,  // 6: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 7: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 8: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 9: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 10: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	4,  // 11: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	5,  // 12: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	5,  // 13: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	5,  // 14: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	5,  // 15: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	10, // 16: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	10, // 17: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -782,6 +794,7 @@ func file_tessel_v1_admin_proto_init() {
 	}
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_subjects_proto_init()
+	file_tessel_v1_tractor_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -342,8 +342,11 @@ func (x *Event) GetData() []byte {
 
 // Begin starts an epoch.
 type Begin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The tractor takes over from an earlier run of its own, and cannot vouch
+	// that this run has stopped, since its disk is new or a copy.
+	Unvouched     bool `protobuf:"varint,2,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +386,13 @@ func (x *Begin) GetHost() *Host {
 		return x.Host
 	}
 	return nil
+}
+
+func (x *Begin) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
 }
 
 // Host is a process that runs subjects.
@@ -824,9 +834,10 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05Event\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\",\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"J\n" +
 	"\x05Begin\x12#\n" +
-	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\"u\n" +
+	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x1c\n" +
+	"\tunvouched\x18\x02 \x01(\bR\tunvouched\"u\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x12\n" +

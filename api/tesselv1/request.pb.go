@@ -34,6 +34,8 @@ const (
 	Status_PROVISIONAL Status = 4
 	// The request may have run. A retry with the same id is safe.
 	Status_UNKNOWN Status = 5
+	// It was provisional, and will never be in the journal.
+	Status_REJECTED Status = 6
 )
 
 // Enum value maps for Status.
@@ -45,6 +47,7 @@ var (
 		3: "REFUSED",
 		4: "PROVISIONAL",
 		5: "UNKNOWN",
+		6: "REJECTED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"REFUSED":            3,
 		"PROVISIONAL":        4,
 		"UNKNOWN":            5,
+		"REJECTED":           6,
 	}
 )
 
@@ -252,10 +256,13 @@ type Receipt struct {
 	Commitments []string `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	// The id that a request without one was given, if it may be needed to look
 	// the request up or to retry it.
-	RequestId     string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Sequence      uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Sequence  uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set while the entry is on a tractor's own disk only: the run that wrote it.
+	// The status is then PROVISIONAL, or REFUSED if the handler refused.
+	ProvisionalRun uint64 `protobuf:"fixed64,9,opt,name=provisional_run,json=provisionalRun,proto3" json:"provisional_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -344,6 +351,13 @@ func (x *Receipt) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetProvisionalRun() uint64 {
+	if x != nil {
+		return x.ProvisionalRun
+	}
+	return 0
+}
+
 // Refusal is the error of every call.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +437,7 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x85\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xae\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.tessel.v1.StatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -433,11 +447,12 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\tR\vcommitments\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\tR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\b \x01(\x04R\bsequence\"[\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\x12'\n" +
+	"\x0fprovisional_run\x18\t \x01(\x06R\x0eprovisionalRun\"[\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*b\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*p\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SAVED\x10\x01\x12\n" +
@@ -445,7 +460,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x06QUEUED\x10\x02\x12\v\n" +
 	"\aREFUSED\x10\x03\x12\x0f\n" +
 	"\vPROVISIONAL\x10\x04\x12\v\n" +
-	"\aUNKNOWN\x10\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\aUNKNOWN\x10\x05\x12\f\n" +
+	"\bREJECTED\x10\x06B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_request_proto_rawDescOnce sync.Once

@@ -278,8 +278,10 @@ func (x *GetOutcomeRequest) GetSequence() uint64 {
 }
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// On a tractor's own API: describe the subject as the tractor has it, offline too.
+	Provisional   bool `protobuf:"varint,2,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *DescribeRequest) GetSubject() string {
 	return ""
 }
 
+func (x *DescribeRequest) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 type Description struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -335,13 +344,18 @@ type Description struct {
 	// The newest entries, oldest first.
 	Recent []*JournalEntry `protobuf:"bytes,9,rep,name=recent,proto3" json:"recent,omitempty"`
 	// The commitments that are open or in doubt. The lists may be cut short; the counts are whole.
-	Owes          []*Commitment `protobuf:"bytes,10,rep,name=owes,proto3" json:"owes,omitempty"`
-	OwesCount     uint32        `protobuf:"varint,11,opt,name=owes_count,json=owesCount,proto3" json:"owes_count,omitempty"`
-	Inbox         []*InboxItem  `protobuf:"bytes,12,rep,name=inbox,proto3" json:"inbox,omitempty"`
-	InboxCount    uint32        `protobuf:"varint,13,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
-	Timers        []*SetTimer   `protobuf:"bytes,14,rep,name=timers,proto3" json:"timers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owes       []*Commitment `protobuf:"bytes,10,rep,name=owes,proto3" json:"owes,omitempty"`
+	OwesCount  uint32        `protobuf:"varint,11,opt,name=owes_count,json=owesCount,proto3" json:"owes_count,omitempty"`
+	Inbox      []*InboxItem  `protobuf:"bytes,12,rep,name=inbox,proto3" json:"inbox,omitempty"`
+	InboxCount uint32        `protobuf:"varint,13,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
+	Timers     []*SetTimer   `protobuf:"bytes,14,rep,name=timers,proto3" json:"timers,omitempty"`
+	// The tractor that carries the subject, or would if it were not docked.
+	Tractor       *TractorStatus `protobuf:"bytes,15,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	RejectedCount uint64         `protobuf:"varint,16,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
+	// In a provisional description: how many of the newest entries are not yet saved.
+	ProvisionalCount uint64 `protobuf:"varint,17,opt,name=provisional_count,json=provisionalCount,proto3" json:"provisional_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
@@ -472,6 +486,27 @@ func (x *Description) GetTimers() []*SetTimer {
 	return nil
 }
 
+func (x *Description) GetTractor() *TractorStatus {
+	if x != nil {
+		return x.Tractor
+	}
+	return nil
+}
+
+func (x *Description) GetRejectedCount() uint64 {
+	if x != nil {
+		return x.RejectedCount
+	}
+	return 0
+}
+
+func (x *Description) GetProvisionalCount() uint64 {
+	if x != nil {
+		return x.ProvisionalCount
+	}
+	return 0
+}
+
 type ReadJournalRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -486,9 +521,14 @@ type ReadJournalRequest struct {
 	// Start from the newest snapshot, if it is past `after`.
 	FromSnapshot bool `protobuf:"varint,6,opt,name=from_snapshot,json=fromSnapshot,proto3" json:"from_snapshot,omitempty"`
 	// Start from the head, whatever `after` is.
-	FromHead      bool `protobuf:"varint,7,opt,name=from_head,json=fromHead,proto3" json:"from_head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromHead bool `protobuf:"varint,7,opt,name=from_head,json=fromHead,proto3" json:"from_head,omitempty"`
+	// On a tractor's own API: also give the entries that are not yet saved.
+	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The last provisional entry that the reader has seen, and its hash.
+	ProvisionalAfter uint64 `protobuf:"varint,9,opt,name=provisional_after,json=provisionalAfter,proto3" json:"provisional_after,omitempty"`
+	ProvisionalHash  []byte `protobuf:"bytes,10,opt,name=provisional_hash,json=provisionalHash,proto3" json:"provisional_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadJournalRequest) Reset() {
@@ -570,12 +610,39 @@ func (x *ReadJournalRequest) GetFromHead() bool {
 	return false
 }
 
+func (x *ReadJournalRequest) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *ReadJournalRequest) GetProvisionalAfter() uint64 {
+	if x != nil {
+		return x.ProvisionalAfter
+	}
+	return 0
+}
+
+func (x *ReadJournalRequest) GetProvisionalHash() []byte {
+	if x != nil {
+		return x.ProvisionalHash
+	}
+	return nil
+}
+
 type JournalPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*JournalEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The newest saved position.
-	Head          uint64    `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
-	Snapshot      *Snapshot `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Head     uint64    `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Entries that are on the tractor's disk only. Each comes again in `entries`
+	// once it is saved, or else is withdrawn.
+	Provisional []*JournalEntry `protobuf:"bytes,4,rep,name=provisional,proto3" json:"provisional,omitempty"`
+	// The provisional entries of earlier pages are withdrawn. Any of them that
+	// was saved still comes in `entries`.
+	Withdrawn     bool `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +698,134 @@ func (x *JournalPage) GetSnapshot() *Snapshot {
 	return nil
 }
 
+func (x *JournalPage) GetProvisional() []*JournalEntry {
+	if x != nil {
+		return x.Provisional
+	}
+	return nil
+}
+
+func (x *JournalPage) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+type ListRejectedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRejectedRequest) Reset() {
+	*x = ListRejectedRequest{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRejectedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRejectedRequest) ProtoMessage() {}
+
+func (x *ListRejectedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRejectedRequest.ProtoReflect.Descriptor instead.
+func (*ListRejectedRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRejectedRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *ListRejectedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListRejectedRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type RejectedPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By epoch, and then by position.
+	Steps []*RejectedStep `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejectedPage) Reset() {
+	*x = RejectedPage{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectedPage) ProtoMessage() {}
+
+func (x *RejectedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectedPage.ProtoReflect.Descriptor instead.
+func (*RejectedPage) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RejectedPage) GetSteps() []*RejectedStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *RejectedPage) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type ListCommitmentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without a subject, the whole site is listed.
@@ -647,7 +842,7 @@ type ListCommitmentsRequest struct {
 
 func (x *ListCommitmentsRequest) Reset() {
 	*x = ListCommitmentsRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +854,7 @@ func (x *ListCommitmentsRequest) String() string {
 func (*ListCommitmentsRequest) ProtoMessage() {}
 
 func (x *ListCommitmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +867,7 @@ func (x *ListCommitmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitmentsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitmentsRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListCommitmentsRequest) GetSubject() string {
@@ -721,7 +916,7 @@ type CommitmentPage struct {
 
 func (x *CommitmentPage) Reset() {
 	*x = CommitmentPage{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +928,7 @@ func (x *CommitmentPage) String() string {
 func (*CommitmentPage) ProtoMessage() {}
 
 func (x *CommitmentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +941,7 @@ func (x *CommitmentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentPage.ProtoReflect.Descriptor instead.
 func (*CommitmentPage) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitmentPage) GetCommitments() []*Commitment {
@@ -773,7 +968,7 @@ type GetCommitmentRequest struct {
 
 func (x *GetCommitmentRequest) Reset() {
 	*x = GetCommitmentRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +980,7 @@ func (x *GetCommitmentRequest) String() string {
 func (*GetCommitmentRequest) ProtoMessage() {}
 
 func (x *GetCommitmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +993,7 @@ func (x *GetCommitmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitmentRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitmentRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetCommitmentRequest) GetSubject() string {
@@ -827,7 +1022,7 @@ type CancelCommitmentRequest struct {
 
 func (x *CancelCommitmentRequest) Reset() {
 	*x = CancelCommitmentRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1034,7 @@ func (x *CancelCommitmentRequest) String() string {
 func (*CancelCommitmentRequest) ProtoMessage() {}
 
 func (x *CancelCommitmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1047,7 @@ func (x *CancelCommitmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommitmentRequest.ProtoReflect.Descriptor instead.
 func (*CancelCommitmentRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelCommitmentRequest) GetSubject() string {
@@ -897,7 +1092,7 @@ type ResolveCommitmentRequest struct {
 
 func (x *ResolveCommitmentRequest) Reset() {
 	*x = ResolveCommitmentRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1104,7 @@ func (x *ResolveCommitmentRequest) String() string {
 func (*ResolveCommitmentRequest) ProtoMessage() {}
 
 func (x *ResolveCommitmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1117,7 @@ func (x *ResolveCommitmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCommitmentRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCommitmentRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveCommitmentRequest) GetSubject() string {
@@ -971,7 +1166,7 @@ type Decided struct {
 
 func (x *Decided) Reset() {
 	*x = Decided{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1178,7 @@ func (x *Decided) String() string {
 func (*Decided) ProtoMessage() {}
 
 func (x *Decided) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1191,7 @@ func (x *Decided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decided.ProtoReflect.Descriptor instead.
 func (*Decided) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decided) GetCommitment() *Commitment {
@@ -1017,7 +1212,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"S\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\"}\n" +
@@ -1035,9 +1230,10 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"+\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\"\xd0\x03\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xd8\x04\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1055,7 +1251,10 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x05inbox\x18\f \x03(\v2\x14.tessel.v1.InboxItemR\x05inbox\x12\x1f\n" +
 	"\vinbox_count\x18\r \x01(\rR\n" +
 	"inboxCount\x12+\n" +
-	"\x06timers\x18\x0e \x03(\v2\x13.tessel.v1.SetTimerR\x06timers\"\xcd\x01\n" +
+	"\x06timers\x18\x0e \x03(\v2\x13.tessel.v1.SetTimerR\x06timers\x122\n" +
+	"\atractor\x18\x0f \x01(\v2\x18.tessel.v1.TractorStatusR\atractor\x12%\n" +
+	"\x0erejected_count\x18\x10 \x01(\x04R\rrejectedCount\x12+\n" +
+	"\x11provisional_count\x18\x11 \x01(\x04R\x10provisionalCount\"\xc7\x02\n" +
 	"\x12ReadJournalRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
@@ -1064,11 +1263,25 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x10\n" +
 	"\x03raw\x18\x05 \x01(\bR\x03raw\x12#\n" +
 	"\rfrom_snapshot\x18\x06 \x01(\bR\ffromSnapshot\x12\x1b\n" +
-	"\tfrom_head\x18\a \x01(\bR\bfromHead\"\x85\x01\n" +
+	"\tfrom_head\x18\a \x01(\bR\bfromHead\x12 \n" +
+	"\vprovisional\x18\b \x01(\bR\vprovisional\x12+\n" +
+	"\x11provisional_after\x18\t \x01(\x04R\x10provisionalAfter\x12)\n" +
+	"\x10provisional_hash\x18\n" +
+	" \x01(\fR\x0fprovisionalHash\"\xde\x01\n" +
 	"\vJournalPage\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.tessel.v1.JournalEntryR\aentries\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12/\n" +
-	"\bsnapshot\x18\x03 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\xaf\x01\n" +
+	"\bsnapshot\x18\x03 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x129\n" +
+	"\vprovisional\x18\x04 \x03(\v2\x17.tessel.v1.JournalEntryR\vprovisional\x12\x1c\n" +
+	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\"d\n" +
+	"\x13ListRejectedRequest\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"e\n" +
+	"\fRejectedPage\x12-\n" +
+	"\x05steps\x18\x01 \x03(\v2\x17.tessel.v1.RejectedStepR\x05steps\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xaf\x01\n" +
 	"\x16ListCommitmentsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x122\n" +
@@ -1097,7 +1310,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending2\xc3\x05\n" +
+	"\apending\x18\x02 \x01(\bR\apending2\x8c\x06\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -1106,7 +1319,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"GetOutcome\x12\x1c.tessel.v1.GetOutcomeRequest\x1a\x12.tessel.v1.Receipt\x12>\n" +
 	"\bDescribe\x12\x1a.tessel.v1.DescribeRequest\x1a\x16.tessel.v1.Description\x12D\n" +
 	"\vReadJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage\x12H\n" +
-	"\rFollowJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage0\x01\x12O\n" +
+	"\rFollowJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage0\x01\x12G\n" +
+	"\fListRejected\x12\x1e.tessel.v1.ListRejectedRequest\x1a\x17.tessel.v1.RejectedPage\x12O\n" +
 	"\x0fListCommitments\x12!.tessel.v1.ListCommitmentsRequest\x1a\x19.tessel.v1.CommitmentPage\x12G\n" +
 	"\rGetCommitment\x12\x1f.tessel.v1.GetCommitmentRequest\x1a\x15.tessel.v1.Commitment\x12J\n" +
 	"\x10CancelCommitment\x12\".tessel.v1.CancelCommitmentRequest\x1a\x12.tessel.v1.Decided\x12L\n" +
@@ -1124,7 +1338,7 @@ func file_tessel_v1_subjects_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_subjects_proto_rawDescData
 }
 
-var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*SendBatch)(nil),                // 0: tessel.v1.SendBatch
 	(*ReceiptBatch)(nil),             // 1: tessel.v1.ReceiptBatch
@@ -1134,62 +1348,71 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*Description)(nil),              // 5: tessel.v1.Description
 	(*ReadJournalRequest)(nil),       // 6: tessel.v1.ReadJournalRequest
 	(*JournalPage)(nil),              // 7: tessel.v1.JournalPage
-	(*ListCommitmentsRequest)(nil),   // 8: tessel.v1.ListCommitmentsRequest
-	(*CommitmentPage)(nil),           // 9: tessel.v1.CommitmentPage
-	(*GetCommitmentRequest)(nil),     // 10: tessel.v1.GetCommitmentRequest
-	(*CancelCommitmentRequest)(nil),  // 11: tessel.v1.CancelCommitmentRequest
-	(*ResolveCommitmentRequest)(nil), // 12: tessel.v1.ResolveCommitmentRequest
-	(*Decided)(nil),                  // 13: tessel.v1.Decided
-	(*SendRequest)(nil),              // 14: tessel.v1.SendRequest
-	(*Receipt)(nil),                  // 15: tessel.v1.Receipt
-	(*Host)(nil),                     // 16: tessel.v1.Host
-	(*JournalEntry)(nil),             // 17: tessel.v1.JournalEntry
-	(*Commitment)(nil),               // 18: tessel.v1.Commitment
-	(*InboxItem)(nil),                // 19: tessel.v1.InboxItem
-	(*SetTimer)(nil),                 // 20: tessel.v1.SetTimer
-	(*Snapshot)(nil),                 // 21: tessel.v1.Snapshot
-	(CommitmentState)(0),             // 22: tessel.v1.CommitmentState
+	(*ListRejectedRequest)(nil),      // 8: tessel.v1.ListRejectedRequest
+	(*RejectedPage)(nil),             // 9: tessel.v1.RejectedPage
+	(*ListCommitmentsRequest)(nil),   // 10: tessel.v1.ListCommitmentsRequest
+	(*CommitmentPage)(nil),           // 11: tessel.v1.CommitmentPage
+	(*GetCommitmentRequest)(nil),     // 12: tessel.v1.GetCommitmentRequest
+	(*CancelCommitmentRequest)(nil),  // 13: tessel.v1.CancelCommitmentRequest
+	(*ResolveCommitmentRequest)(nil), // 14: tessel.v1.ResolveCommitmentRequest
+	(*Decided)(nil),                  // 15: tessel.v1.Decided
+	(*SendRequest)(nil),              // 16: tessel.v1.SendRequest
+	(*Receipt)(nil),                  // 17: tessel.v1.Receipt
+	(*Host)(nil),                     // 18: tessel.v1.Host
+	(*JournalEntry)(nil),             // 19: tessel.v1.JournalEntry
+	(*Commitment)(nil),               // 20: tessel.v1.Commitment
+	(*InboxItem)(nil),                // 21: tessel.v1.InboxItem
+	(*SetTimer)(nil),                 // 22: tessel.v1.SetTimer
+	(*TractorStatus)(nil),            // 23: tessel.v1.TractorStatus
+	(*Snapshot)(nil),                 // 24: tessel.v1.Snapshot
+	(*RejectedStep)(nil),             // 25: tessel.v1.RejectedStep
+	(CommitmentState)(0),             // 26: tessel.v1.CommitmentState
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
-	14, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
-	15, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
+	16, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
+	17, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
 	2,  // 2: tessel.v1.ReceiptBatch.routes:type_name -> tessel.v1.Routes
-	16, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
-	17, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
-	18, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
-	19, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
-	20, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
-	17, // 8: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	21, // 9: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	22, // 10: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	18, // 11: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	22, // 12: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	18, // 13: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	14, // 14: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	0,  // 15: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	3,  // 16: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	4,  // 17: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	6,  // 18: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	6,  // 19: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 20: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	10, // 21: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	11, // 22: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	12, // 23: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	15, // 24: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 25: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	15, // 26: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 27: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	7,  // 28: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	7,  // 29: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	9,  // 30: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	18, // 31: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	13, // 32: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	13, // 33: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	24, // [24:34] is the sub-list for method output_type
-	14, // [14:24] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
+	19, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
+	20, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
+	21, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
+	22, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
+	23, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
+	19, // 9: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	24, // 10: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	19, // 11: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	25, // 12: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	26, // 13: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	20, // 14: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	26, // 15: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	20, // 16: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	16, // 17: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	0,  // 18: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	3,  // 19: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	4,  // 20: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	6,  // 21: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	6,  // 22: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 23: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	10, // 24: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	12, // 25: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	13, // 26: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	14, // 27: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	17, // 28: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 29: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	17, // 30: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 31: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	7,  // 32: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	7,  // 33: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	9,  // 34: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	11, // 35: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	20, // 36: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	15, // 37: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	15, // 38: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -1201,13 +1424,14 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_inbox_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_request_proto_init()
+	file_tessel_v1_tractor_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_subjects_proto_rawDesc), len(file_tessel_v1_subjects_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Subjects_Describe_FullMethodName          = "/tessel.v1.Subjects/Describe"
 	Subjects_ReadJournal_FullMethodName       = "/tessel.v1.Subjects/ReadJournal"
 	Subjects_FollowJournal_FullMethodName     = "/tessel.v1.Subjects/FollowJournal"
+	Subjects_ListRejected_FullMethodName      = "/tessel.v1.Subjects/ListRejected"
 	Subjects_ListCommitments_FullMethodName   = "/tessel.v1.Subjects/ListCommitments"
 	Subjects_GetCommitment_FullMethodName     = "/tessel.v1.Subjects/GetCommitment"
 	Subjects_CancelCommitment_FullMethodName  = "/tessel.v1.Subjects/CancelCommitment"
@@ -50,6 +51,8 @@ type SubjectsClient interface {
 	ReadJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (*JournalPage, error)
 	// FollowJournal reads on for ever. While nothing is new it sends empty pages.
 	FollowJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[JournalPage], error)
+	// ListRejected lists the steps that a tractor recorded and the shard rejected.
+	ListRejected(ctx context.Context, in *ListRejectedRequest, opts ...grpc.CallOption) (*RejectedPage, error)
 	ListCommitments(ctx context.Context, in *ListCommitmentsRequest, opts ...grpc.CallOption) (*CommitmentPage, error)
 	GetCommitment(ctx context.Context, in *GetCommitmentRequest, opts ...grpc.CallOption) (*Commitment, error)
 	// CancelCommitment cancels a commitment unless its action has started.
@@ -138,6 +141,16 @@ func (c *subjectsClient) FollowJournal(ctx context.Context, in *ReadJournalReque
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Subjects_FollowJournalClient = grpc.ServerStreamingClient[JournalPage]
 
+func (c *subjectsClient) ListRejected(ctx context.Context, in *ListRejectedRequest, opts ...grpc.CallOption) (*RejectedPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RejectedPage)
+	err := c.cc.Invoke(ctx, Subjects_ListRejected_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *subjectsClient) ListCommitments(ctx context.Context, in *ListCommitmentsRequest, opts ...grpc.CallOption) (*CommitmentPage, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CommitmentPage)
@@ -197,6 +210,8 @@ type SubjectsServer interface {
 	ReadJournal(context.Context, *ReadJournalRequest) (*JournalPage, error)
 	// FollowJournal reads on for ever. While nothing is new it sends empty pages.
 	FollowJournal(*ReadJournalRequest, grpc.ServerStreamingServer[JournalPage]) error
+	// ListRejected lists the steps that a tractor recorded and the shard rejected.
+	ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error)
 	ListCommitments(context.Context, *ListCommitmentsRequest) (*CommitmentPage, error)
 	GetCommitment(context.Context, *GetCommitmentRequest) (*Commitment, error)
 	// CancelCommitment cancels a commitment unless its action has started.
@@ -230,6 +245,9 @@ func (UnimplementedSubjectsServer) ReadJournal(context.Context, *ReadJournalRequ
 }
 func (UnimplementedSubjectsServer) FollowJournal(*ReadJournalRequest, grpc.ServerStreamingServer[JournalPage]) error {
 	return status.Error(codes.Unimplemented, "method FollowJournal not implemented")
+}
+func (UnimplementedSubjectsServer) ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRejected not implemented")
 }
 func (UnimplementedSubjectsServer) ListCommitments(context.Context, *ListCommitmentsRequest) (*CommitmentPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCommitments not implemented")
@@ -354,6 +372,24 @@ func _Subjects_FollowJournal_Handler(srv interface{}, stream grpc.ServerStream) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Subjects_FollowJournalServer = grpc.ServerStreamingServer[JournalPage]
 
+func _Subjects_ListRejected_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRejectedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).ListRejected(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_ListRejected_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).ListRejected(ctx, req.(*ListRejectedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Subjects_ListCommitments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListCommitmentsRequest)
 	if err := dec(in); err != nil {
@@ -448,6 +484,10 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadJournal",
 			Handler:    _Subjects_ReadJournal_Handler,
+		},
+		{
+			MethodName: "ListRejected",
+			Handler:    _Subjects_ListRejected_Handler,
 		},
 		{
 			MethodName: "ListCommitments",

@@ -174,6 +174,7 @@ type Command struct {
 	//	*Command_Deliver
 	//	*Command_Delivered
 	//	*Command_ServerState
+	//	*Command_Upload
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -297,6 +298,15 @@ func (x *Command) GetServerState() *SetServerState {
 	return nil
 }
 
+func (x *Command) GetUpload() *Upload {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Upload); ok {
+			return x.Upload
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -340,6 +350,10 @@ type Command_ServerState struct {
 	ServerState *SetServerState `protobuf:"bytes,9,opt,name=server_state,json=serverState,proto3,oneof"`
 }
 
+type Command_Upload struct {
+	Upload *Upload `protobuf:"bytes,12,opt,name=upload,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -357,6 +371,8 @@ func (*Command_Deliver) isCommand_Command() {}
 func (*Command_Delivered) isCommand_Command() {}
 
 func (*Command_ServerState) isCommand_Command() {}
+
+func (*Command_Upload) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -420,6 +436,94 @@ func (x *Step) GetEntry() []byte {
 	return nil
 }
 
+// Upload is a stretch of a tractor's spool.
+type Upload struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The hash before the first of the entries, which are a chain.
+	PreviousHash []byte   `protobuf:"bytes,2,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	Entries      [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The tractor has a verdict on all earlier entries. So one that the shard
+	// denies has not overtaken any, and is rejected for good, with those after it.
+	Anchored      bool               `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
+	Snapshot      *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reports       []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upload) Reset() {
+	*x = Upload{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upload) ProtoMessage() {}
+
+func (x *Upload) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upload.ProtoReflect.Descriptor instead.
+func (*Upload) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Upload) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Upload) GetPreviousHash() []byte {
+	if x != nil {
+		return x.PreviousHash
+	}
+	return nil
+}
+
+func (x *Upload) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Upload) GetAnchored() bool {
+	if x != nil {
+		return x.Anchored
+	}
+	return false
+}
+
+func (x *Upload) GetSnapshot() *tesselv1.Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Upload) GetReports() []*tesselv1.Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 type SaveSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -430,7 +534,7 @@ type SaveSnapshot struct {
 
 func (x *SaveSnapshot) Reset() {
 	*x = SaveSnapshot{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	mi := &file_tessel_cluster_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +546,7 @@ func (x *SaveSnapshot) String() string {
 func (*SaveSnapshot) ProtoMessage() {}
 
 func (x *SaveSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	mi := &file_tessel_cluster_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +559,7 @@ func (x *SaveSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSnapshot.ProtoReflect.Descriptor instead.
 func (*SaveSnapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SaveSnapshot) GetSubject() string {
@@ -483,7 +587,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[4]
+	mi := &file_tessel_cluster_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +599,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[4]
+	mi := &file_tessel_cluster_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +612,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Post) GetSubject() string {
@@ -537,7 +641,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[5]
+	mi := &file_tessel_cluster_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +653,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[5]
+	mi := &file_tessel_cluster_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +666,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -592,7 +696,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[6]
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +708,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[6]
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +721,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -657,7 +761,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +773,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +786,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -737,7 +841,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +853,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +866,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -837,7 +941,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +953,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +966,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -956,7 +1060,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1072,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1085,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1069,14 +1173,16 @@ type Result struct {
 	// For a step that begins an epoch: how long it must start no outside action.
 	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// From the control group: the version of the site map that shows the change.
-	MapVersion    uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// For an Upload that is denied: how many of its entries are saved all the same.
+	SavedEntries  uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1194,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1207,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -1160,6 +1266,13 @@ func (x *Result) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *Result) GetSavedEntries() uint32 {
+	if x != nil {
+		return x.SavedEntries
+	}
+	return 0
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
@@ -1170,7 +1283,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1a\n" +
-	"\bcommands\x18\x04 \x03(\fR\bcommands\"\xf9\x03\n" +
+	"\bcommands\x18\x04 \x03(\fR\bcommands\"\xab\x04\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1180,12 +1293,20 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\btakeover\x18\x06 \x01(\v2\x18.tessel.cluster.TakeoverH\x00R\btakeover\x123\n" +
 	"\adeliver\x18\a \x01(\v2\x17.tessel.cluster.ParcelsH\x00R\adeliver\x129\n" +
 	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x12C\n" +
-	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverStateB\t\n" +
+	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
+	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06uploadB\t\n" +
 	"\acommand\"[\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"Y\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\"\xdb\x01\n" +
+	"\x06Upload\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
+	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
+	"\aentries\x18\x03 \x03(\fR\aentries\x12\x1a\n" +
+	"\banchored\x18\x04 \x01(\bR\banchored\x12/\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12+\n" +
+	"\areports\x18\x06 \x03(\v2\x11.tessel.v1.ReportR\areports\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"J\n" +
@@ -1225,7 +1346,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\xba\x02\n" +
+	"\vdestination\"\xdf\x02\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1235,7 +1356,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x12\x19\n" +
 	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
-	"mapVersion*`\n" +
+	"mapVersion\x12#\n" +
+	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -1258,53 +1380,58 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: tessel.cluster.Verdict
 	(*Batch)(nil),               // 1: tessel.cluster.Batch
 	(*Command)(nil),             // 2: tessel.cluster.Command
 	(*Step)(nil),                // 3: tessel.cluster.Step
-	(*SaveSnapshot)(nil),        // 4: tessel.cluster.SaveSnapshot
-	(*Post)(nil),                // 5: tessel.cluster.Post
-	(*Confirm)(nil),             // 6: tessel.cluster.Confirm
-	(*Fence)(nil),               // 7: tessel.cluster.Fence
-	(*Takeover)(nil),            // 8: tessel.cluster.Takeover
-	(*Parcels)(nil),             // 9: tessel.cluster.Parcels
-	(*Parcel)(nil),              // 10: tessel.cluster.Parcel
-	(*Delivered)(nil),           // 11: tessel.cluster.Delivered
-	(*Result)(nil),              // 12: tessel.cluster.Result
-	(*SetServerState)(nil),      // 13: tessel.cluster.SetServerState
-	(*tesselv1.Snapshot)(nil),   // 14: tessel.v1.Snapshot
-	(*tesselv1.InboxItem)(nil),  // 15: tessel.v1.InboxItem
-	(*tesselv1.Message)(nil),    // 16: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 17: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 18: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 19: tessel.v1.Receipt
+	(*Upload)(nil),              // 4: tessel.cluster.Upload
+	(*SaveSnapshot)(nil),        // 5: tessel.cluster.SaveSnapshot
+	(*Post)(nil),                // 6: tessel.cluster.Post
+	(*Confirm)(nil),             // 7: tessel.cluster.Confirm
+	(*Fence)(nil),               // 8: tessel.cluster.Fence
+	(*Takeover)(nil),            // 9: tessel.cluster.Takeover
+	(*Parcels)(nil),             // 10: tessel.cluster.Parcels
+	(*Parcel)(nil),              // 11: tessel.cluster.Parcel
+	(*Delivered)(nil),           // 12: tessel.cluster.Delivered
+	(*Result)(nil),              // 13: tessel.cluster.Result
+	(*SetServerState)(nil),      // 14: tessel.cluster.SetServerState
+	(*tesselv1.Snapshot)(nil),   // 15: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),     // 16: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),  // 17: tessel.v1.InboxItem
+	(*tesselv1.Message)(nil),    // 18: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil), // 19: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),    // 20: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),    // 21: tessel.v1.Receipt
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	4,  // 1: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	5,  // 2: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	6,  // 3: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	7,  // 4: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	8,  // 5: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	9,  // 6: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	11, // 7: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	13, // 8: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	14, // 9: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	15, // 10: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	10, // 11: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	16, // 12: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	17, // 13: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 14: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	18, // 15: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	19, // 16: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	11, // 17: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 1: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	6,  // 2: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	7,  // 3: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	8,  // 4: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	9,  // 5: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	10, // 6: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	12, // 7: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	14, // 8: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	4,  // 9: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	15, // 10: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	16, // 11: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	15, // 12: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	17, // 13: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	11, // 14: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	18, // 15: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	19, // 16: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 17: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	20, // 18: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	21, // 19: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	12, // 20: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1323,17 +1450,18 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Deliver)(nil),
 		(*Command_Delivered)(nil),
 		(*Command_ServerState)(nil),
+		(*Command_Upload)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[8].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[9].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[9].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[10].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[11].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -1343,7 +1471,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

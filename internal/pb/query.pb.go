@@ -35,11 +35,14 @@ type Query struct {
 	//	*Query_Load
 	//	*Query_Inbox
 	//	*Query_Held
+	//	*Query_Rejected
+	//	*Query_Standing
+	//	*Query_Base
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
 	Relaxed bool `protobuf:"varint,14,opt,name=relaxed,proto3" json:"relaxed,omitempty"`
-	// For a journal query: how long to wait for an entry if there is none.
+	// How long to wait for an entry if a journal has no new one, or a request is still queued.
 	WaitMs        uint32 `protobuf:"varint,15,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,6 +157,33 @@ func (x *Query) GetHeld() *ListHeld {
 	return nil
 }
 
+func (x *Query) GetRejected() *tesselv1.ListRejectedRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Rejected); ok {
+			return x.Rejected
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetStanding() *GetStanding {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Standing); ok {
+			return x.Standing
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetBase() *GetBase {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Base); ok {
+			return x.Base
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRelaxed() bool {
 	if x != nil {
 		return x.Relaxed
@@ -205,6 +235,18 @@ type Query_Held struct {
 	Held *ListHeld `protobuf:"bytes,8,opt,name=held,proto3,oneof"`
 }
 
+type Query_Rejected struct {
+	Rejected *tesselv1.ListRejectedRequest `protobuf:"bytes,20,opt,name=rejected,proto3,oneof"`
+}
+
+type Query_Standing struct {
+	Standing *GetStanding `protobuf:"bytes,21,opt,name=standing,proto3,oneof"`
+}
+
+type Query_Base struct {
+	Base *GetBase `protobuf:"bytes,22,opt,name=base,proto3,oneof"`
+}
+
 func (*Query_Describe) isQuery_Query() {}
 
 func (*Query_Journal) isQuery_Query() {}
@@ -221,6 +263,12 @@ func (*Query_Inbox) isQuery_Query() {}
 
 func (*Query_Held) isQuery_Query() {}
 
+func (*Query_Rejected) isQuery_Query() {}
+
+func (*Query_Standing) isQuery_Query() {}
+
+func (*Query_Base) isQuery_Query() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Answer:
@@ -234,6 +282,9 @@ type Answer struct {
 	//	*Answer_Image
 	//	*Answer_Inbox
 	//	*Answer_Held
+	//	*Answer_Rejected
+	//	*Answer_Standing
+	//	*Answer_Base
 	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -357,6 +408,33 @@ func (x *Answer) GetHeld() *Held {
 	return nil
 }
 
+func (x *Answer) GetRejected() *tesselv1.RejectedPage {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Rejected); ok {
+			return x.Rejected
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetStanding() *Standing {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Standing); ok {
+			return x.Standing
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetBase() *Base {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Base); ok {
+			return x.Base
+		}
+	}
+	return nil
+}
+
 type isAnswer_Answer interface {
 	isAnswer_Answer()
 }
@@ -397,6 +475,18 @@ type Answer_Held struct {
 	Held *Held `protobuf:"bytes,9,opt,name=held,proto3,oneof"`
 }
 
+type Answer_Rejected struct {
+	Rejected *tesselv1.RejectedPage `protobuf:"bytes,20,opt,name=rejected,proto3,oneof"`
+}
+
+type Answer_Standing struct {
+	Standing *Standing `protobuf:"bytes,21,opt,name=standing,proto3,oneof"`
+}
+
+type Answer_Base struct {
+	Base *Base `protobuf:"bytes,22,opt,name=base,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Answer() {}
 
 func (*Answer_Description) isAnswer_Answer() {}
@@ -414,6 +504,12 @@ func (*Answer_Image) isAnswer_Answer() {}
 func (*Answer_Inbox) isAnswer_Answer() {}
 
 func (*Answer_Held) isAnswer_Answer() {}
+
+func (*Answer_Rejected) isAnswer_Answer() {}
+
+func (*Answer_Standing) isAnswer_Answer() {}
+
+func (*Answer_Base) isAnswer_Answer() {}
 
 // Outcome is what a shard remembers of a request id. The zero Outcome means nothing.
 type Outcome struct {
@@ -652,7 +748,9 @@ type Authority struct {
 	// Absent if the subject is vacant: new, handed over, taken over, or its run ended.
 	Holder *Run `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// While set, only this host may begin an epoch.
-	PinnedTo      string `protobuf:"bytes,3,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
+	PinnedTo string `protobuf:"bytes,3,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
+	// The host that it was last pinned to, even if that pin has ended.
+	LastPin       string `protobuf:"bytes,4,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,11 +806,20 @@ func (x *Authority) GetPinnedTo() string {
 	return ""
 }
 
+func (x *Authority) GetLastPin() string {
+	if x != nil {
+		return x.LastPin
+	}
+	return ""
+}
+
 // Run is one unbroken spell of a host's authority in a shard.
 type Run struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Host          *tesselv1.Host         `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Host  *tesselv1.Host         `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// For a tractor: when its lease was last renewed, by the shard's clock.
+	RenewedMs     uint64 `protobuf:"varint,3,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +866,13 @@ func (x *Run) GetHost() *tesselv1.Host {
 		return x.Host
 	}
 	return nil
+}
+
+func (x *Run) GetRenewedMs() uint64 {
+	if x != nil {
+		return x.RenewedMs
+	}
+	return 0
 }
 
 type ReadInbox struct {
@@ -988,11 +1102,345 @@ func (x *Held) GetPinned() []string {
 	return nil
 }
 
+// GetStanding asks how a tractor stands with its subject.
+type GetStanding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Tractor       string                 `protobuf:"bytes,2,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	InboxAfter    uint64                 `protobuf:"varint,3,opt,name=inbox_after,json=inboxAfter,proto3" json:"inbox_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStanding) Reset() {
+	*x = GetStanding{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStanding) ProtoMessage() {}
+
+func (x *GetStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStanding.ProtoReflect.Descriptor instead.
+func (*GetStanding) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetStanding) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *GetStanding) GetTractor() string {
+	if x != nil {
+		return x.Tractor
+	}
+	return ""
+}
+
+func (x *GetStanding) GetInboxAfter() uint64 {
+	if x != nil {
+		return x.InboxAfter
+	}
+	return 0
+}
+
+type Standing struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Authority *Authority             `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	Position  uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	QuietMs   uint64                 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	// Only if the tractor holds the subject.
+	Inbox *Inbox `protobuf:"bytes,4,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// The settled commitments that reports in the inbox are about.
+	Settled []*tesselv1.Commitment `protobuf:"bytes,5,rep,name=settled,proto3" json:"settled,omitempty"`
+	// The tractor's runs that have not ended, or that a successor waits for.
+	Runs []*Run `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
+	// If a tractor holds the subject: that run is known to be silent.
+	HolderSilent  bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Standing) GetAuthority() *Authority {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+func (x *Standing) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Standing) GetQuietMs() uint64 {
+	if x != nil {
+		return x.QuietMs
+	}
+	return 0
+}
+
+func (x *Standing) GetInbox() *Inbox {
+	if x != nil {
+		return x.Inbox
+	}
+	return nil
+}
+
+func (x *Standing) GetSettled() []*tesselv1.Commitment {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *Standing) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Standing) GetHolderSilent() bool {
+	if x != nil {
+		return x.HolderSilent
+	}
+	return false
+}
+
+// GetBase asks for what a tractor needs to take its subject up.
+type GetBase struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The tractor remembers the requests up to this position.
+	RequestsAfter uint64 `protobuf:"varint,2,opt,name=requests_after,json=requestsAfter,proto3" json:"requests_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBase) Reset() {
+	*x = GetBase{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBase) ProtoMessage() {}
+
+func (x *GetBase) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBase.ProtoReflect.Descriptor instead.
+func (*GetBase) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetBase) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *GetBase) GetRequestsAfter() uint64 {
+	if x != nil {
+		return x.RequestsAfter
+	}
+	return 0
+}
+
+type Base struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the inbox.
+	Image         *Image        `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	Requests      []*Remembered `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Base) Reset() {
+	*x = Base{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Base) ProtoMessage() {}
+
+func (x *Base) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Base.ProtoReflect.Descriptor instead.
+func (*Base) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Base) GetImage() *Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *Base) GetRequests() []*Remembered {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// Remembered is a request id that travels with a tractor's subject.
+type Remembered struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      *tesselv1.RequestID    `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Digest  uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Receipt *tesselv1.Receipt      `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// For how long it has been remembered.
+	AgeSeconds    uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remembered) Reset() {
+	*x = Remembered{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remembered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remembered) ProtoMessage() {}
+
+func (x *Remembered) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remembered.ProtoReflect.Descriptor instead.
+func (*Remembered) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Remembered) GetId() *tesselv1.RequestID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Remembered) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Remembered) GetReceipt() *tesselv1.Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Remembered) GetAgeSeconds() uint32 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x8b\x04\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xb3\x05\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1003,10 +1451,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vcommitments\x18\x05 \x01(\v2!.tessel.v1.ListCommitmentsRequestH\x00R\vcommitments\x12*\n" +
 	"\x04load\x18\x06 \x01(\v2\x14.tessel.cluster.LoadH\x00R\x04load\x121\n" +
 	"\x05inbox\x18\a \x01(\v2\x19.tessel.cluster.ReadInboxH\x00R\x05inbox\x12.\n" +
-	"\x04held\x18\b \x01(\v2\x18.tessel.cluster.ListHeldH\x00R\x04held\x12\x18\n" +
+	"\x04held\x18\b \x01(\v2\x18.tessel.cluster.ListHeldH\x00R\x04held\x12<\n" +
+	"\brejected\x18\x14 \x01(\v2\x1e.tessel.v1.ListRejectedRequestH\x00R\brejected\x129\n" +
+	"\bstanding\x18\x15 \x01(\v2\x1b.tessel.cluster.GetStandingH\x00R\bstanding\x12-\n" +
+	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xe9\x03\n" +
+	"\x05query\"\x84\x05\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1018,7 +1469,10 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x01(\v2\x19.tessel.v1.CommitmentPageH\x00R\vcommitments\x12-\n" +
 	"\x05image\x18\a \x01(\v2\x15.tessel.cluster.ImageH\x00R\x05image\x12-\n" +
 	"\x05inbox\x18\b \x01(\v2\x15.tessel.cluster.InboxH\x00R\x05inbox\x12*\n" +
-	"\x04held\x18\t \x01(\v2\x14.tessel.cluster.HeldH\x00R\x04heldB\b\n" +
+	"\x04held\x18\t \x01(\v2\x14.tessel.cluster.HeldH\x00R\x04held\x125\n" +
+	"\brejected\x18\x14 \x01(\v2\x17.tessel.v1.RejectedPageH\x00R\brejected\x126\n" +
+	"\bstanding\x18\x15 \x01(\v2\x18.tessel.cluster.StandingH\x00R\bstanding\x12*\n" +
+	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04baseB\b\n" +
 	"\x06answer\"o\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -1038,14 +1492,17 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12+\n" +
 	"\x06timers\x18\a \x03(\v2\x13.tessel.v1.SetTimerR\x06timers\x12+\n" +
 	"\x05inbox\x18\b \x01(\v2\x15.tessel.cluster.InboxR\x05inbox\x12\x19\n" +
-	"\bquiet_ms\x18\t \x01(\x04R\aquietMs\"k\n" +
+	"\bquiet_ms\x18\t \x01(\x04R\aquietMs\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
-	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\":\n" +
+	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12\x19\n" +
+	"\blast_pin\x18\x04 \x01(\tR\alastPin\"Y\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
-	"\x04host\x18\x02 \x01(\v2\x0f.tessel.v1.HostR\x04host\";\n" +
+	"\x04host\x18\x02 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x1d\n" +
+	"\n" +
+	"renewed_ms\x18\x03 \x01(\x04R\trenewedMs\";\n" +
 	"\tReadInbox\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"G\n" +
@@ -1059,7 +1516,33 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1a\n" +
 	"\breleases\x18\x03 \x01(\rR\breleases\x12\x16\n" +
-	"\x06pinned\x18\x04 \x03(\tR\x06pinnedB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x06pinned\x18\x04 \x03(\tR\x06pinned\"b\n" +
+	"\vGetStanding\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
+	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1f\n" +
+	"\vinbox_after\x18\x03 \x01(\x04R\n" +
+	"inboxAfter\"\xa6\x02\n" +
+	"\bStanding\x127\n" +
+	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
+	"\bquiet_ms\x18\x03 \x01(\x04R\aquietMs\x12+\n" +
+	"\x05inbox\x18\x04 \x01(\v2\x15.tessel.cluster.InboxR\x05inbox\x12/\n" +
+	"\asettled\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12'\n" +
+	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
+	"\rholder_silent\x18\a \x01(\bR\fholderSilent\"J\n" +
+	"\aGetBase\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
+	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\"k\n" +
+	"\x04Base\x12+\n" +
+	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
+	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\"\x99\x01\n" +
+	"\n" +
+	"Remembered\x12$\n" +
+	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12,\n" +
+	"\areceipt\x18\x03 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x1f\n" +
+	"\vage_seconds\x18\x04 \x01(\rR\n" +
+	"ageSecondsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -1073,7 +1556,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -1086,56 +1569,78 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Inbox)(nil),                           // 8: tessel.cluster.Inbox
 	(*ListHeld)(nil),                        // 9: tessel.cluster.ListHeld
 	(*Held)(nil),                            // 10: tessel.cluster.Held
-	(*tesselv1.DescribeRequest)(nil),        // 11: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 12: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 13: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 14: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 15: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.Refusal)(nil),                // 16: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 17: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 18: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 19: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 20: tessel.v1.CommitmentPage
-	(*tesselv1.Receipt)(nil),                // 21: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 22: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 23: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 24: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 25: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 26: tessel.v1.InboxItem
+	(*GetStanding)(nil),                     // 11: tessel.cluster.GetStanding
+	(*Standing)(nil),                        // 12: tessel.cluster.Standing
+	(*GetBase)(nil),                         // 13: tessel.cluster.GetBase
+	(*Base)(nil),                            // 14: tessel.cluster.Base
+	(*Remembered)(nil),                      // 15: tessel.cluster.Remembered
+	(*tesselv1.DescribeRequest)(nil),        // 16: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 17: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 18: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 19: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 20: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 21: tessel.v1.ListRejectedRequest
+	(*tesselv1.Refusal)(nil),                // 22: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 23: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 24: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 25: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 26: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 27: tessel.v1.RejectedPage
+	(*tesselv1.Receipt)(nil),                // 28: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 29: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 30: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 31: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 32: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 33: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 34: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	11, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	12, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	13, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	14, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	15, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	16, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	17, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	18, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	19, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	20, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	16, // 8: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	17, // 9: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	18, // 10: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 11: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	19, // 12: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	20, // 13: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 14: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 15: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 16: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	21, // 17: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 18: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	22, // 19: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	23, // 20: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	19, // 21: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	24, // 22: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 23: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 24: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	25, // 25: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	26, // 26: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
+	13, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
+	22, // 11: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	23, // 12: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	24, // 13: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 14: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	25, // 15: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	26, // 16: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 17: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 18: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 19: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	27, // 20: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 21: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	14, // 22: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	28, // 23: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	5,  // 24: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	29, // 25: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	30, // 26: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	25, // 27: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	31, // 28: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 29: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	6,  // 30: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	32, // 31: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	33, // 32: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 33: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 34: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	25, // 35: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 36: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 37: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	15, // 38: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	34, // 39: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	28, // 40: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -1152,6 +1657,9 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Load)(nil),
 		(*Query_Inbox)(nil),
 		(*Query_Held)(nil),
+		(*Query_Rejected)(nil),
+		(*Query_Standing)(nil),
+		(*Query_Base)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1163,6 +1671,9 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Image)(nil),
 		(*Answer_Inbox)(nil),
 		(*Answer_Held)(nil),
+		(*Answer_Rejected)(nil),
+		(*Answer_Standing)(nil),
+		(*Answer_Base)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1170,7 +1681,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,8 @@ type SubjectRow struct {
 	TimerBytes     int64  `protobuf:"varint,17,opt,name=timer_bytes,json=timerBytes,proto3" json:"timer_bytes,omitempty"`
 	OutboxItems    int64  `protobuf:"varint,18,opt,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
 	OutboxBytes    int64  `protobuf:"varint,19,opt,name=outbox_bytes,json=outboxBytes,proto3" json:"outbox_bytes,omitempty"`
+	LastPin        string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	RejectedSteps  uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -219,6 +221,20 @@ func (x *SubjectRow) GetOutboxBytes() int64 {
 	return 0
 }
 
+func (x *SubjectRow) GetLastPin() string {
+	if x != nil {
+		return x.LastPin
+	}
+	return ""
+}
+
+func (x *SubjectRow) GetRejectedSteps() uint64 {
+	if x != nil {
+		return x.RejectedSteps
+	}
+	return 0
+}
+
 // Ouster records the takeovers of one epoch.
 type Ouster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +359,9 @@ type RunRow struct {
 	Ended   bool           `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	Stopped bool           `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The run ended because its tractor started again.
-	Rebooted      bool `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	Rebooted bool `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	// For a tractor: the shard's clock at its first step or latest Confirm.
+	RenewedMs     uint64 `protobuf:"varint,5,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +422,13 @@ func (x *RunRow) GetRebooted() bool {
 		return x.Rebooted
 	}
 	return false
+}
+
+func (x *RunRow) GetRenewedMs() uint64 {
+	if x != nil {
+		return x.RenewedMs
+	}
+	return 0
 }
 
 type CommitmentRow struct {
@@ -544,7 +569,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\x94\x05\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xd6\x05\n" +
 	"\n" +
 	"SubjectRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -572,19 +597,23 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\vtimer_bytes\x18\x11 \x01(\x03R\n" +
 	"timerBytes\x12!\n" +
 	"\foutbox_items\x18\x12 \x01(\x03R\voutboxItems\x12!\n" +
-	"\foutbox_bytes\x18\x13 \x01(\x03R\voutboxBytes\"R\n" +
+	"\foutbox_bytes\x18\x13 \x01(\x03R\voutboxBytes\x12\x19\n" +
+	"\blast_pin\x18\x18 \x01(\tR\alastPin\x12%\n" +
+	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\"R\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
 	"\ttakeovers\x18\x03 \x03(\x06R\ttakeovers\"6\n" +
 	"\aBarrier\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"y\n" +
+	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"\x98\x01\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1a\n" +
-	"\brebooted\x18\x04 \x01(\bR\brebooted\"|\n" +
+	"\brebooted\x18\x04 \x01(\bR\brebooted\x12\x1d\n" +
+	"\n" +
+	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\"|\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +

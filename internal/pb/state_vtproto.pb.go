@@ -44,6 +44,8 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.TimerBytes = m.TimerBytes
 	r.OutboxItems = m.OutboxItems
 	r.OutboxBytes = m.OutboxBytes
+	r.LastPin = m.LastPin
+	r.RejectedSteps = m.RejectedSteps
 	if rhs := m.Barriers; rhs != nil {
 		tmpContainer := make([]*Barrier, len(rhs))
 		for k, v := range rhs {
@@ -116,6 +118,7 @@ func (m *RunRow) CloneVT() *RunRow {
 	r.Ended = m.Ended
 	r.Stopped = m.Stopped
 	r.Rebooted = m.Rebooted
+	r.RenewedMs = m.RenewedMs
 	if rhs := m.Host; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Host }); ok {
 			r.Host = vtpb.CloneVT()
@@ -208,6 +211,22 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RejectedSteps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedSteps))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.LastPin) > 0 {
+		i -= len(m.LastPin)
+		copy(dAtA[i:], m.LastPin)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastPin)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.OutboxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboxBytes))
@@ -474,6 +493,11 @@ func (m *RunRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewedMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Rebooted {
 		i--
 		if m.Rebooted {
@@ -724,6 +748,13 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.OutboxBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutboxBytes))
 	}
+	l = len(m.LastPin)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RejectedSteps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedSteps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -788,6 +819,9 @@ func (m *RunRow) SizeVT() (n int) {
 	}
 	if m.Rebooted {
 		n += 2
+	}
+	if m.RenewedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1326,6 +1360,57 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPin", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastPin = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedSteps", wireType)
+			}
+			m.RejectedSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectedSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1706,6 +1791,25 @@ func (m *RunRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rebooted = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedMs", wireType)
+			}
+			m.RenewedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2492,6 +2596,61 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPin", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LastPin = stringValue
+			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedSteps", wireType)
+			}
+			m.RejectedSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectedSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2876,6 +3035,25 @@ func (m *RunRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rebooted = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedMs", wireType)
+			}
+			m.RenewedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
