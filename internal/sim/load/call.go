@@ -2,10 +2,12 @@ package load
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -23,7 +25,10 @@ const (
 type call struct {
 	*callers
 	request *tesselv1.SendRequest
-	repeat  bool
+	// extra marks a second call for a step.
+	extra bool
+	// overheard says that some call for this request waits for slow answers.
+	overheard bool
 	// retryAt ends this try, and giveUpAt the last.
 	retryAt, giveUpAt time.Time
 }
@@ -39,6 +44,10 @@ func (k *call) try() {
 }
 
 func (k *call) after(delay time.Duration, next func()) {
+	if delay <= 0 { // In an outage this is every request, every second.
+		next()
+		return
+	}
 	k.group.Go(func(ctx context.Context) {
 		if wait.Sleep(ctx, delay) {
 			next()
@@ -48,7 +57,8 @@ func (k *call) after(delay time.Duration, next func()) {
 
 func (k *call) answered(receipt *tesselv1.Receipt) {
 	step, now := behaviour.StepOf(k.request), k.site.Now()
-	answer, observed := record.AnswerOf(step, now, receipt), k.forget(k.request)
+	answer := record.AnswerOf(step, now, receipt)
+	setback, observed := k.forget(k.request)
 	stopped := k.group.Context().Err() != nil // The client's last word is then its own.
 	switch {
 	case answer.Status == record.Queued:
@@ -57,7 +67,7 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 	case answer.Status == record.Saved || ends(answer.Status) && !stopped:
 		k.end(&answer)
 	default:
-		if !observed { // No server could be reached.
+		if !observed && k.unsent(receipt, now) {
 			k.part.Write(&record.Answer{Step: step, At: now, Status: record.Failed})
 		}
 		if stopped || time.Now().After(k.giveUpAt) {
@@ -65,13 +75,33 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 			return
 		}
 		k.request = client.Again(k.request, receipt)
+		if setback == unanswered && !k.overheard {
+			k.overhear()
+		}
 		k.after(min(backOff, time.Until(k.retryAt)), k.try)
 	}
 }
 
+// unsent reports whether a request that never left has an excuse: no connection
+// works, or the client is full. A server that takes nothing on a working one has none.
+func (k *call) unsent(receipt *tesselv1.Receipt, now record.Time) bool {
+	works := func(address string) bool { return !k.lines.failed(address, now) }
+	return refusal.Is(receipt.Refusal, refusal.Overloaded) || !slices.ContainsFunc(k.site.Addresses, works)
+}
+
+// overhear sends a copy of the request that waits for as long as the caller
+// does. The client drops the answer to a try that has ended, so a server that
+// takes over scenario.RetryAfter would otherwise seem never to answer.
+func (k *call) overhear() {
+	k.overheard = true
+	k.waiting.Add(1)
+	patient := &call{callers: k.callers, request: k.request.CloneVT(), extra: true, overheard: true, retryAt: k.giveUpAt, giveUpAt: k.giveUpAt}
+	k.client.SendAsync(patient.request, patient.giveUpAt, patient.answered)
+}
+
 func (k *call) end(answer *record.Answer) {
 	k.part.Write(answer)
-	if answer.Status == record.Saved && !k.repeat {
+	if answer.Status == record.Saved && !k.extra {
 		k.saved.Add(1)
 	}
 	k.waiting.Add(-1)

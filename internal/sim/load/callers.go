@@ -84,7 +84,7 @@ func (c *callers) send(step *scenario.Step, meant record.Time) {
 	}
 	if step.Repeat > 0 {
 		c.waiting.Add(1)
-		second := &call{callers: c, request: request.CloneVT(), repeat: true}
+		second := &call{callers: c, request: request.CloneVT(), extra: true}
 		second.after(step.Repeat, second.start)
 	}
 	c.waiting.Add(1)
@@ -127,11 +127,11 @@ func (c *callers) observe(attempt client.Attempt) {
 	c.setbacks[attempt.Request] = answer.Status
 }
 
-// forget reports whether observe was shown any attempt at a request.
-func (c *callers) forget(request *tesselv1.SendRequest) bool {
+// forget returns a request's last setback, if observe was shown any.
+func (c *callers) forget(request *tesselv1.SendRequest) (setback record.Status, observed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, observed := c.setbacks[request]
+	setback, observed = c.setbacks[request]
 	delete(c.setbacks, request)
-	return observed
+	return setback, observed
 }

@@ -67,16 +67,10 @@ func memoryFleet(plan *scenario.Plan) runner.Fleet {
 	return fleet
 }
 
-func TestARunWorksInMemoryOnFakeTime(t *testing.T) {
-	job, err := runner.NewJob("memory", []byte(`seed: 1
-duration: 10s
-fleet: {sites: 1, servers: 3, subjects: 30}
-groups: {one: {subjects: 1}}
-load: [{to: subjects, rate: 50, commit: 20%, repeat: 20%}]
-readers: [{of: subjects, count: 3}]
-faults: [{at: 1s, kill: one, for: 2s}, {at: 5s, cut: servers, for: 3s}]
-expect: [{saved: 100%, in_doubt: 0%}]
-`), record.Memory(), false)
+// runInMemory runs a scenario that must pass, on fake time.
+func runInMemory(t *testing.T, text string) *check.Result {
+	t.Helper()
+	job, err := runner.NewJob("memory", []byte("seed: 1\nfleet: {sites: 1, servers: 3, subjects: 30}\n"+text), record.Memory(), false)
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		outcome, err := runner.Run(t.Context(), job, memoryFleet(job.Plan))
@@ -86,6 +80,27 @@ expect: [{saved: 100%, in_doubt: 0%}]
 	result, err := check.Check(job.Record)
 	require.NoError(t, err)
 	require.Equal(t, report.ExitPassed, report.ExitCode(result), report.Verdict(result))
+	return result
+}
+
+func TestARunWorksInMemoryOnFakeTime(t *testing.T) {
+	result := runInMemory(t, `duration: 10s
+groups: {one: {subjects: 1}}
+load: [{to: subjects, rate: 50, commit: 20%, repeat: 20%}]
+readers: [{of: subjects, count: 3}]
+faults: [{at: 1s, kill: one, for: 2s}, {at: 5s, cut: servers, for: 3s}]
+expect: [{saved: 100%, in_doubt: 0%}]
+`)
 	require.Len(t, result.Faults, 2)
 	require.Greater(t, result.Figures.Waits.Max, check.Span(2800*time.Millisecond), "the cut shows in full")
+}
+
+// The survivor takes longer to say "unknown" than a caller waits before it tries again.
+func TestSlowAnswersCountAndCallersGiveUpInTheEnd(t *testing.T) {
+	result := runInMemory(t, `duration: 36s
+groups: {two: {servers: 2}}
+load: [{to: subjects, rate: 200, during: 500ms..1500ms}]
+faults: [{at: 1s, kill: two}]
+`)
+	require.Equal(t, check.Forever, result.Figures.Waits.Max)
 }
