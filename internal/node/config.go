@@ -46,6 +46,8 @@ type Config struct {
 	Rack string
 	// Shards is fixed for the life of the site. Zero means DefaultShards.
 	Shards int
+	// LogBudget is how many bytes of Raft log a server keeps. Zero means the default.
+	LogBudget int64
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
 	DataDir               string
 	PeerListen, APIListen string

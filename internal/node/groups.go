@@ -45,6 +45,7 @@ func (g *groups) open() error {
 	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := consensus.Open(consensus.Config{
 		ID: self, FS: cfg.Env.FS, Dir: g.data.Path("log"), Transport: g.transport(), Log: cfg.Log, Fatal: n.fail,
+		LogBudget: cfg.LogBudget,
 	})
 	if err != nil {
 		return err

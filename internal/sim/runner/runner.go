@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/env"
@@ -31,6 +32,10 @@ type Fleet struct {
 	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
 	Outside        env.Env
 	OutsideAddress string
+	// Meddle, if set, runs from time 0 beside the scenario's faults, and lifts its own before it returns.
+	Meddle func(context.Context, *reach.Cluster)
+	// Inspect, if set, runs after the audit, while the servers are still up.
+	Inspect func(context.Context, *reach.Cluster)
 }
 
 // Outcome is what a run shows beside its record.
@@ -115,6 +120,9 @@ func (r *run) phases(ctx context.Context) error {
 	if err != nil {
 		r.warn("the audit failed: %v", err)
 	}
+	if r.fleet.Inspect != nil {
+		r.fleet.Inspect(ctx, r.cluster)
+	}
 	part, err := r.Record.Create("fleet", record.Live)
 	if err != nil {
 		return err
@@ -173,7 +181,14 @@ func (r *run) play(ctx context.Context) error {
 		defer close(measured)
 		r.measure(ctx)
 	}()
+	var meddling sync.WaitGroup
+	meddling.Go(func() {
+		if r.fleet.Meddle != nil && r.cluster.SleepUntil(ctx, r.start) {
+			r.fleet.Meddle(ctx, r.cluster)
+		}
+	})
 	err = r.Drive(ctx, r.cluster, traffic, r.start)
+	meddling.Wait()
 	<-lifted
 	<-measured
 	if err == nil {

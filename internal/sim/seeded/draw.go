@@ -1,0 +1,160 @@
+package seeded
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+// lastSteps is the end of a day, all of whose steps must be saved. The callers
+// of earlier ones may rightly give up before the faults are lifted.
+const lastSteps = scenario.GiveUpAfter / 2
+
+// author writes one day.
+type author struct {
+	dice
+	day      *Day
+	text     strings.Builder
+	duration time.Duration
+	// hosts has a group for each process, and servers for each that stores something.
+	hosts, servers []string
+	sites          []string
+}
+
+// Draw returns the day of a seed. Tractors belong in fleet, load and faults.
+func Draw(seed uint64) *Day {
+	a := &author{dice: newDice(seed, 0), day: &Day{Seed: seed}}
+	a.duration = time.Duration(a.between(8, 20)) * time.Second
+	if a.oneIn(5) {
+		a.duration += placement.RepairAfter
+	}
+	a.day.Shards = a.between(1, 4)
+	a.day.LogBudget = pick[int64](a.dice, 32<<10, 64<<10, 256<<10, 0)
+	a.day.Latency = pick(a.dice, 300*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
+	a.day.Flush = pick(a.dice, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond)
+	a.line("seed: %d\nduration: %v", seed, a.duration)
+	a.fleet()
+	a.load()
+	a.faults()
+	a.line("expect:\n  - {in_doubt: 0%%}\n  - {saved: 100%%, during: %v..%v}", max(0, a.duration-lastSteps), a.duration)
+	slices.SortStableFunc(a.day.Mischief, func(x, y Mischief) int { return cmp.Compare(x.At, y.At) })
+	a.day.Scenario = a.text.String()
+	return a.day
+}
+
+func (a *author) line(format string, args ...any) { fmt.Fprintf(&a.text, format+"\n", args...) }
+
+func (a *author) fleet() {
+	founders, joining, working := pick(a.dice, 3, 3, 3, 4, 5, 5), pick(a.dice, 0, 0, 1), pick(a.dice, 0, 0, 0, 1)
+	first, subjects := founders+joining+working, a.between(6, 24)
+	if a.sites = []string{"site1"}; a.oneIn(6) {
+		a.sites = append(a.sites, "site2")
+		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], site_rtt: %v}", first, placement.Copies, subjects, a.upTo(40*time.Millisecond))
+	} else {
+		a.line("fleet: {servers: %d, subjects: %d}", first, subjects)
+	}
+	a.line("groups:\n  hot: {subjects: %d, in: site1, history: %d}\n  few: {subjects: 3, history: 0}", a.between(1, 2), pick(a.dice, 1, 1, 300))
+	for i := range founders {
+		a.host(fmt.Sprint("founder", i+1), "site1")
+	}
+	for i := range placement.Copies * (len(a.sites) - 1) {
+		a.host(fmt.Sprint("abroad", i+1), "site2")
+	}
+	if joining > 0 {
+		a.host(joiners, "site1")
+		a.meddle(Join, a.upTo(a.duration/2), 0)
+	}
+	if a.servers = slices.Clone(a.hosts); working > 0 {
+		a.host(workers, "site1")
+	}
+	if founders+joining > placement.Copies && a.oneIn(2) {
+		a.meddle(Remove, a.upTo(a.duration), 0)
+	}
+}
+
+func (a *author) host(group, site string) {
+	a.hosts = append(a.hosts, group)
+	a.line("  %s: {servers: 1, in: %s}", group, site)
+}
+
+func (a *author) load() {
+	stream := func(to string, rate int, more string) {
+		a.line("  - {to: %s, rate: %d, commit: %d%%, action: 1ms..%v, repeat: %d%%, events: 1..3, size: %s%s}", to, rate,
+			pick(a.dice, 5, 30, 80), pick(a.dice, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second), pick(a.dice, 5, 30),
+			pick(a.dice, "10B..100B", "10B..1KiB", "{50B: 97%, 16KiB: 3%}"), more)
+	}
+	a.line("load:")
+	stream("subjects", a.between(10, 40), fmt.Sprint(", skew: ", pick(a.dice, 0, 1)))
+	stream("hot", a.between(5, 30), "")
+	burst := a.upTo(a.duration - time.Second)
+	stream("hot", 300, fmt.Sprintf(", during: %v..%v", burst, burst+a.upTo(time.Second)))
+	a.line("readers:\n  - {of: hot, count: 2}\n  - {of: subjects, count: 2, replay: true}")
+}
+
+func (a *author) meddle(kind MischiefKind, at, lasts time.Duration) {
+	a.day.Mischief = append(a.day.Mischief, Mischief{Kind: kind, At: at, For: min(lasts, a.duration-at), Dice: a.Uint64()})
+}
+
+// faults come in clusters, so that one strikes while the last is being dealt
+// with. Each day leaves some kinds out, which lets the others go deeper.
+func (a *author) faults() {
+	var kinds []func(at, lasts time.Duration)
+	all := a.faultKinds()
+	for range a.between(2, len(all)) {
+		kinds = append(kinds, pick(a.dice, all...))
+	}
+	a.line("faults:")
+	lasts := a.lasting()
+	if a.duration > placement.RepairAfter {
+		lasts += placement.RepairAfter
+	}
+	a.kill(a.upTo(5*time.Second), lasts, pick(a.dice, a.hosts...))
+	calm := pick(a.dice, time.Second, 3*time.Second, 6*time.Second)
+	for at := a.upTo(calm); at < a.duration; at += a.upTo(pick(a.dice, 20*time.Millisecond, 400*time.Millisecond, calm, calm)) {
+		pick(a.dice, kinds...)(at, a.lasting())
+	}
+}
+
+func (a *author) lasting() time.Duration {
+	return a.upTo(pick(a.dice, 50*time.Millisecond, 500*time.Millisecond, 2*time.Second, 5*time.Second))
+}
+
+func (a *author) faultKinds() []func(at, lasts time.Duration) {
+	plain := func(verb scenario.Verb, rest func() string) func(at, lasts time.Duration) {
+		return func(at, lasts time.Duration) { a.line("  - {at: %v, for: %v, %s: %s}", at, lasts, verb, rest()) }
+	}
+	meddle := func(kind MischiefKind) func(at, lasts time.Duration) {
+		return func(at, lasts time.Duration) { a.meddle(kind, at, lasts) }
+	}
+	host := func() string { return pick(a.dice, a.hosts...) }
+	return []func(at, lasts time.Duration){
+		func(at, lasts time.Duration) { a.kill(at, lasts, a.victims()) },
+		func(at, lasts time.Duration) { a.kill(at, lasts, pick(a.dice, a.victims(), pick(a.dice, a.sites...))) },
+		plain(scenario.Pause, a.victims),
+		plain(scenario.Cut, a.victims),
+		plain(scenario.Cut, func() string { return pick(a.dice, host(), "hot", "outside") + ", from: " + a.victims() }),
+		plain(scenario.Stall, func() string { return fmt.Sprintf("%s, by: %v", a.victims(), a.lasting()) }),
+		plain(scenario.Clock, func() string {
+			return fmt.Sprintf("%s, by: %v", a.victims(), pick[time.Duration](a.dice, -1, 1)*pick(a.dice, time.Second, time.Minute, 48*time.Hour))
+		}),
+		plain(scenario.Drain, func() string { return pick(a.dice, a.servers...) }),
+		plain(scenario.Takeover, func() string { return pick(a.dice, "hot", "few") }),
+		meddle(OneWayCut), meddle(SlowLink), meddle(Move), meddle(Restart),
+	}
+}
+
+// victims names one process, two, or those that run the hot subjects.
+func (a *author) victims() string {
+	one, other := pick(a.dice, a.hosts...), pick(a.dice, a.hosts...)
+	return pick(a.dice, one, one, one, "hot", fmt.Sprintf("[%s, %s]", one, other))
+}
+
+func (a *author) kill(at, lasts time.Duration, victims string) {
+	disk := pick(a.dice, scenario.DiskSame, scenario.DiskSynced, scenario.DiskSynced, scenario.DiskOld, scenario.DiskEmpty)
+	a.line("  - {at: %v, for: %v, kill: %s, disk: %s}", at, lasts, victims, disk)
+}

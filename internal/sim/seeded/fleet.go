@@ -1,0 +1,108 @@
+package seeded
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/runner"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/sim/timeline"
+)
+
+const (
+	outsideAddress = timeline.Outside + ":1"
+	dataDir        = "/data"
+)
+
+// fleet is a day's machines and network. Make it inside a synctest bubble.
+type fleet struct {
+	day      *Day
+	plan     *scenario.Plan
+	log      *slog.Logger
+	network  *fault.MemNetwork
+	machines []*machine
+	sites    []*site
+	// lives counts the processes that have not wound down.
+	lives sync.WaitGroup
+}
+
+func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
+	f := &fleet{day: day, plan: plan, log: log, network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	timeline.SetDistances(plan, &f.network.Cuts)
+	var peers []string
+	for number := range uint32(plan.Servers) {
+		peers = append(peers, plan.ServerName(number)+":1")
+	}
+	others := map[string]node.OtherSite{}
+	for _, planned := range plan.Sites {
+		s := &site{name: planned.Name}
+		var founders []node.Member
+		for _, number := range planned.Servers {
+			m := f.newMachine(behaviour.ServerConfig(plan, number, peers), number, s)
+			if m.installed && m.stores() {
+				founders = append(founders, node.Member{Name: m.cfg.Name, Address: peers[number]})
+			}
+			f.machines, s.machines = append(f.machines, m), append(s.machines, m)
+		}
+		others[s.name] = node.OtherSite{Servers: founders, Shards: day.Shards, Host: true}
+		for _, m := range s.machines {
+			m.cfg.Servers, m.cfg.Others = founders, others
+		}
+		f.sites = append(f.sites, s)
+	}
+	return f
+}
+
+func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
+	cfg.Shards, cfg.LogBudget, cfg.APIListen = f.day.Shards, f.day.LogBudget, cfg.Name+":2"
+	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
+		cfg.DataDir = dataDir
+	}
+	return &machine{
+		fleet: f, cfg: cfg, site: s, dice: newDice(f.day.Seed, uint64(number)+1), disks: map[scenario.Disk]*vfs.MemFS{},
+		installed: !slices.Contains(f.plan.Groups[joiners].Servers, number),
+	}
+}
+
+func (m *machine) stores() bool { return m.cfg.DataDir != "" }
+
+// forRunner adds the machines that no fault strikes.
+func (f *fleet) forRunner() runner.Fleet {
+	sturdy := func(name string) env.Env {
+		return env.Env{Machine: name, FS: vfs.NewMem(), Net: f.network.Boot(name), Clock: fault.NewFakeClock()}
+	}
+	whole := runner.Fleet{Network: &timeline.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(timeline.Outside), OutsideAddress: outsideAddress}
+	for _, s := range f.sites {
+		whole.Callers = append(whole.Callers, sturdy(timeline.CallersOf(s.name)))
+	}
+	for _, m := range f.machines {
+		whole.Servers, whole.APIs = append(whole.Servers, m), append(whole.APIs, m.cfg.APIListen)
+	}
+	return whole
+}
+
+// logUntil returns a log that falls silent when its process is killed.
+func (f *fleet) logUntil(life context.Context) *slog.Logger {
+	return slog.New(mortalHandler{f.log.Handler(), life})
+}
+
+type mortalHandler struct {
+	slog.Handler
+	life context.Context
+}
+
+func (h mortalHandler) Enabled(ctx context.Context, level slog.Level) bool {
+	return h.life.Err() == nil && h.Handler.Enabled(ctx, level)
+}
+
+func (h mortalHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return mortalHandler{h.Handler.WithAttrs(attrs), h.life}
+}

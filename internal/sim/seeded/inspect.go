@@ -1,0 +1,132 @@
+package seeded
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// catchUp is how long a healthy follower gets to apply what its leader has.
+const catchUp = time.Second
+
+// ending is how a healthy site stood at the end.
+type ending struct {
+	*site
+	status   *tesselv1.SiteStatus
+	subjects []*tesselv1.Description
+}
+
+// inspect demands that every site is healthy, and that no subject has work pending.
+func (m *meddler) inspect(ctx context.Context, cluster *reach.Cluster) (endings []*ending, err error) {
+	ctx, cancel := context.WithTimeout(ctx, scenario.Settling)
+	defer cancel()
+	if m.leaving != nil {
+		if err := remove(ctx, cluster.Sites[0], m.leaving); err != nil {
+			return nil, fmt.Errorf("the removal of %s did not finish: %w", m.leaving.cfg.Name, err)
+		}
+	}
+	for i, s := range m.sites {
+		e := &ending{site: s}
+		if err := insist(ctx, func() error { return e.look(ctx, cluster, i) }); err != nil {
+			return nil, fmt.Errorf("%s did not recover: %w", s.name, err)
+		}
+		endings = append(endings, e)
+	}
+	return endings, nil
+}
+
+// look succeeds if a site is healthy and has the same replicas before and after its subjects are described.
+func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (err error) {
+	at := cluster.Sites[number]
+	if e.status, err = healthOf(ctx, at); err != nil {
+		return err
+	}
+	e.subjects = nil
+	for _, subject := range cluster.Plan.Sites[number].AllSubjects() {
+		found, err := at.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: cluster.IDs[subject]})
+		switch {
+		case refusal.Is(err, refusal.NotFound):
+		case err != nil:
+			return err
+		case found.InboxCount > 0 || found.OwesCount > 0:
+			return fmt.Errorf("%s, held by %q, still has %v in its inbox and owes %v", found.Subject, found.Holder.GetName(), found.Inbox, found.Owes)
+		default:
+			e.subjects = append(e.subjects, found)
+		}
+	}
+	wait.Sleep(ctx, catchUp)
+	later, err := healthOf(ctx, at)
+	if err == nil && !slices.EqualFunc(e.status.Shards, later.Shards, func(a, b *tesselv1.ShardStatus) bool { return slices.Equal(a.Replicas, b.Replicas) }) {
+		return errors.New("its replicas keep being moved")
+	}
+	return err
+}
+
+// compareReplicas opens the stores of the stopped servers. Every replica must
+// have each journal, byte for byte, as far as it was described.
+func (e *ending) compareReplicas() error {
+	first := map[string][]*tesselv1.JournalEntry{}
+	for _, m := range e.machines {
+		if m.stores() && m.installed {
+			if err := e.compareWith(m, first); err != nil {
+				return fmt.Errorf("the replicas on %s: %w", m.cfg.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEntry) error {
+	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: path.Join(dataDir, "store"), Site: e.name})
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	for _, subject := range e.subjects {
+		if !slices.Contains(e.status.Shards[subject.Shard].Replicas, m.cfg.Name) {
+			continue
+		}
+		journal, err := readJournal(stored, subject)
+		if err != nil {
+			return fmt.Errorf("%s: %w", subject.Subject, err)
+		}
+		if first[subject.Subject] == nil {
+			first[subject.Subject] = journal
+		}
+		if !slices.EqualFunc(journal, first[subject.Subject], func(a, b *tesselv1.JournalEntry) bool { return bytes.Equal(a.Raw, b.Raw) }) {
+			return fmt.Errorf("the journal of %s differs from another replica's", subject.Subject)
+		}
+	}
+	return nil
+}
+
+func readJournal(stored *store.Store, subject *tesselv1.Description) (journal []*tesselv1.JournalEntry, err error) {
+	shard, err := stored.Shard(subject.Shard)
+	if err != nil {
+		return nil, err
+	}
+	for uint64(len(journal)) < subject.Position {
+		read := &tesselv1.ReadJournalRequest{Subject: subject.Subject, After: uint64(len(journal)), Raw: true}
+		answer := shard.Query(&pb.Query{Query: &pb.Query_Journal{Journal: read}})
+		if len(answer.GetJournal().GetEntries()) == 0 {
+			return nil, fmt.Errorf("it has %d of %d entries: %v", len(journal), subject.Position, answer)
+		}
+		journal = append(journal, answer.GetJournal().Entries...)
+	}
+	if journal = journal[:subject.Position]; len(journal) > 0 && !bytes.Equal(journal[len(journal)-1].Hash, subject.Hash) {
+		return nil, fmt.Errorf("entry %d is not the one that its leader has", subject.Position)
+	}
+	return journal, nil
+}

@@ -1,0 +1,206 @@
+package seeded
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/sim/timeline"
+)
+
+// machine is a timeline.Machine in memory. None of its methods waits, because
+// fake time stands still while any goroutine waits for a mutex.
+type machine struct {
+	*fleet
+	cfg  node.Config
+	site *site
+
+	mu   sync.Mutex
+	dice dice
+	// It runs while it is installed in its site, and no fault has killed it.
+	installed, powered, paused bool
+	conditions                 timeline.Conditions
+	life                       *life
+	// disks has what it could start on next.
+	disks map[scenario.Disk]*vfs.MemFS
+	// last is its latest life.
+	last    *life
+	failure error
+}
+
+// life is one process. Once killed it winds down on a network and a disk that no one else sees.
+type life struct {
+	memory  *vfs.MemFS
+	disk    *fault.SlowDisk
+	clock   *fault.Clock
+	freezer *freezer
+	ctx     context.Context
+	end     context.CancelFunc
+	// server is nil until it has started. The machine's mutex guards it.
+	server *behaviour.Server
+}
+
+func (m *machine) locked(change func()) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change()
+	return nil
+}
+
+func (m *machine) Start(disk scenario.Disk) error {
+	return m.locked(func() {
+		m.powered = true
+		m.boot(disk)
+	})
+}
+
+func (m *machine) Kill() {
+	_ = m.locked(func() {
+		m.powered, m.paused = false, false
+		m.crash()
+	})
+}
+
+func (m *machine) setInstalled(installed bool) {
+	_ = m.locked(func() {
+		if m.installed = installed; installed {
+			m.boot(scenario.DiskSame)
+		} else {
+			m.crash()
+		}
+	})
+}
+
+// restart stops the process in the orderly way, as far as ctx allows, and starts it again.
+func (m *machine) restart(ctx context.Context) {
+	m.mu.Lock()
+	l := m.life
+	running := l != nil && l.server != nil
+	m.mu.Unlock()
+	if !running {
+		return
+	}
+	_ = l.server.Leave(ctx) // An impatient operator stops it anyway.
+	_ = m.locked(func() {
+		if m.life == l {
+			m.crash()
+			m.boot(scenario.DiskSame)
+		}
+	})
+}
+
+func (m *machine) SetPaused(paused bool) error {
+	return m.locked(func() {
+		if m.paused = paused; m.life != nil {
+			m.life.freezer.set(paused)
+		}
+	})
+}
+
+func (m *machine) SetConditions(now timeline.Conditions) error {
+	return m.locked(func() {
+		if m.life != nil {
+			m.life.clock.Jump(now.Skew - m.conditions.Skew)
+		}
+		m.conditions = now
+		m.slowDisk()
+	})
+}
+
+// slowDisk spares a process that is starting, since Pebble then flushes with a mutex held.
+func (m *machine) slowDisk() {
+	if m.life != nil && m.life.server != nil {
+		m.life.disk.SetStall(m.day.Flush + m.conditions.Stall)
+	}
+}
+
+func (m *machine) KeepDisk() error {
+	return m.locked(func() {
+		if m.life != nil {
+			m.disks[scenario.DiskOld] = m.copyOf(m.life.memory, 100)
+		}
+	})
+}
+
+func (m *machine) Usage() record.Usage { return record.Usage{Server: m.cfg.Name} }
+
+func (m *machine) Failure() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.failure
+}
+
+// copyOf keeps what was flushed, and about this much of the other blocks and names.
+func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
+	if disk == nil {
+		return vfs.NewCrashableMem()
+	}
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newDice(m.dice.Uint64(), 0).Rand})
+}
+
+func (m *machine) crash() {
+	l := m.life
+	if l == nil {
+		return
+	}
+	// The network goes first, so that nothing is acknowledged after the copies are made.
+	pick(m.dice, m.network.Kill, m.network.PowerOff)(m.cfg.Name)
+	if m.dice.oneIn(3) {
+		m.disks[scenario.DiskOld] = m.disks[scenario.DiskSame]
+	}
+	m.disks[scenario.DiskSame] = m.copyOf(l.memory, 100)
+	m.disks[scenario.DiskSynced] = m.copyOf(l.memory, pick(m.dice, 0, 0, 30, 80))
+	m.life = nil
+	l.end()
+	l.disk.SetStall(0)
+	l.freezer.set(false)
+}
+
+func (m *machine) boot(disk scenario.Disk) {
+	if !m.installed || !m.powered || m.life != nil {
+		return
+	}
+	if forgets := disk == scenario.DiskOld || disk == scenario.DiskEmpty; forgets && !m.site.allowLoss(m) {
+		disk = scenario.DiskSynced
+	}
+	m.log.Info("starting", "server", m.cfg.Name, "disk", disk)
+	l := &life{memory: m.copyOf(m.disks[disk], 100), clock: fault.NewClock(fault.NewFakeClock())}
+	m.disks[scenario.DiskSame] = m.copyOf(l.memory, 100)
+	l.ctx, l.end = context.WithCancel(context.Background())
+	l.disk, l.freezer = fault.NewSlowDisk(l.memory), &freezer{clock: l.clock}
+	l.clock.Jump(m.conditions.Skew)
+	l.freezer.set(m.paused)
+	cfg := m.cfg
+	cfg.Env = l.freezer.wrap(env.Env{Machine: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
+	cfg.Log = m.logUntil(l.ctx).With("server", cfg.Name)
+	m.life, m.last = l, l
+	m.lives.Go(func() { m.live(l, cfg) })
+}
+
+func (m *machine) live(l *life, cfg node.Config) {
+	server, err := behaviour.StartServer(cfg, m.plan, outsideAddress)
+	if err == nil {
+		defer server.Close()
+		_ = m.locked(func() {
+			l.server = server
+			m.slowDisk()
+		})
+		select {
+		case <-l.ctx.Done():
+		case err = <-server.Failed():
+		}
+	}
+	_ = m.locked(func() {
+		if m.life == l {
+			m.failure = fmt.Errorf("%s ended by itself: %w", cfg.Name, err)
+		}
+	})
+}

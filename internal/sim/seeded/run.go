@@ -1,0 +1,60 @@
+package seeded
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/report"
+	"github.com/tessel-freight/tessel/internal/sim/runner"
+)
+
+// Run plays a day inside the caller's synctest bubble. It returns the checker's
+// verdict, and fails if a promise was broken or the cluster did not recover.
+func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err error) {
+	job, err := runner.NewJob(fmt.Sprint("seed ", day.Seed), []byte(day.Scenario), record.Memory(), false)
+	if err != nil {
+		return "", err
+	}
+	job.Progress = func(line string) { log.Info(strings.TrimSpace(line)) }
+	m := &meddler{fleet: newFleet(day, job.Plan, log)}
+	var endings []*ending
+	var unrecovered error
+	fleet := m.forRunner()
+	fleet.Meddle = m.meddle
+	fleet.Inspect = func(ctx context.Context, cluster *reach.Cluster) { endings, unrecovered = m.inspect(ctx, cluster) }
+	outcome, err := runner.Run(ctx, job, fleet)
+	if m.lives.Wait(); err != nil {
+		return "", err
+	}
+	for _, warning := range outcome.Warnings {
+		log.Warn(warning)
+	}
+	for _, e := range endings {
+		unrecovered = errors.Join(unrecovered, e.compareReplicas())
+	}
+	result, err := check.Check(job.Record)
+	if err != nil {
+		return "", err
+	}
+	return report.Verdict(result), errors.Join(failureIn(result), unrecovered)
+}
+
+func failureIn(result *check.Result) error {
+	if report.ExitCode(result) == report.ExitPassed {
+		return nil
+	}
+	lines := []string{report.Verdict(result)}
+	for _, broken := range result.Broken() {
+		lines = append(lines, fmt.Sprintf("%s: %s (%s)", broken.Promise, broken.Shortest.Summary, broken.Shortest.Subject))
+		for _, fact := range broken.Shortest.History {
+			lines = append(lines, fmt.Sprintf("  %v: %s", fact.At, fact.Text))
+		}
+	}
+	return errors.New(strings.Join(lines, "\n"))
+}

@@ -1,0 +1,76 @@
+package seeded_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/sim/seeded"
+)
+
+var (
+	seeds = flag.Uint64("seeds", defaultSeeds, "how many seeds TestSeeds runs")
+	first = flag.Uint64("first", 1, "the first seed of TestSeeds")
+	logs  = flag.String("logs", "", "a folder for the whole log of each seed that fails")
+	seed  = flag.Uint64("seed", 0, "the seed that TestOneSeed runs")
+)
+
+// patience is real time. A seed that takes so long has hung, and its stacks are printed.
+var patience = flag.Duration("patience", 5*time.Minute, "how long one seed may take")
+
+// logLine matches what TestOneSeed logs, as opposed to why it failed.
+var logLine = regexp.MustCompile(`(?m)^time=.*\n`)
+
+// Each seed has a process of its own, so that a panic or a hang is pinned on it
+// and spares the others, and one thread, which makes its schedule vary less.
+func TestSeeds(t *testing.T) {
+	for number := *first; number < *first+*seeds; number++ {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestOneSeed$", "-test.timeout="+patience.String(), fmt.Sprint("-seed=", number))
+			child.Env = append(os.Environ(), "GOMAXPROCS=1")
+			output, err := child.CombinedOutput()
+			if err == nil {
+				return
+			}
+			t.Errorf("seed %d failed (%v). To run it again:\n\tgo test ./internal/sim/seeded -run OneSeed -cpu 1 -count 20 -failfast -seed %[1]d\n%[3]s",
+				number, err, logLine.ReplaceAll(output, nil))
+			if *logs != "" {
+				require.NoError(t, os.WriteFile(filepath.Join(*logs, fmt.Sprintf("seed-%d.log", number)), output, 0o600))
+			}
+		})
+	}
+}
+
+func TestOneSeed(t *testing.T) {
+	if *seed == 0 {
+		t.Skip("needs -seed")
+	}
+	day := seeded.Draw(*seed)
+	fmt.Print(day)
+	synctest.Test(t, func(t *testing.T) {
+		verdict, err := seeded.Run(context.Background(), day, slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})))
+		require.NoError(t, err)
+		t.Log(verdict)
+	})
+}
+
+func TestASeedAlwaysDrawsTheSameValidDay(t *testing.T) {
+	for number := range uint64(500) {
+		day := seeded.Draw(number)
+		require.Equal(t, day, seeded.Draw(number))
+		_, err := scenario.Parse([]byte(day.Scenario))
+		require.NoError(t, err, day.Scenario)
+	}
+}

@@ -1,0 +1,5 @@
+//go:build long
+
+package seeded_test
+
+const defaultSeeds = 400

@@ -1,0 +1,102 @@
+package seeded
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const lookEvery = 250 * time.Millisecond
+
+// site is one site's machines.
+type site struct {
+	name     string
+	machines []*machine
+	// lost is the latest loss of a disk, until the site has been healthy again.
+	lost atomic.Pointer[loss]
+}
+
+type loss struct{ of *machine }
+
+// allowLoss reports whether a machine may come back on an old or empty disk.
+// The design survives the loss of only one copy of a shard at a time.
+func (s *site) allowLoss(m *machine) bool {
+	earlier := s.lost.Load()
+	return !m.stores() || (earlier == nil || earlier.of == m) && s.lost.CompareAndSwap(earlier, &loss{m})
+}
+
+// watchRepairs notes when a lost disk has been made good, until ctx ends.
+func (s *site) watchRepairs(ctx context.Context, at *reach.Site) {
+	for {
+		// The wait lets every report from before the loss grow stale.
+		lost := s.lost.Load()
+		if !wait.Sleep(ctx, time.Second) {
+			return
+		}
+		if lost == nil {
+			continue
+		}
+		if _, err := healthOf(ctx, at); err == nil {
+			s.lost.CompareAndSwap(lost, nil)
+		}
+	}
+}
+
+func statusOf(ctx context.Context, at *reach.Site) (*tesselv1.SiteStatus, error) {
+	return at.Client.Admin().GetSite(ctx, &tesselv1.GetSiteRequest{Site: at.Name})
+}
+
+// healthOf fails unless a site has no problem, and no replica is being moved.
+func healthOf(ctx context.Context, at *reach.Site) (*tesselv1.SiteStatus, error) {
+	status, err := statusOf(ctx, at)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(status.Problems) > 0:
+		return nil, fmt.Errorf("it has problems: %q", status.Problems)
+	case status.Control.GetMoving() || slices.ContainsFunc(status.Shards, (*tesselv1.ShardStatus).GetMoving):
+		return nil, fmt.Errorf("replicas are being moved: %v", status)
+	}
+	return status, nil
+}
+
+// insist repeats something until it works. If ctx ends first, it returns the last failure.
+func insist(ctx context.Context, try func() error) error {
+	var failure error
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if failure == nil || ctx.Err() == nil {
+			failure = err
+		}
+		if !wait.Sleep(ctx, lookEvery) {
+			return failure
+		}
+	}
+}
+
+// remove takes a server out of its site, and stops it for good once the site says that it may.
+func remove(ctx context.Context, at *reach.Site, m *machine) error {
+	return insist(ctx, func() error {
+		status, err := at.Client.Admin().RemoveServer(ctx, &tesselv1.ServerRequest{Site: at.Name, Server: m.cfg.Name})
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(status.Hosts, func(host *tesselv1.HostStatus) bool {
+			return host.Name == m.cfg.Name && host.State == tesselv1.ServerState_REMOVED
+		}) {
+			return fmt.Errorf("it is still leaving: %v", status)
+		}
+		m.log.Info("removed", "server", m.cfg.Name)
+		m.setInstalled(false)
+		return nil
+	})
+}
