@@ -161,8 +161,10 @@ type Commitment struct {
 	Settlement      *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// Evidence that arrived after an operator's ruling and disagrees with it.
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest handler_failure among its changes.
+	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Commitment) Reset() {
@@ -284,6 +286,13 @@ func (x *Commitment) GetContradiction() *Settlement {
 		return x.Contradiction
 	}
 	return nil
+}
+
+func (x *Commitment) GetHandlerFailure() string {
+	if x != nil {
+		return x.HandlerFailure
+	}
+	return ""
 }
 
 // Promise is what a commitment is for.
@@ -519,9 +528,12 @@ type CommitmentChange struct {
 	//	*CommitmentChange_CancelRequested
 	//	*CommitmentChange_Overdue
 	//	*CommitmentChange_Contradict
-	Change        isCommitmentChange_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change isCommitmentChange_Change `protobuf_oneof:"change"`
+	// Set if the subject's handler for this settlement or missed deadline failed,
+	// so that the step lacks its decision. It says why.
+	HandlerFailure string `protobuf:"bytes,11,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitmentChange) Reset() {
@@ -649,6 +661,13 @@ func (x *CommitmentChange) GetContradict() *Settlement {
 	return nil
 }
 
+func (x *CommitmentChange) GetHandlerFailure() string {
+	if x != nil {
+		return x.HandlerFailure
+	}
+	return ""
+}
+
 type isCommitmentChange_Change interface {
 	isCommitmentChange_Change()
 }
@@ -714,7 +733,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x03\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\x04\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -732,7 +751,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\f \x01(\v2\x15.tessel.v1.SettlementR\n" +
 	"settlement\x12;\n" +
-	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\"\x99\x01\n" +
+	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
+	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\"\x99\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -749,7 +769,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xff\x02\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xa8\x03\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -764,7 +784,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"contradict\x18\n" +
 	" \x01(\v2\x15.tessel.v1.SettlementH\x00R\n" +
-	"contradictB\b\n" +
+	"contradict\x12'\n" +
+	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailureB\b\n" +
 	"\x06change*i\n" +
 	"\x0fCommitmentState\x12 \n" +
 	"\x1cCOMMITMENT_STATE_UNSPECIFIED\x10\x00\x12\b\n" +

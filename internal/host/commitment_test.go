@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -293,6 +294,41 @@ func TestASettlementIsSavedThoughItsHandlerFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+// handlerFailures lists what the journal says of failed handlers, by commitment.
+func handlerFailures(s *site) map[string]string {
+	failures := map[string]string{}
+	for _, entry := range s.journal(box) {
+		for _, change := range entry.Commitments {
+			if change.HandlerFailure != "" {
+				failures[change.Id] = change.HandlerFailure
+			}
+		}
+	}
+	return failures
+}
+
+func TestAFailedOutcomeHandlerShowsInTheJournalAndTheCommitment(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		ids := s.start("a").save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: script{Panic: true}.data()}, {Action: "lift"}}}).Commitments
+		synctest.Wait()
+		failures := handlerFailures(s)
+		require.Len(t, failures, 1)
+		require.Contains(t, failures[ids[0]], "as scripted")
+		require.Equal(t, failures[ids[0]], s.commitment(box, ids[0]).HandlerFailure)
+		require.Empty(t, s.commitment(box, ids[1]).HandlerFailure)
+	})
+}
+
+func TestManyFailedHandlersFitInOneStep(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		doomed := &tesselv1.Promise{Action: "unbound", Data: script{Refuse: strings.Repeat("x", limits.NameBytes)}.data()}
+		ids := a.save(box, script{Opens: slices.Repeat([]*tesselv1.Promise{doomed}, 1000)}).Commitments
+		a.save(box, script{Cancels: ids, Note: "large", Pad: limits.EntryBytes - 256<<10})
+		require.Len(t, handlerFailures(s), len(ids))
+	})
 }
 
 func TestActionsAreBoundedAndTheRestWaitUnreleased(t *testing.T) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -21,6 +22,7 @@ func Fold(c *tesselv1.Commitment, subject string, change *tesselv1.CommitmentCha
 		}
 	}
 	next := shallowCopy(c)
+	next.HandlerFailure = cmp.Or(change.HandlerFailure, c.HandlerFailure)
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
 		next.AwaitingKey = false
@@ -65,5 +67,6 @@ func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {
 		Overdue:         c.Overdue,
 		Settlement:      c.Settlement,
 		Contradiction:   c.Contradiction,
+		HandlerFailure:  c.HandlerFailure,
 	}
 }

@@ -97,7 +97,7 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkName("an event's type", event.Type))
 	}
 	for _, change := range e.Commitments {
-		refused = cmp.Or(refused, checkCommitmentID(change.Id), checkChange(change))
+		refused = cmp.Or(refused, checkCommitmentID(change.Id), checkChange(change), checkReason(change.HandlerFailure))
 	}
 	for _, message := range e.Messages {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))

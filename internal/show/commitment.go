@@ -32,6 +32,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if c.Contradiction != nil {
 		flags = append(flags, "contradicted")
 	}
+	if c.HandlerFailure != "" {
+		flags = append(flags, "its handler failed")
+	}
 	return flags
 }
 
@@ -54,6 +57,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	s.add("settled", settlement(c.Settlement))
 	s.add("answer", Data(c.Settlement.GetData()))
 	s.add("evidence", settlement(c.Contradiction))
+	s.add("handler", Text(c.HandlerFailure))
 	return s.text()
 }
 

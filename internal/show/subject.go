@@ -83,6 +83,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	}
 	for _, c := range e.Commitments {
 		facts = append(facts, "commitment "+Text(c.Id)+" "+change(c))
+		if c.HandlerFailure != "" {
+			facts = append(facts, because("its handler failed", c.HandlerFailure))
+		}
 	}
 	for _, m := range e.Messages {
 		facts = append(facts, "message to "+Text(m.To)+": "+named(m.Command, m.Data))

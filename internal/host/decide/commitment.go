@@ -55,7 +55,7 @@ func (d *Draft) doubt(id, reason string) {
 func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
 	d.bytes += len(settlement.Data)
 	c := d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
-	d.notify(id, kind.Input{Settled: c})
+	d.notify(kind.Input{Settled: c})
 }
 
 // cancel cancels a waiting commitment, and asks its run to give up a released one. c may be nil.

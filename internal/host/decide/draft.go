@@ -23,7 +23,7 @@ type Host interface {
 	RunEnding(run uint64) bool
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
-	// HandlerFailed tells of a failure that the journal has no place for.
+	// HandlerFailed tells of a commitment's handler that failed, which no caller hears of.
 	HandlerFailed(commitment string, why *tesselv1.Refusal)
 }
 

@@ -44,12 +44,23 @@ func (d *Draft) command(in kind.Input) {
 	}
 }
 
-// notify tells the subject of a change to a commitment. The change stands even if the handler fails.
-func (d *Draft) notify(id string, in kind.Input) {
+// notify tells the subject of the change just made to a commitment. If the
+// handler fails the change stands, and says so.
+func (d *Draft) notify(in kind.Input) {
+	changes := d.step.Entry.Commitments
+	change := changes[len(changes)-1]
 	d.in = in
-	if refused := d.handle(); refused != nil && d.postponed == nil {
-		d.host.HandlerFailed(id, refused)
+	refused := d.handle()
+	if refused == nil || d.postponed != nil {
+		return
 	}
+	d.host.HandlerFailed(change.Id, refused)
+	why := refusal.Clip(refused.Error())
+	if d.bytes+len(why) > decisionBytes {
+		change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
+		return
+	}
+	change.HandlerFailure, d.bytes = why, d.bytes+len(why)
 }
 
 // handle runs the handler on d.in, and adds its decision to the step whole or not at all.

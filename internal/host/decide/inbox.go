@@ -73,7 +73,7 @@ func (d *Draft) overdue(c *tesselv1.Commitment) {
 		return
 	}
 	c = d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}})
-	d.notify(c.Id, kind.Input{Overdue: c})
+	d.notify(kind.Input{Overdue: c})
 }
 
 func (d *Draft) verdict(verdict *tesselv1.KeyVerdict) {
