@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
@@ -68,7 +67,7 @@ func (d *Draft) checkForm(out *kind.Output) (err error) {
 		err = cmp.Or(err, checkName("event type", event.GetType()))
 	}
 	for _, message := range out.Messages {
-		err = cmp.Or(err, d.checkMessage(message))
+		err = cmp.Or(err, checkMessage(message))
 	}
 	for _, timer := range out.Timers {
 		err = cmp.Or(err, checkTimer(timer))
@@ -79,13 +78,9 @@ func (d *Draft) checkForm(out *kind.Output) (err error) {
 	return err
 }
 
-func (d *Draft) checkMessage(message *tesselv1.Message) error {
-	to, err := subject.Parse(message.GetTo())
-	if err != nil {
+func checkMessage(message *tesselv1.Message) error {
+	if _, err := subject.Parse(message.GetTo()); err != nil {
 		return err
-	}
-	if site, _, _ := strings.Cut(d.view.subject, "/"); site != to.Site {
-		return fmt.Errorf("a message cannot leave site %s for %s", site, message.To)
 	}
 	if len(message.Data) > limits.RequestBytes {
 		return fmt.Errorf("a message has %d bytes; the limit is %d", len(message.Data), limits.RequestBytes)
