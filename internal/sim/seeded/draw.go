@@ -11,10 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
-// lastSteps is the end of a day, all of whose steps must be saved. The callers
-// of earlier ones may rightly give up before the faults are lifted.
-const lastSteps = scenario.GiveUpAfter / 2
-
 // author writes one day.
 type author struct {
 	dice
@@ -41,7 +37,7 @@ func Draw(seed uint64) *Day {
 	a.fleet()
 	a.load()
 	a.faults()
-	a.line("expect:\n  - {in_doubt: 0%%}\n  - {saved: 100%%, during: %v..%v}", max(0, a.duration-lastSteps), a.duration)
+	a.line("expect:\n  - {in_doubt: 0%%}")
 	slices.SortStableFunc(a.day.Mischief, func(x, y Mischief) int { return cmp.Compare(x.At, y.At) })
 	a.day.Scenario = a.text.String()
 	return a.day

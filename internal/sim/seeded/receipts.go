@@ -1,0 +1,69 @@
+package seeded
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/runner"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+// lastSteps is the end of a day, all of whose steps must be saved. The callers
+// of earlier ones may rightly give up before the faults are lifted.
+const lastSteps = scenario.GiveUpAfter / 2
+
+// demandReceipts fails unless the caller of each of the last steps was told that
+// it is saved. The one other right answer is that a queued request expired,
+// since that goes by wall clocks, if one of them was far out meanwhile.
+func demandReceipts(job *runner.Job) error {
+	manifest, err := job.Record.Manifest()
+	if err != nil {
+		return err
+	}
+	sent, answers, err := readCalls(job.Record)
+	if err != nil {
+		return err
+	}
+	sinceStart := func(at record.Time) time.Duration { return time.Duration(at - manifest.Start) }
+	unsaved := slices.DeleteFunc(sent, func(step record.Sent) bool {
+		return sinceStart(step.Meant) < job.Plan.Duration-lastSteps || slices.ContainsFunc(answers[step.Step], func(a record.Answer) bool {
+			return a.Status == record.Saved || a.Code == string(refusal.Expired) && clockWasOut(job.Plan, sinceStart(step.Meant), sinceStart(a.At))
+		})
+	})
+	if len(unsaved) == 0 {
+		return nil
+	}
+	step := unsaved[0]
+	text := fmt.Sprintf("%d steps were never saved, such as %v of %s, sent at %v", len(unsaved), step.Step, job.Plan.SubjectID(step.Step.Subject), sinceStart(step.Meant))
+	for _, a := range answers[step.Step] {
+		text += fmt.Sprintf("\n  %v: %v %s", sinceStart(a.At), a.Status, a.Code)
+	}
+	return errors.New(text)
+}
+
+func readCalls(evidence *record.Record) (sent []record.Sent, answers map[record.StepID][]record.Answer, err error) {
+	answers = map[record.StepID][]record.Answer{}
+	parts, err := evidence.Parts()
+	for i := 0; err == nil && i < len(parts); i++ {
+		_, err = evidence.Scan(parts[i], func(item record.Item) error {
+			switch item := item.(type) {
+			case *record.Sent:
+				sent = append(sent, *item)
+			case *record.Answer:
+				answers[item.Step] = append(answers[item.Step], *item)
+			}
+			return nil
+		})
+	}
+	return sent, answers, err
+}
+
+func clockWasOut(plan *scenario.Plan, from, to time.Duration) bool {
+	return slices.ContainsFunc(plan.Hits, func(hit scenario.Hit) bool {
+		return hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps && hit.At <= to && from <= hit.Until
+	})
+}
