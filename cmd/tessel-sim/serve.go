@@ -26,6 +26,7 @@ type serverFlags struct {
 	name, data, outside                 string
 	peerListen, apiListen, apiAdvertise string
 	peers                               []string
+	founders                            int
 }
 
 func serverCommand() *cobra.Command {
@@ -38,6 +39,7 @@ func serverCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "which server this is: server1, server2, ...")
 	flags.StringSliceVar(&f.peers, "peers", nil, "the peer `addresses` of all the scenario's servers, in order")
+	flags.IntVar(&f.founders, "founders", 0, "how many of a site's servers found it; the rest join (default: all)")
 	flags.StringVar(&f.data, "data", "", "the data `folder`")
 	flags.StringVar(&f.outside, "outside", "", "the `address` of the outside system")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "the `address` to listen on for peers (default: its own in --peers)")
@@ -63,6 +65,9 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 		return errors.New("--data is empty")
 	}
 	cfg := behaviour.ServerConfig(plan, uint32(number), f.peers)
+	if f.founders > 0 && f.founders < len(cfg.Servers) {
+		cfg.Servers, cfg.Contacts = cfg.Servers[:f.founders], cfg.Servers[f.founders:]
+	}
 	cfg.DataDir, cfg.APIListen, cfg.APIAdvertise = f.data, f.apiListen, f.apiAdvertise
 	cfg.PeerListen = cmp.Or(f.peerListen, cfg.PeerListen)
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))

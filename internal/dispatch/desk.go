@@ -165,7 +165,8 @@ func (d *desk) review() {
 	for tag, j := range d.open {
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
-			if age < workTime && j.at == view.Link(j.at.Name) {
+			// Without a leader its holder cannot save it, so the caller hears sooner.
+			if j.at == view.Link(j.at.Name) && (age < searchTime || age < workTime && leader.Name != "") {
 				continue
 			}
 			j.why = refusal.New(refusal.Unavailable, "%s did not answer", j.at.Name)
