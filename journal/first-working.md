@@ -14,6 +14,6 @@ cores and one disk: `tessel bench --local --server-cores 4`, 200,000 subjects, t
 | Peak (`--concurrency 4096`, 10 s, on the commit before) | 84,000, 105,000, 101,000 /s |
 | Time away after a kill at 50,000/s (likewise) | 229, 413, 651 ms |
 
-The prototype had promised p50 1.0 ms and 368,000/s with the same storage layout, and the guess was that the whole path would keep
-about half of that. It kept a quarter. A profile at 50,000/s had a third of the CPU in applying entries (Pebble's skiplist alone was
+The prototype had promised p50 1.0 ms and 368,000/s with the same storage layout. The whole path kept about a quarter of
+that rate. A profile at 50,000/s had a third of the CPU in applying entries (Pebble's skiplist alone was
 13%), a fifth in system calls, 14% in the garbage collector and 9% in compaction.

@@ -65,7 +65,6 @@ expect: [{saved: 100%, in_doubt: 0%}]
 			status, err := operator.Admin().GetSite(t.Context(), new(tesselv1.GetSiteRequest))
 			return err == nil && ok(status)
 		}, 5*time.Minute, 200*time.Millisecond, what)
-		t.Logf("%s after %.0f s", what, time.Since(began).Seconds())
 	}
 	part := func(name string) *sim {
 		return start(t, name, file, "--servers", strings.Join(apis, ","), "--record", evidence)
@@ -87,6 +86,7 @@ expect: [{saved: 100%, in_doubt: 0%}]
 		uneven := func(h *tesselv1.HostStatus) bool { return h.Replicas < 2 || h.Replicas > 4 }
 		return len(status.Hosts) == servers && !slices.ContainsFunc(status.Hosts, uneven) && len(status.Problems) == 0 && !nodetest.Moving(status)
 	})
+	t.Logf("grown after %.0f s", time.Since(began).Seconds())
 	time.Sleep(15 * time.Second) // Leaders and subjects move to the newcomers.
 	crash(10)
 	for i := founders; i < servers; i++ {
@@ -102,6 +102,7 @@ expect: [{saved: 100%, in_doubt: 0%}]
 		left := slices.DeleteFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.State == tesselv1.ServerState_REMOVED })
 		return len(left) == founders
 	})
+	t.Logf("shrunk after %.0f s", time.Since(began).Seconds())
 	for i := founders; i < servers; i++ {
 		kill(i)
 	}
