@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
@@ -71,6 +72,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 	cfg.DataDir, cfg.APIListen, cfg.APIAdvertise = f.data, f.apiListen, f.apiAdvertise
 	cfg.PeerListen = cmp.Or(f.peerListen, cfg.PeerListen)
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	go collector.Tune(cmd.Context())
 	server, err := behaviour.StartServer(cfg, plan, f.outside)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -32,6 +33,9 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	for _, k := range kinds {
 		cfg.Kinds = append(cfg.Kinds, k.Hosted())
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go collector.Tune(ctx)
 	n, err := node.Start(cfg)
 	if err != nil {
 		return err

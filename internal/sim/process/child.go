@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -60,6 +61,7 @@ func Serve(ctx context.Context, dir string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(s.Threads)
+	go collector.Tune(ctx)
 	plan, err := scenario.Parse(s.Scenario)
 	if err != nil {
 		return err

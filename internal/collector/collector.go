@@ -1,0 +1,78 @@
+// Package collector sets Go's garbage collector for a server or a worker.
+//
+// By default Go collects whenever the heap has doubled. A busy server keeps
+// little and allocates fast, so that would be many times a second, and each
+// collection takes a core away from requests.
+package collector
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	goDefault = 100
+	// The heap gets room for this much time's garbage, up to maxRoom.
+	spacing = 4 * time.Second
+	maxRoom = 256 << 20
+	// smallestHeap is the heap below which Go counts its percentage from this size instead.
+	smallestHeap = 4 << 20
+	lookEvery    = 250 * time.Millisecond
+)
+
+// owner is held by the one Tune that is at work in a process.
+var owner sync.Mutex
+
+// Tune spaces collections out until ctx ends. It does nothing if GOGC is set or
+// the program has chosen a percentage. GOMEMLIMIT still bounds the heap.
+func Tune(ctx context.Context) {
+	if os.Getenv("GOGC") != "" || !owner.TryLock() {
+		return
+	}
+	defer owner.Unlock()
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	last, room := read(), 0.0
+	for chosen := goDefault; ; {
+		select {
+		case <-ctx.Done():
+			if read().percent == chosen {
+				debug.SetGCPercent(goDefault)
+			}
+			return
+		case <-ticker.C:
+		}
+		now := read()
+		if now.percent != chosen {
+			return
+		}
+		// It shrinks slowly, so that a lull does not bring on a collection.
+		room = max(float64(now.allocated-last.allocated)*float64(spacing/lookEvery), min(room, maxRoom)*0.98)
+		last = now
+		// Each change stops the program for a moment.
+		if want := percent(now.live, room); want > chosen*5/4 || want < chosen*9/10 {
+			debug.SetGCPercent(want)
+			chosen = want
+		}
+	}
+}
+
+// percent is the setting that gives a heap this much room, and no less than Go would.
+func percent(live uint64, room float64) int {
+	return max(goDefault, int(100*min(room, maxRoom)/float64(max(live, smallestHeap))))
+}
+
+type reading struct {
+	percent         int
+	live, allocated uint64
+}
+
+func read() reading {
+	s := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(s)
+	return reading{int(s[0].Value.Uint64()), s[1].Value.Uint64(), s[2].Value.Uint64()}
+}

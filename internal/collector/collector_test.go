@@ -1,0 +1,54 @@
+package collector
+
+import (
+	"context"
+	"runtime/debug"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRoomFollowsTheGarbageWithinBounds(t *testing.T) {
+	require.Equal(t, 100, percent(64<<20, 1<<20), "an idle process is left as Go has it")
+	require.Equal(t, 200, percent(64<<20, 128<<20))
+	require.Equal(t, 400, percent(64<<20, 10<<30))
+	require.Equal(t, 100, percent(1<<30, 10<<30), "a large heap only doubles")
+}
+
+var garbage []byte
+
+// busyPercent returns the setting while a tuned process allocates fast, and the one afterwards.
+func busyPercent(t *testing.T, before int) (during, after int) {
+	defer debug.SetGCPercent(debug.SetGCPercent(before))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		go Tune(ctx)
+		for range 8 {
+			time.Sleep(lookEvery)
+			garbage = make([]byte, 8<<20)
+		}
+		during = read().percent
+		cancel()
+		synctest.Wait()
+	})
+	return during, read().percent
+}
+
+func TestABusyProcessCollectsLessOften(t *testing.T) {
+	t.Setenv("GOGC", "")
+	during, after := busyPercent(t, 100)
+	require.Greater(t, during, 200)
+	require.Equal(t, 100, after)
+}
+
+func TestTheUsersSettingStands(t *testing.T) {
+	t.Setenv("GOGC", "")
+	during, after := busyPercent(t, 50)
+	require.Equal(t, []int{50, 50}, []int{during, after})
+
+	t.Setenv("GOGC", "100")
+	during, _ = busyPercent(t, 100)
+	require.Equal(t, 100, during)
+}
