@@ -8,6 +8,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
+// lazyApplyBytes is how much a follower lets gather between polls. Nobody waits
+// for its machine, and one large call costs far less than many small ones.
+const lazyApplyBytes = 32 << 10
+
 type applyJob struct {
 	request *pb.Message
 	waiters []proposal
@@ -20,6 +24,8 @@ type applier struct {
 
 	mu    sync.Mutex
 	queue []applyJob
+	// unannounced is the size of the jobs queued since the last wake-up. It belongs to the loop.
+	unannounced int
 
 	// turn keeps Apply and Import apart, and guards mark.
 	turn semaphore
@@ -35,7 +41,19 @@ func (a *applier) enqueue(request *pb.Message, waiters []proposal) {
 	a.mu.Lock()
 	a.queue = append(a.queue, applyJob{request, waiters})
 	a.mu.Unlock()
-	signal(a.wakeup)
+	for _, e := range request.GetEntries() {
+		a.unannounced += 1 + len(e.GetData())
+	}
+	if a.group.leads() || len(waiters) > 0 || a.unannounced >= lazyApplyBytes {
+		a.announce()
+	}
+}
+
+func (a *applier) announce() {
+	if a.unannounced > 0 {
+		a.unannounced = 0
+		signal(a.wakeup)
+	}
 }
 
 func (a *applier) take() []applyJob {

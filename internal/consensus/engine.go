@@ -31,6 +31,7 @@ type Engine struct {
 	close   func() error
 
 	wakeup chan struct{}
+	pacer  pacer
 	// flushTurn and importTurns bound the slow work that machines do at once.
 	flushTurn, importTurns semaphore
 
@@ -44,10 +45,8 @@ type Engine struct {
 	// ordered holds the groups that are running.
 	ordered []*Group
 	// now counts polls, so it stands still while the process is frozen.
-	now  time.Duration
-	disk diskWatch
-	// proposed is the end of the last records written for proposals.
-	proposed     wal.Position
+	now          time.Duration
+	disk         diskWatch
 	flushWaiters []flushWaiter
 	// logStart is the position of the oldest record that is still needed.
 	logStart wal.Position
@@ -137,7 +136,7 @@ func (e *Engine) Drop(id GroupID) error {
 	return e.await(flushed)
 }
 
-// Receive takes a frame that a peer's Transport sent.
+// Receive takes a frame that a peer's Transport sent, and keeps it.
 func (e *Engine) Receive(from NodeID, frame []byte) {
 	messages, err := parseFrame(from, e.config.ID, frame)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -78,6 +79,8 @@ type peer struct {
 	// nonce is the last one that it asked with.
 	nonce      uint64
 	recovering bool
+	// notice is an append without entries, which waits for the next poll.
+	notice *pb.Message
 	// copying says that a copy is on its way there, and copyFrom where its log will resume.
 	copying  bool
 	copyFrom uint64
@@ -203,6 +206,8 @@ func (g *Group) post(f func()) {
 }
 
 func (g *Group) poll(tick bool) {
+	g.applier.announce()
+	g.sendNotices()
 	g.pollRestart()
 	if g.node != nil {
 		g.pollElection(tick)

@@ -55,7 +55,7 @@ func abandon(proposals []proposal) {
 
 // Notify says that the machine has something to propose. It is cheap, and any goroutine may call it.
 func (g *Group) Notify() {
-	if !g.notified.Swap(true) {
+	if !g.notified.Swap(true) && !g.engine.pacer.closed.Load() {
 		g.engine.wake()
 	}
 }

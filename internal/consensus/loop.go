@@ -53,6 +53,8 @@ func (e *Engine) run() {
 	}()
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
+	e.pacer.timer = time.NewTimer(0)
+	defer e.pacer.timer.Stop()
 	var spare inbox
 	for {
 		polled := false
@@ -62,6 +64,7 @@ func (e *Engine) run() {
 		case <-ticker.C:
 			polled = true
 		case <-e.wakeup:
+		case <-e.pacer.timer.C:
 		}
 		spare = e.drainInbox(spare)
 		if polled {
@@ -118,13 +121,9 @@ func (e *Engine) poll() {
 }
 
 // advance moves every group as far as it can go.
-//
-// Proposals are pulled only when the last ones have been flushed. Nothing
-// proposed sooner could start its own flush sooner, and meanwhile each
-// machine's batch grows. An idle server pulls at once.
 func (e *Engine) advance() {
 	flushed := e.store.wal.Flushed()
-	mayPull, pulled := flushed >= e.proposed && !e.logFull(), false
+	mayPull, pulled := e.pacer.open(flushed, e.notified) && !e.logFull(), false
 	for _, g := range e.ordered {
 		g.releaseFlushed(flushed)
 		g.handleReady()
@@ -136,7 +135,7 @@ func (e *Engine) advance() {
 		g.handleReady()
 	}
 	if pulled {
-		e.proposed = e.store.wal.End()
+		e.pacer.begin(e.store.wal.End())
 	}
 	e.flushWaiters = slices.DeleteFunc(e.flushWaiters, func(w flushWaiter) bool {
 		if w.at <= flushed {
@@ -144,6 +143,11 @@ func (e *Engine) advance() {
 		}
 		return w.at <= flushed
 	})
+}
+
+// notified reports whether a group that this server leads has something to propose.
+func (e *Engine) notified() bool {
+	return slices.ContainsFunc(e.ordered, func(g *Group) bool { return g.notified.Load() && g.leads() })
 }
 
 func (e *Engine) silent(id NodeID) bool { return id != e.config.ID && e.config.Transport.Silent(id) }

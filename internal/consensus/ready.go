@@ -58,6 +58,8 @@ func (g *Group) dispatch(messages []*pb.Message) {
 		case pb.MsgPreVote:
 			m.Commit = new(g.members.index)
 			g.send(m)
+		case pb.MsgApp:
+			g.sendAppend(m)
 		default:
 			g.send(m)
 		}
@@ -121,8 +123,27 @@ func (g *Group) send(m *pb.Message) {
 	g.engine.outbox.addRaft(g.log.id, kind, m, g.urgent(m))
 }
 
+// sendAppend holds back mere news of a commit. Under load the next entries bring
+// it sooner than a poll would, and the notice and its reply are saved.
+func (g *Group) sendAppend(m *pb.Message) {
+	p := g.peer(NodeID(m.GetTo()))
+	if p.notice = m; len(m.GetEntries()) > 0 {
+		p.notice = nil
+		g.send(m)
+	}
+}
+
+func (g *Group) sendNotices() {
+	for _, p := range g.peers {
+		if p.notice != nil {
+			g.send(p.notice)
+			p.notice = nil
+		}
+	}
+}
+
 // urgent is false for news of a commit and for the reply to it. No write waits
-// for those, and letting them ride with the next frame halves the frames.
+// for those, so they ride with the next frame.
 func (g *Group) urgent(m *pb.Message) bool {
 	switch {
 	case m.GetType() == pb.MsgApp:

@@ -4,12 +4,11 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // A frame is a version and then messages, each a group, a kind and a sized body.
 const (
-	wireVersion = 1
+	wireVersion = 2
 
 	kindRaft = 1
 	// kindRaftRecovering is a Raft message from a replica that is below its floor.
@@ -81,29 +80,6 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 	return messages, d.err
 }
 
-// parseRaft admits only what one replica sends to another, since Raft trusts its input.
-func parseRaft(from, to NodeID, body []byte) (*pb.Message, error) {
-	m := &pb.Message{}
-	if err := proto.Unmarshal(body, m); err != nil {
-		return nil, err
-	}
-	if NodeID(m.GetFrom()) != from || NodeID(m.GetTo()) != to || from == to || m.GetTerm() == 0 {
-		return nil, fmt.Errorf("%w: a message from %d to %d in term %d", errMalformed, m.GetFrom(), m.GetTo(), m.GetTerm())
-	}
-	for i, e := range m.GetEntries() {
-		if e.GetIndex() != m.GetIndex()+1+uint64(i) {
-			return nil, fmt.Errorf("%w: entries out of order", errMalformed)
-		}
-	}
-	switch m.GetType() {
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
-		pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
-		return m, nil
-	default:
-		return nil, fmt.Errorf("%w: unexpected %s", errMalformed, m.GetType())
-	}
-}
-
 // outbox gathers the messages of all groups into one frame for each peer.
 type outbox struct {
 	transport Transport
@@ -136,11 +112,8 @@ func (o *outbox) begin(to NodeID, group GroupID, kind uint64, size int) *outFram
 }
 
 func (o *outbox) addRaft(group GroupID, kind uint64, m *pb.Message, urgent bool) {
-	f := o.begin(NodeID(m.GetTo()), group, kind, proto.Size(m))
-	var err error
-	f.data, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(f.data, m)
-	must(err)
-	f.urgent = f.urgent || urgent
+	f := o.begin(NodeID(m.GetTo()), group, kind, raftSize(m))
+	f.data, f.urgent = appendRaft(f.data, m), f.urgent || urgent
 }
 
 func (o *outbox) addReport(to NodeID, group GroupID, kind uint64, r *report) {
