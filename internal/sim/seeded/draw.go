@@ -11,6 +11,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
+// mostServers is the size of the largest site, without its worker.
+const mostServers = 6
+
 // author writes one day.
 type author struct {
 	dice
@@ -46,7 +49,8 @@ func Draw(seed uint64) *Day {
 func (a *author) line(format string, args ...any) { fmt.Fprintf(&a.text, format+"\n", args...) }
 
 func (a *author) fleet() {
-	founders, joining, working := pick(a.dice, 3, 3, 3, 4, 5, 5), pick(a.dice, 0, 0, 1), pick(a.dice, 0, 0, 0, 1)
+	founders, joining, working := pick(a.dice, 3, 3, 3, 4, 5, 5), pick(a.dice, 0, 0, 1, 2), pick(a.dice, 0, 0, 0, 1)
+	joining = min(joining, mostServers-founders)
 	first, subjects := founders+joining+working, a.between(6, 24)
 	if a.sites = []string{"site1"}; a.oneIn(6) {
 		a.sites = append(a.sites, "site2")
@@ -62,20 +66,23 @@ func (a *author) fleet() {
 		a.host(fmt.Sprint("abroad", i+1), "site2")
 	}
 	if joining > 0 {
-		a.host(joiners, "site1")
+		a.line("  %s: {servers: %d, in: site1}", joiners, joining)
+	}
+	for i := range joining {
+		a.host(fmt.Sprint("joiner", i+1), joiners)
 		a.meddle(Join, a.upTo(a.duration/2), 0)
 	}
 	if a.servers = slices.Clone(a.hosts); working > 0 {
 		a.host(workers, "site1")
 	}
-	if founders+joining > placement.Copies && a.oneIn(2) {
+	for range a.between(0, founders+joining-placement.Copies) {
 		a.meddle(Remove, a.upTo(a.duration), 0)
 	}
 }
 
-func (a *author) host(group, site string) {
+func (a *author) host(group, in string) {
 	a.hosts = append(a.hosts, group)
-	a.line("  %s: {servers: 1, in: %s}", group, site)
+	a.line("  %s: {servers: 1, in: %s}", group, in)
 }
 
 func (a *author) load() {
@@ -140,7 +147,7 @@ func (a *author) faultKinds() []func(at, lasts time.Duration) {
 		}),
 		plain(scenario.Drain, func() string { return pick(a.dice, a.servers...) }),
 		plain(scenario.Takeover, func() string { return pick(a.dice, "hot", "few") }),
-		meddle(OneWayCut), meddle(SlowLink), meddle(Move), meddle(Restart),
+		meddle(OneWayCut), meddle(SlowLink), meddle(Move), meddle(Restart), meddle(Ambush), meddle(Ambush), meddle(Damage), meddle(Overrule), meddle(Dither),
 	}
 }
 
@@ -151,6 +158,5 @@ func (a *author) victims() string {
 }
 
 func (a *author) kill(at, lasts time.Duration, victims string) {
-	disk := pick(a.dice, scenario.DiskSame, scenario.DiskSynced, scenario.DiskSynced, scenario.DiskOld, scenario.DiskEmpty)
-	a.line("  - {at: %v, for: %v, kill: %s, disk: %s}", at, lasts, victims, disk)
+	a.line("  - {at: %v, for: %v, kill: %s, disk: %s}", at, lasts, victims, pick(a.dice, disks...))
 }

@@ -1,7 +1,6 @@
 package seeded
 
 import (
-	"context"
 	"log/slog"
 	"slices"
 	"sync"
@@ -30,12 +29,14 @@ type fleet struct {
 	network  *fault.MemNetwork
 	machines []*machine
 	sites    []*site
+	// spoke offers each process as it logs a line, to whoever is listening just then.
+	spoke chan *machine
 	// lives counts the processes that have not wound down.
 	lives sync.WaitGroup
 }
 
 func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
-	f := &fleet{day: day, plan: plan, log: log, network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	f := &fleet{day: day, plan: plan, log: log, spoke: make(chan *machine), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
 	timeline.SetDistances(plan, &f.network.Cuts)
 	var peers []string
 	for number := range uint32(plan.Servers) {
@@ -87,22 +88,4 @@ func (f *fleet) forRunner() runner.Fleet {
 		whole.Servers, whole.APIs = append(whole.Servers, m), append(whole.APIs, m.cfg.APIListen)
 	}
 	return whole
-}
-
-// logUntil returns a log that falls silent when its process is killed.
-func (f *fleet) logUntil(life context.Context) *slog.Logger {
-	return slog.New(mortalHandler{f.log.Handler(), life})
-}
-
-type mortalHandler struct {
-	slog.Handler
-	life context.Context
-}
-
-func (h mortalHandler) Enabled(ctx context.Context, level slog.Level) bool {
-	return h.life.Err() == nil && h.Handler.Enabled(ctx, level)
-}
-
-func (h mortalHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return mortalHandler{h.Handler.WithAttrs(attrs), h.life}
 }

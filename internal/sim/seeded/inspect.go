@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"time"
 
@@ -29,15 +28,10 @@ type ending struct {
 }
 
 // inspect demands that every site is healthy, and that no subject has work pending.
-func (m *meddler) inspect(ctx context.Context, cluster *reach.Cluster) (endings []*ending, err error) {
+func (f *fleet) inspect(ctx context.Context, cluster *reach.Cluster) (endings []*ending, err error) {
 	ctx, cancel := context.WithTimeout(ctx, scenario.Settling)
 	defer cancel()
-	if m.leaving != nil {
-		if err := remove(ctx, cluster.Sites[0], m.leaving); err != nil {
-			return nil, fmt.Errorf("the removal of %s did not finish: %w", m.leaving.cfg.Name, err)
-		}
-	}
-	for i, s := range m.sites {
+	for i, s := range f.sites {
 		e := &ending{site: s}
 		if err := insist(ctx, func() error { return e.look(ctx, cluster, i) }); err != nil {
 			return nil, fmt.Errorf("%s did not recover: %w", s.name, err)
@@ -89,7 +83,7 @@ func (e *ending) compareReplicas() error {
 }
 
 func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEntry) error {
-	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: path.Join(dataDir, "store"), Site: e.name})
+	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: storeDir, Site: e.name})
 	if err != nil {
 		return err
 	}

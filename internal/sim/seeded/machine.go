@@ -3,6 +3,7 @@ package seeded
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,6 +98,14 @@ func (m *machine) restart(ctx context.Context) {
 	})
 }
 
+// reboot is a crash and a start with no time between them.
+func (m *machine) reboot(disk scenario.Disk) {
+	_ = m.locked(func() {
+		m.crash()
+		m.boot(disk)
+	})
+}
+
 func (m *machine) SetPaused(paused bool) error {
 	return m.locked(func() {
 		if m.paused = paused; m.life != nil {
@@ -138,14 +147,6 @@ func (m *machine) Failure() error {
 	return m.failure
 }
 
-// copyOf keeps what was flushed, and about this much of the other blocks and names.
-func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
-	if disk == nil {
-		return vfs.NewCrashableMem()
-	}
-	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newDice(m.dice.Uint64(), 0).Rand})
-}
-
 func (m *machine) crash() {
 	l := m.life
 	if l == nil {
@@ -168,19 +169,14 @@ func (m *machine) boot(disk scenario.Disk) {
 	if !m.installed || !m.powered || m.life != nil {
 		return
 	}
-	if forgets := disk == scenario.DiskOld || disk == scenario.DiskEmpty; forgets && !m.site.allowLoss(m) {
-		disk = scenario.DiskSynced
-	}
-	m.log.Info("starting", "server", m.cfg.Name, "disk", disk)
-	l := &life{memory: m.copyOf(m.disks[disk], 100), clock: fault.NewClock(fault.NewFakeClock())}
-	m.disks[scenario.DiskSame] = m.copyOf(l.memory, 100)
+	l := &life{memory: m.restore(disk), clock: fault.NewClock(fault.NewFakeClock())}
 	l.ctx, l.end = context.WithCancel(context.Background())
 	l.disk, l.freezer = fault.NewSlowDisk(l.memory), &freezer{clock: l.clock}
 	l.clock.Jump(m.conditions.Skew)
 	l.freezer.set(m.paused)
 	cfg := m.cfg
 	cfg.Env = l.freezer.wrap(env.Env{Machine: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
-	cfg.Log = m.logUntil(l.ctx).With("server", cfg.Name)
+	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
 	m.life, m.last = l, l
 	m.lives.Go(func() { m.live(l, cfg) })
 }

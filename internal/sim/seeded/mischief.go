@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -25,18 +26,28 @@ const (
 	Move MischiefKind = "move"
 	// Restart has a process hand its work over, and then restarts it, ready or not.
 	Restart MischiefKind = "restart"
-	// Join installs the joiners.
+	// Ambush waits until some process logs a line, as in an election or a change
+	// of members, and then restarts that process or another, on any disk.
+	Ambush MischiefKind = "ambush"
+	// Damage restarts a server with a damaged log or site map, or without its store.
+	Damage MischiefKind = "damage"
+	// Overrule cancels what a subject owes, or rules on what is in doubt.
+	Overrule MischiefKind = "overrule"
+	// Join installs a joiner.
 	Join MischiefKind = "join"
-	// Remove takes a founder out of the first site.
+	// Remove takes a server out of its site, and stops it for good.
 	Remove MischiefKind = "remove"
+	// Dither begins a removal, and calls it off.
+	Dither MischiefKind = "dither"
 )
+
+const operator = "meddler"
 
 // meddler makes a day's mischief.
 type meddler struct {
 	*fleet
 	cluster *reach.Cluster
-	// leaving is the server whose removal was asked for, if any.
-	leaving *machine
+	joined  atomic.Int32
 }
 
 // meddle starts at time 0, and returns when the day is over.
@@ -91,20 +102,74 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 	case Restart:
 		say("server", from)
 		one.restart(ctx)
+	case Ambush:
+		m.ambush(day, d)
+	case Damage:
+		say("server", from)
+		one.reboot(diskDamaged)
+	case Overrule:
+		m.overrule(day, d)
 	case Join:
 		say()
-		for _, number := range m.plan.Groups[joiners].Servers {
-			m.machines[number].setInstalled(true)
-		}
+		m.join()
 	case Remove:
-		founder := pick(d, m.machines[0].cfg.Servers...).Name
-		say("server", founder)
-		m.leaving = m.machines[slices.IndexFunc(m.machines, func(it *machine) bool { return it.cfg.Name == founder })]
-		_ = remove(day, m.cluster.Sites[0], m.leaving) // The inspection sees it through.
+		say("server", from)
+		one.remove(day, m.callersOf(one))
+	case Dither:
+		say("server", from)
+		one.remove(ctx, m.callersOf(one))
+		_, _ = m.callersOf(one).Client.Admin().UndrainServer(day, one.request()) // If not, the removal goes ahead.
+	}
+}
+
+func (m *meddler) callersOf(server *machine) *reach.Site {
+	return m.cluster.Sites[slices.Index(m.sites, server.site)]
+}
+
+func (m *meddler) join() {
+	if next := int(m.joined.Add(1)) - 1; next < len(m.plan.Groups[joiners].Servers) {
+		m.machines[m.plan.Groups[joiners].Servers[next]].setInstalled(true)
+	}
+}
+
+func (m *meddler) ambush(ctx context.Context, d dice) {
+	var speaker *machine
+	for range d.between(1, 12) {
+		select {
+		case <-ctx.Done():
+			return
+		case speaker = <-m.spoke:
+		}
+	}
+	time.Sleep(pick(d, 0, m.day.Flush, m.day.Flush+m.day.Latency, 4*m.day.Flush))
+	all := speaker.site.machines
+	victims := pick(d, []*machine{speaker}, []*machine{speaker}, []*machine{pick(d, all...)}, []*machine{speaker, pick(d, all...)}, all)
+	m.log.Info(string(Ambush), "speaker", speaker.cfg.Name)
+	for _, victim := range victims {
+		victim.reboot(pick(d, disks...))
+	}
+}
+
+// overrule takes any answer, as move does.
+func (m *meddler) overrule(ctx context.Context, d dice) {
+	subject := pick(d, m.plan.Groups["hot"].Subjects...)
+	api, id := m.cluster.Home(subject).Client.API(), m.cluster.IDs[subject]
+	described, _ := api.Describe(ctx, &tesselv1.DescribeRequest{Subject: id})
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, owed := range described.GetOwes() {
+		ruling := pick(d, tesselv1.CommitmentState_FULFILLED, tesselv1.CommitmentState_CANCELLED)
+		asking.Go(func() {
+			if owed.State == tesselv1.CommitmentState_IN_DOUBT {
+				_, _ = api.ResolveCommitment(ctx, &tesselv1.ResolveCommitmentRequest{Subject: id, Id: owed.Id, State: ruling, By: operator, Reason: "a guess"})
+			} else {
+				_, _ = api.CancelCommitment(ctx, &tesselv1.CancelCommitmentRequest{Subject: id, Id: owed.Id, By: operator, Reason: "a whim"})
+			}
+		})
 	}
 }
 
 // move asks once. Amid faults a refusal is a right answer.
 func (m *meddler) move(ctx context.Context, subject uint32, to string) {
-	_, _ = m.cluster.Home(subject).Client.Admin().MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: m.cluster.IDs[subject], To: to, By: "mischief"})
+	_, _ = m.cluster.Home(subject).Client.Admin().MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: m.cluster.IDs[subject], To: to, By: operator})
 }

@@ -48,13 +48,9 @@ func (s *site) watchRepairs(ctx context.Context, at *reach.Site) {
 	}
 }
 
-func statusOf(ctx context.Context, at *reach.Site) (*tesselv1.SiteStatus, error) {
-	return at.Client.Admin().GetSite(ctx, &tesselv1.GetSiteRequest{Site: at.Name})
-}
-
-// healthOf fails unless a site has no problem, and no replica is being moved.
+// healthOf fails unless a site has no problem, and no replica or server is on the move.
 func healthOf(ctx context.Context, at *reach.Site) (*tesselv1.SiteStatus, error) {
-	status, err := statusOf(ctx, at)
+	status, err := at.Client.Admin().GetSite(ctx, &tesselv1.GetSiteRequest{Site: at.Name})
 	switch {
 	case err != nil:
 		return nil, err
@@ -62,6 +58,8 @@ func healthOf(ctx context.Context, at *reach.Site) (*tesselv1.SiteStatus, error)
 		return nil, fmt.Errorf("it has problems: %q", status.Problems)
 	case status.Control.GetMoving() || slices.ContainsFunc(status.Shards, (*tesselv1.ShardStatus).GetMoving):
 		return nil, fmt.Errorf("replicas are being moved: %v", status)
+	case len(hostsThatAre(status, tesselv1.ServerState_LEAVING)) > 0:
+		return nil, fmt.Errorf("a server is still leaving: %v", status)
 	}
 	return status, nil
 }
@@ -83,20 +81,27 @@ func insist(ctx context.Context, try func() error) error {
 	}
 }
 
-// remove takes a server out of its site, and stops it for good once the site says that it may.
-func remove(ctx context.Context, at *reach.Site, m *machine) error {
-	return insist(ctx, func() error {
-		status, err := at.Client.Admin().RemoveServer(ctx, &tesselv1.ServerRequest{Site: at.Name, Server: m.cfg.Name})
-		if err != nil {
-			return err
+func (m *machine) request() *tesselv1.ServerRequest {
+	return &tesselv1.ServerRequest{Site: m.site.name, Server: m.cfg.Name}
+}
+
+// remove asks for a server's removal until ctx ends, and stops it for good once the site says that it may.
+func (m *machine) remove(ctx context.Context, at *reach.Site) {
+	for wait.Sleep(ctx, lookEvery) {
+		// A site that cannot spare it refuses.
+		if status, _ := at.Client.Admin().RemoveServer(ctx, m.request()); slices.Contains(hostsThatAre(status, tesselv1.ServerState_REMOVED), m.cfg.Name) {
+			m.log.Info("removed", "server", m.cfg.Name)
+			m.setInstalled(false)
+			return
 		}
-		if !slices.ContainsFunc(status.Hosts, func(host *tesselv1.HostStatus) bool {
-			return host.Name == m.cfg.Name && host.State == tesselv1.ServerState_REMOVED
-		}) {
-			return fmt.Errorf("it is still leaving: %v", status)
+	}
+}
+
+func hostsThatAre(status *tesselv1.SiteStatus, state tesselv1.ServerState) (names []string) {
+	for _, host := range status.GetHosts() {
+		if host.State == state {
+			names = append(names, host.Name)
 		}
-		m.log.Info("removed", "server", m.cfg.Name)
-		m.setInstalled(false)
-		return nil
-	})
+	}
+	return names
 }

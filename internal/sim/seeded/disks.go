@@ -1,0 +1,96 @@
+package seeded
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+// diskDamaged is the same disk, after harm to some of its files.
+const diskDamaged scenario.Disk = "damaged"
+
+// disks is what a killed machine's disk is drawn from.
+var disks = []scenario.Disk{scenario.DiskSame, scenario.DiskSynced, scenario.DiskSynced, scenario.DiskOld, scenario.DiskEmpty}
+
+// The parts of a data folder.
+var (
+	storeDir   = path.Join(dataDir, "store")
+	logDir     = path.Join(dataDir, "log", "log")
+	smallFiles = []string{path.Join(dataDir, "site-map"), path.Join(dataDir, "control-state")}
+)
+
+// copyOf keeps what was flushed, and about this much of the other blocks and names.
+func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
+	if disk == nil {
+		return vfs.NewCrashableMem()
+	}
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newDice(m.dice.Uint64(), 0).Rand})
+}
+
+// restore returns a version of the machine's disk, or a better one if the site could not bear the loss.
+func (m *machine) restore(version scenario.Disk) *vfs.MemFS {
+	if version != scenario.DiskSame && version != scenario.DiskSynced && !m.site.allowLoss(m) {
+		version = scenario.DiskSynced
+	}
+	m.log.Info("starting", "server", m.cfg.Name, "disk", version)
+	if version != diskDamaged {
+		return m.copyOf(m.disks[version], 100)
+	}
+	disk := m.copyOf(m.disks[scenario.DiskSame], 100)
+	harmed, err := damage(disk, m.dice)
+	m.log.Info("damaged", "server", m.cfg.Name, "what", harmed, "error", err) // It may not have the file yet.
+	return m.copyOf(disk, 100)
+}
+
+// damage does harm that a server recovers from by itself. It refuses to start on a damaged store.
+func damage(disk vfs.FS, d dice) (harmed string, err error) {
+	files := slices.Clone(smallFiles)
+	segments, _ := disk.List(logDir)
+	slices.Sort(segments)
+	for _, segment := range segments {
+		files = append(files, path.Join(logDir, segment))
+	}
+	if harmed = pick(d, files...); d.oneIn(2) {
+		return harmed, garble(disk, harmed, d)
+	}
+	harmed = pick(d, harmed, harmed, storeDir, logDir)
+	return "no " + harmed, errors.Join(disk.RemoveAll(harmed), flushDir(disk, path.Dir(harmed)))
+}
+
+// garble flips a bit, or zeroes all that follows it.
+func garble(disk vfs.FS, name string, d dice) error {
+	if _, err := disk.Stat(name); err != nil {
+		return err
+	}
+	file, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	used := len(bytes.TrimRight(data, "\x00"))
+	if err != nil || used == 0 {
+		return err
+	}
+	if at := d.IntN(used); d.oneIn(2) {
+		data[at] ^= 1 << d.IntN(8)
+	} else {
+		clear(data[at:])
+	}
+	_, err = file.WriteAt(data, 0)
+	return err
+}
+
+func flushDir(disk vfs.FS, name string) error {
+	dir, err := disk.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
