@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -91,6 +92,9 @@ func (c *memConn) Read(p []byte) (int, error) {
 
 func (c *memConn) Write(p []byte) (int, error) {
 	n, err := c.out.Write(p)
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.in.breakOff() // A reset ends both directions at once. gRPC spins until its reader agrees.
+	}
 	return n, opError("write", c, err)
 }
 

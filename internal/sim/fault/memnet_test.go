@@ -39,6 +39,18 @@ func TestKillResetsAndRefuses(t *testing.T) {
 	})
 }
 
+func TestAResetEndsReadsToo(t *testing.T) {
+	inBubble(t, func(t *testing.T, n *fault.MemNetwork) {
+		e := connect(t, &n.Cuts, n.Boot("a"), listen(t, n.Boot("b"), "b:1"))
+		n.SetDelay("b", "a", time.Hour)
+		n.Kill("b")
+		time.Sleep(time.Second)
+		_, err := e.a.Write([]byte("x"))
+		require.ErrorIs(t, err, syscall.ECONNRESET)
+		require.ErrorIs(t, readWithin(t, e.a, moment), io.EOF)
+	})
+}
+
 func TestPowerOffShowsNothingUntilTheNextBoot(t *testing.T) {
 	inBubble(t, func(t *testing.T, n *fault.MemNetwork) {
 		e := connect(t, &n.Cuts, n.Boot("a"), listen(t, n.Boot("b"), "b:1"))

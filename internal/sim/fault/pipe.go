@@ -139,6 +139,11 @@ func (p *pipe) closeWriter(lose bool) {
 	})
 }
 
+// breakOff loses the data that has not been read, and has the reader see the end now.
+func (p *pipe) breakOff() {
+	p.change(func() { p.segments, p.size = []segment{{due: time.Now()}}, 0 })
+}
+
 func (p *pipe) closeReader() { p.change(func() { p.resetAt = p.arrival() }) }
 
 func (p *pipe) setReadDeadline(t time.Time)  { p.change(func() { p.readDeadline = t }) }
