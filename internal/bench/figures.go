@@ -16,6 +16,8 @@ type Figures struct {
 	// Saved counts the events acknowledged in the measured time.
 	Saved                         int64
 	P50, P99, P999, WorstP99, Max time.Duration
+	// Stored counts all acknowledged events, with those of creation and warm-up.
+	Stored int64
 	// Errors counts requests and reads that failed, and Wrong answers that broke a promise.
 	Errors, Wrong int64
 	// Problems puts the first few of each in words.

@@ -35,6 +35,9 @@ func (g *generator) openLoop(ctx context.Context, begin time.Duration, first, st
 		if due >= g.load.end || !g.acquire(ctx) {
 			return
 		}
+		if most := g.load.MaxBacklog; most > 0 && len(g.slots)*stride > most {
+			g.load.giveUp(ErrOverloaded)
+		}
 		now := g.load.now()
 		for ; now < due && ctx.Err() == nil; now = g.load.now() {
 			nap(max(tick, due-now))

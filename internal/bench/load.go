@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -17,6 +18,9 @@ const (
 	concurrencyPerGenerator = 512
 )
 
+// ErrOverloaded ends a run that has passed its MaxBacklog.
+var ErrOverloaded = errors.New("the offered rate is above what the store can save")
+
 // Load is one run of a shape against a store.
 type Load struct {
 	Shape
@@ -24,7 +28,10 @@ type Load struct {
 	// Measuring, if set, runs beside the load from the end of the warm-up. It may
 	// call Fault. Its context ends with the measured time.
 	Measuring func(ctx context.Context)
+	// MaxBacklog, if set, is how many unanswered requests end an open loop.
+	MaxBacklog int
 
+	giveUp context.CancelCauseFunc
 	picker picker
 	ledger ledger
 	// Times are counted from origin. Those from start to end are measured.
@@ -39,6 +46,8 @@ func (l *Load) Run(ctx context.Context) (Figures, error) {
 	if err := l.Check(); err != nil {
 		return Figures{}, err
 	}
+	ctx, l.giveUp = context.WithCancelCause(ctx)
+	defer l.giveUp(nil)
 	l.picker = newPicker(shares(l.Subjects, l.Skew))
 	l.ledger.accounts = make([]account, l.Subjects)
 	l.origin = time.Now()

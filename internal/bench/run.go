@@ -27,6 +27,8 @@ type Rig struct {
 	// KillAt or FreezeAt, if set, is how far into the measured time the
 	// hottest subject's server is hit. It does not come back.
 	KillAt, FreezeAt time.Duration
+	// MaxBacklog is passed to the Load.
+	MaxBacklog int
 }
 
 // Check reports a mistake in a rig for this shape.
@@ -44,25 +46,24 @@ func (r Rig) Check(shape Shape) error {
 }
 
 // Local starts three servers, loads them and removes them.
-func Local(ctx context.Context, shape Shape, rig Rig) (figures Figures, err error) {
-	cores, err := shareCores(rig.ServerCores)
+func Local(ctx context.Context, shape Shape, rig Rig) (Figures, error) {
+	cores, err := ShareCores(rig.ServerCores)
 	if err != nil {
-		return figures, err
+		return Figures{}, err
 	}
-	cluster, err := local.Start(ctx, local.Options{Cores: cores})
+	system, err := StartTessel(ctx, shape, cores)
 	if err != nil {
-		return figures, err
+		return Figures{}, err
 	}
-	defer func() { err = errors.Join(err, cluster.Close()) }()
-	store, err := dial(ctx, cluster.Addresses(), shape.Seed, shape.Subjects)
-	if err != nil {
-		return figures, err
-	}
-	defer store.client.Close()
+	figures, err := Measure(ctx, system, shape, rig)
+	return figures, errors.Join(err, system.Close())
+}
 
-	m := &meter{rig: rig, cluster: cluster, store: store, usage: map[*local.Server]local.Usage{}}
-	m.load = &Load{Shape: shape, Store: store, Measuring: m.measure}
-	figures, err = m.load.Run(ctx)
+// Measure loads a system that has just started, and injects the rig's fault.
+func Measure(ctx context.Context, system System, shape Shape, rig Rig) (Figures, error) {
+	m := &meter{rig: rig, system: system, usage: map[*local.Process]local.Usage{}}
+	m.load = &Load{Shape: shape, Store: system, Measuring: m.measure, MaxBacklog: rig.MaxBacklog}
+	figures, err := m.load.Run(ctx)
 	if err = errors.Join(err, m.faultErr, m.casualties()); err != nil {
 		return figures, err
 	}
@@ -70,8 +71,8 @@ func Local(ctx context.Context, shape Shape, rig Rig) (figures Figures, err erro
 	return figures, err
 }
 
-// shareCores pins this process to the cores that the servers leave.
-func shareCores(each int) (shares [local.Size][]int, err error) {
+// ShareCores gives each server its cores, and pins this process to the rest.
+func ShareCores(each int) (shares [local.Size][]int, err error) {
 	if each == 0 {
 		return shares, nil
 	}
@@ -90,14 +91,13 @@ func shareCores(each int) (shares [local.Size][]int, err error) {
 
 // meter watches a local cluster through the measured time, and injects its fault.
 type meter struct {
-	rig     Rig
-	cluster *local.Cluster
-	store   *tesselStore
-	load    *Load
+	rig    Rig
+	system System
+	load   *Load
 
-	usage     map[*local.Server]local.Usage // the newest reading of each
+	usage     map[*local.Process]local.Usage // the newest reading of each
 	cpuBefore time.Duration
-	victim    *local.Server
+	victim    *local.Process
 	faultErr  error
 }
 
@@ -112,8 +112,8 @@ func (m *meter) measure(ctx context.Context) {
 
 func (m *meter) hit(ctx context.Context, after time.Duration) error {
 	sleep(ctx, after)
-	holder, err := m.store.holder(ctx, 0)
-	if m.victim = m.cluster.Server(holder); m.victim == nil {
+	var err error
+	if m.victim, err = m.system.Leader(ctx); m.victim == nil {
 		return errors.Join(errors.New("found no server to hit"), err)
 	}
 	m.read()
@@ -127,7 +127,7 @@ func (m *meter) hit(ctx context.Context, after time.Duration) error {
 
 // read takes new readings. A server that has ended keeps its last one.
 func (m *meter) read() Cost {
-	for _, s := range m.cluster.Servers {
+	for _, s := range m.system.Servers() {
 		if usage, err := s.Usage(); err == nil {
 			m.usage[s] = usage
 		}
@@ -145,7 +145,7 @@ func (m *meter) total() (cost Cost) {
 
 // casualties reports servers that ended by themselves: the figures would not be for three.
 func (m *meter) casualties() (err error) {
-	for _, s := range m.cluster.Servers {
+	for _, s := range m.system.Servers() {
 		if s != m.victim {
 			err = errors.Join(err, s.Obituary())
 		}
@@ -160,6 +160,6 @@ func (m *meter) cost() (_ *Cost, err error) {
 	}
 	cost := m.total()
 	cost.CPU -= m.cpuBefore
-	cost.DiskBytes, err = m.cluster.DiskBytes()
+	cost.DiskBytes, err = m.system.DiskBytes()
 	return &cost, err
 }

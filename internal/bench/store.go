@@ -3,7 +3,11 @@
 // same load can drive any store.
 package bench
 
-import "context"
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/internal/local"
+)
 
 // Store is a system under load. Its subjects are numbered from 0, and start empty.
 type Store interface {
@@ -12,6 +16,18 @@ type Store interface {
 	Append(a Append, done func(Answer))
 	// Read gives each of a subject's events, in order.
 	Read(ctx context.Context, subject int, each func(position uint64, payload []byte)) error
+}
+
+// System is a Store with its servers, on this machine.
+type System interface {
+	Store
+	Servers() []*local.Process
+	// Leader finds the server that subject 0 depends on.
+	Leader(ctx context.Context) (*local.Process, error)
+	// DiskBytes adds up the sizes of the servers' data files.
+	DiskBytes() (int64, error)
+	// Close ends the servers and removes their files.
+	Close() error
 }
 
 // Append is a request for one event.

@@ -54,6 +54,9 @@ func (t *tally) window(i int) *hdrhistogram.Histogram {
 
 func (l *Load) figures(generators []*generator) Figures {
 	f := Figures{Shape: l.Shape, Errors: l.ledger.errors, Wrong: l.ledger.wrong, Problems: l.ledger.problems, Faulted: l.faultAt.Load() != 0}
+	for i := range l.ledger.accounts {
+		f.Stored += int64(l.ledger.accounts[i].saved)
+	}
 	var all tally
 	for _, g := range generators {
 		f.Saved += g.tally.saved

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/local"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -118,4 +119,45 @@ func (s *tesselStore) holder(ctx context.Context, subject int) (string, error) {
 		}
 		sleep(ctx, time.Millisecond)
 	}
+}
+
+// tesselSystem is a throwaway local cluster with its client.
+type tesselSystem struct {
+	*tesselStore
+	cluster *local.Cluster
+}
+
+// StartTessel starts three servers with default settings, as local.Start does.
+func StartTessel(ctx context.Context, shape Shape, cores [local.Size][]int) (System, error) {
+	cluster, err := local.Start(ctx, local.Options{Cores: cores})
+	if err != nil {
+		return nil, err
+	}
+	store, err := dial(ctx, cluster.Addresses(), shape.Seed, shape.Subjects)
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return tesselSystem{store, cluster}, nil
+}
+
+func (t tesselSystem) Servers() (servers []*local.Process) {
+	for _, s := range t.cluster.Servers {
+		servers = append(servers, s.Process)
+	}
+	return servers
+}
+
+func (t tesselSystem) Leader(ctx context.Context) (*local.Process, error) {
+	holder, err := t.holder(ctx, 0)
+	if server := t.cluster.Server(holder); server != nil {
+		return server.Process, nil
+	}
+	return nil, err
+}
+
+func (t tesselSystem) DiskBytes() (int64, error) { return t.cluster.DiskBytes() }
+
+func (t tesselSystem) Close() error {
+	t.client.Close()
+	return t.cluster.Close()
 }

@@ -110,7 +110,7 @@ func (c *Cluster) makeDir(dir string) (err error) {
 }
 
 func (c *Cluster) reserve(port int) (string, error) {
-	address, release, err := reservePort(port)
+	address, release, err := ReservePort(port)
 	if err != nil {
 		return "", fmt.Errorf("%w %d: %w", ErrPort, port, err)
 	}
@@ -178,9 +178,18 @@ func (c *Cluster) Server(name string) *Server {
 }
 
 // DiskBytes adds up the sizes of the servers' data files.
-func (c *Cluster) DiskBytes() (total int64, err error) {
+func (c *Cluster) DiskBytes() (int64, error) {
+	var dirs []string
 	for _, s := range c.Servers {
-		err = errors.Join(err, filepath.Walk(s.dataDir, func(_ string, info fs.FileInfo, err error) error {
+		dirs = append(dirs, s.dataDir)
+	}
+	return FolderBytes(dirs...)
+}
+
+// FolderBytes adds up the sizes of the files under some folders.
+func FolderBytes(dirs ...string) (total int64, err error) {
+	for _, dir := range dirs {
+		err = errors.Join(err, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil {
 				total += info.Size()
 			} else if !errors.Is(err, fs.ErrNotExist) { // A running server deletes files.

@@ -26,6 +26,8 @@ type Process struct {
 	Name string
 	// Args are given to the running executable.
 	Args []string
+	// Prepare, if set, may change the command, even its program, before each start.
+	Prepare func(*exec.Cmd)
 	// LogPath is the file that the child's output is appended to.
 	LogPath string
 	// Cores, if set, are the only ones that the child may use.
@@ -43,6 +45,7 @@ type life struct {
 
 // Usage is what one run of a process has consumed.
 type Usage struct {
+	// CPU includes that of the process's children.
 	CPU             time.Duration
 	PeakMemoryBytes int64
 }
@@ -68,6 +71,9 @@ func (p *Process) Start() error {
 	l.cmd.Stdout, l.cmd.Stderr, l.cmd.SysProcAttr = log, log, childAttributes()
 	// Settings meant for the parent must not point a child at other data.
 	l.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, config.EnvPrefix) })
+	if p.Prepare != nil {
+		p.Prepare(l.cmd)
+	}
 	started := make(chan error)
 	go l.run(p.Cores, started)
 	if err := <-started; err != nil {

@@ -99,7 +99,7 @@ func TestChildDiesWithItsParent(t *testing.T) {
 }
 
 func TestReservedPortRefusesUntilItsOwnerListens(t *testing.T) {
-	address, release, err := reservePort(0)
+	address, release, err := ReservePort(0)
 	require.NoError(t, err)
 	defer release()
 	_, err = net.Dial("tcp", address)

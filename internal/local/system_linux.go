@@ -33,10 +33,10 @@ func setFrozen(process *os.Process, frozen bool) error {
 	}
 }
 
-// reservePort binds a loopback port, any free one if port is 0, without
+// ReservePort binds a loopback port, any free one if port is 0, without
 // listening. The kernel then gives it to no one who does not ask for it by
 // number, and still refuses connections while the child is down.
-func reservePort(port int) (address string, release func(), err error) {
+func ReservePort(port int) (address string, release func(), err error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return "", nil, err
@@ -105,8 +105,16 @@ func usageOf(pid int) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	stat, statErr := proc.Stat()
 	status, statusErr := proc.NewStatus()
-	usage := Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), PeakMemoryBytes: int64(status.VmHWM)}
-	return usage, errors.Join(statErr, statusErr)
+	all, listErr := procfs.AllProcs()
+	usage := Usage{PeakMemoryBytes: int64(status.VmHWM)}
+	for _, p := range all {
+		stat, err := p.Stat()
+		if err != nil || (p.PID != pid && stat.PPID != pid) {
+			continue
+		}
+		stat.UTime += uint(stat.CUTime + stat.CSTime) // Those of children that have ended.
+		usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	return usage, errors.Join(statusErr, listErr)
 }

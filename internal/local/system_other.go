@@ -16,8 +16,8 @@ func childAttributes() *syscall.SysProcAttr { return nil }
 
 func setFrozen(*os.Process, bool) error { return errNeedsLinux }
 
-// reservePort only finds a free port: elsewhere than on Linux, a child cannot bind one that is held.
-func reservePort(port int) (address string, release func(), err error) {
+// ReservePort only finds a free port: elsewhere than on Linux, a child cannot bind one that is held.
+func ReservePort(port int) (address string, release func(), err error) {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
 		return "", nil, err

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/tessel-freight/tessel/internal/bench"
+)
+
+// The terms on which the targets are set.
+const (
+	targetCores    = 4
+	targetSubjects = 200_000
+	targetRate     = 50_000
+	targetHold     = 3 * time.Minute
+)
+
+// The tests. Each has new servers.
+const (
+	peakTest   = "peak"
+	waitsTest  = "waits"
+	killTest   = "kill"
+	freezeTest = "freeze"
+)
+
+var allTests = []string{peakTest, waitsTest, killTest, freezeTest}
+
+// terms are the settings that runs must share to be in one table.
+type terms struct {
+	Cores, Subjects, Concurrency, Rate, FaultRate int
+	Peak, PeerPeak, Waits, Warmup                 time.Duration
+}
+
+// plan is what the flags ask for.
+type plan struct {
+	Terms                    terms
+	systems, tests           []string
+	repeats                  int
+	postgresBin, resultsFile string
+}
+
+const usage = `Usage: bench/run [flags]
+
+Compares Tessel with PostgreSQL, NATS JetStream and etcd. Data goes under TMPDIR, which must be on a real disk.
+Exits 0 if Tessel meets both targets, 3 if it misses one or the run cannot show it, and 1 if a run fails.
+
+  bench/run --quick                               about 3 minutes
+  bench/run --peer-peak 20s --waits 15s           about 25 minutes
+  bench/run                                       about an hour
+
+`
+
+// quick holds the defaults that --quick changes.
+var quick = map[string]string{"repeats": "1", "peak": "5s", "waits": "5s", "warmup": "1s", "subjects": "50000"}
+
+func parsePlan(args []string) (plan, error) {
+	var p plan
+	t := &p.Terms
+	flags := pflag.NewFlagSet("bench/run", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.Usage = func() { fmt.Fprint(os.Stderr, usage, flags.FlagUsages()) }
+	short := flags.Bool("quick", false, "one repeat of short runs on 50,000 subjects, unless other flags say otherwise")
+	flags.StringSliceVar(&p.systems, "systems", usualSystems, "which to run; postgres-heads also checks an epoch in a row for each subject")
+	flags.StringSliceVar(&p.tests, "tests", allTests, "which to run")
+	flags.IntVar(&p.repeats, "repeats", 3, "how often to run each")
+	flags.DurationVar(&t.Peak, "peak", targetHold, "how long to hold the peak rate")
+	flags.DurationVar(&t.PeerPeak, "peer-peak", 0, "a shorter hold for the peers (default: as --peak)")
+	flags.DurationVar(&t.Waits, "waits", 30*time.Second, "how long to measure waits")
+	flags.DurationVar(&t.Warmup, "warmup", 3*time.Second, "unmeasured load before each test")
+	flags.IntVar(&t.Concurrency, "concurrency", 16384, "requests in flight at peak")
+	flags.IntVar(&t.Rate, "rate", targetRate, "requests a second while measuring waits")
+	flags.IntVar(&t.FaultRate, "fault-rate", 5000, "requests a second during a kill or a freeze")
+	flags.IntVar(&t.Subjects, "subjects", targetSubjects, "how many subjects")
+	flags.IntVar(&t.Cores, "server-cores", targetCores, "cores of each server, with the load on the rest; 0 pins nothing")
+	flags.StringVar(&p.postgresBin, "postgres-bin", "", "PostgreSQL's bin folder; under root, nobody must be able to read it (default: install with micromamba)")
+	flags.StringVar(&p.resultsFile, "results", "", "add each run to this file, and count the runs that it already holds")
+	if err := flags.Parse(args); err != nil {
+		return p, err
+	}
+	if flags.NArg() > 0 {
+		return p, fmt.Errorf("unexpected argument %q", flags.Arg(0))
+	}
+	var err error
+	for name, value := range quick {
+		if *short && !flags.Changed(name) {
+			err = errors.Join(err, flags.Set(name, value))
+		}
+	}
+	t.PeerPeak = cmp.Or(t.PeerPeak, t.Peak)
+	if err == nil && p.postgresBin != "" {
+		p.postgresBin, err = filepath.Abs(p.postgresBin)
+	}
+	return p, cmp.Or(err, p.check())
+}
+
+func (p plan) check() error {
+	if p.repeats < 1 || len(p.systems) == 0 || len(p.tests) == 0 {
+		return errors.New("give at least one repeat, system and test")
+	}
+	for _, name := range p.systems {
+		if !slices.Contains(allSystems, name) {
+			return fmt.Errorf("unknown system %q; choose from %v", name, allSystems)
+		}
+		for _, test := range p.tests {
+			if !slices.Contains(allTests, test) {
+				return fmt.Errorf("unknown test %q; choose from %v", test, allTests)
+			}
+			shape, rig := p.Terms.load(name, test)
+			if err := errors.Join(shape.Check(), rig.Check(shape)); err != nil {
+				return fmt.Errorf("%s: %w", test, err)
+			}
+		}
+	}
+	return nil
+}
+
+// load is what one test does to one system.
+func (t terms) load(system, test string) (bench.Shape, bench.Rig) {
+	const (
+		// The load stops soon after a fault, but every request is followed until it is saved.
+		faultAt, faultRun = time.Second, 3 * time.Second
+		// A system that is this many seconds behind is not keeping up.
+		maxBehind = 3
+	)
+	shape, rig := bench.Shape{Subjects: t.Subjects, Size: 200, Skew: 0.8, Seed: 1, Warmup: t.Warmup}, bench.Rig{ServerCores: t.Cores}
+	switch test {
+	case peakTest:
+		shape.Concurrency, shape.Duration = t.Concurrency, t.PeerPeak
+		if system == tessel {
+			shape.Duration = t.Peak
+		}
+	case waitsTest:
+		shape.Rate, shape.Duration, rig.MaxBacklog = t.Rate, t.Waits, maxBehind*t.Rate
+	case killTest:
+		shape.Rate, shape.Duration, rig.KillAt = t.FaultRate, faultRun, faultAt
+	case freezeTest:
+		shape.Rate, shape.Duration, rig.FreezeAt = t.FaultRate, faultRun, faultAt
+	}
+	return shape, rig
+}
