@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -25,8 +26,10 @@ func Authority(tables Reader, subject string) (authority *pb.Authority, err erro
 
 // CachedAuthority is Authority for a held subject that is in memory, and otherwise nil.
 func (m *Machine) CachedAuthority(subject string) *pb.Authority {
-	if h, found := m.heads.get(subject); found && m.live[h.Run] != nil {
-		return m.authority(h.SubjectRow)
+	var row pb.SubjectRow
+	cached, found := m.heads.cached.get(fingerprint.OfString(subject))
+	if found && row.UnmarshalVT(cached.row.bytes[:cached.row.size]) == nil && m.live[row.Run] != nil {
+		return m.authority(&row)
 	}
 	return nil
 }

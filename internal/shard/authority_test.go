@@ -229,8 +229,15 @@ func TestTheCacheKeepsTheBusySubjectsWithinItsLimit(t *testing.T) {
 	for i := range 1000 {
 		r.ok(r.begin(idle(i), runA))
 		require.NotNil(t, r.machine.CachedAuthority(job))
+		r.ok(r.change(job))
 	}
-	require.Nil(t, r.machine.CachedAuthority(idle(800)))
+	cached := 0
+	for i := range 1000 {
+		if r.machine.CachedAuthority(idle(i)) != nil {
+			cached++
+		}
+	}
+	require.Less(t, cached, r.cacheBytes/200)
 	require.Equal(t, r.image(idle(999)).Authority.String(), r.machine.CachedAuthority(idle(999)).String())
 	r.ok(st.Fence(runA, false))
 	require.Nil(t, r.machine.CachedAuthority(job))

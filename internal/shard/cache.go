@@ -1,53 +1,60 @@
 package shard
 
 import (
-	"math"
+	"unsafe"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 )
 
-// cache keeps decoded rows that were used lately. Writes go through to the
-// tables, so what it holds never changes an answer. A nil cache holds nothing.
+// cache keeps what plain steps need of some rows, without pointers. Writes go
+// through to the tables, so what it holds never changes an answer. A nil cache holds nothing.
 type cache[V any] struct {
-	rows *simplelru.LRU[string, V]
-	// overhead is about what a row takes in memory beside its key.
-	overhead int
-	bytes    int
-	// crowded says that rows will soon have to leave. Until then the order of use
-	// is not kept, which spares each step several misses of the processor's cache.
-	crowded bool
+	rows map[fingerprint.Print]stamped[V]
+	// now counts batches.
+	now uint32
 }
 
-func newCache[V any](overhead int) *cache[V] {
-	rows, err := simplelru.NewLRU[string, V](math.MaxInt, nil)
-	must(err)
-	return &cache[V]{rows: rows, overhead: overhead}
+type stamped[V any] struct {
+	row V
+	set uint32
 }
 
-func (c *cache[V]) get(key string) (row V, found bool) {
+func newCache[V any]() *cache[V] { return &cache[V]{rows: make(map[fingerprint.Print]stamped[V])} }
+
+func (c *cache[V]) get(key fingerprint.Print) (row V, found bool) {
 	if c == nil {
 		return row, false
 	}
-	if !c.crowded {
-		return c.rows.Peek(key)
-	}
-	return c.rows.Get(key)
+	kept, found := c.rows[key]
+	return kept.row, found
 }
 
-// add keeps key, which must be new and must not point into a larger buffer.
-func (c *cache[V]) add(key string, row V) {
+func (c *cache[V]) set(key fingerprint.Print, row V) {
 	if c != nil {
-		c.rows.Add(key, row)
-		c.bytes += c.overhead + len(key)
+		c.rows[key] = stamped[V]{row, c.now}
 	}
 }
 
-// trim is the only way out of the cache, and runs between batches, so that a
-// command never has two copies of one row.
-func (c *cache[V]) trim(limit int) {
-	for c.bytes > limit {
-		key, _, _ := c.rows.RemoveOldest()
-		c.bytes -= c.overhead + len(key)
+// evictionSample is how many rows are compared to pick one to drop. Sampling
+// spares each step the upkeep of an order.
+const evictionSample = 6
+
+// trim ends a batch, and drops rows that have not been set lately.
+func (c *cache[V]) trim(bytes int) {
+	c.now++
+	// A map is a little over half full, on average.
+	room := bytes / int((unsafe.Sizeof(fingerprint.Print{})+unsafe.Sizeof(stamped[V]{}))*8/5)
+	for len(c.rows) > room {
+		var stalest fingerprint.Print
+		age, seen := uint32(0), 0
+		for key, kept := range c.rows {
+			if c.now-kept.set >= age {
+				stalest, age = key, c.now-kept.set
+			}
+			if seen++; seen == evictionSample {
+				break
+			}
+		}
+		delete(c.rows, stalest)
 	}
-	c.crowded = c.bytes > limit-limit/8
 }

@@ -1,44 +1,57 @@
 package shard
 
 import (
-	"strings"
-
 	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // head is a subject's row and the end of its journal.
 type head struct {
 	*pb.SubjectRow
-	subject  string
-	position uint64
-	hash     chain.Hash
+	tip
+	subject string
+	print   fingerprint.Print
 	// What the indexes say of the subject, so that save writes only changes.
 	indexedRun     uint64
 	indexedPending bool
 }
 
-const headOverhead = 420
-
 // head returns a subject's head, which is at position 0 if it does not exist.
+// A machine's is good until the end of the command.
 func (v *view) head(subject string) *head {
-	if h, found := v.heads.get(subject); found {
+	h, fresh := v.heads.take(subject)
+	if !fresh {
 		return h
 	}
-	h := &head{SubjectRow: v.subjectRow(subject), subject: strings.Clone(subject)}
+	if !v.heads.recall(h) {
+		v.readHead(h)
+	}
 	h.indexedRun, h.indexedPending = h.Run, h.pending()
+	return h
+}
+
+func (v *view) readHead(h *head) {
+	row, _ := v.get(subjectTable.key().last(h.subject))
+	h.decode(row)
 	if h.Epoch == 0 {
-		h.hash = chain.Origin(subject)
+		h.hash = chain.Origin(h.subject)
 	} else {
 		var err error
-		h.position, h.hash, err = v.tables.Head(subject)
+		h.position, h.hash, err = v.tables.Head(h.subject)
 		must(err)
 		if h.position == 0 {
-			damaged("%q has an epoch but no journal", subject)
+			damaged("%q has an epoch but no journal", h.subject)
 		}
 	}
-	v.heads.add(h.subject, h)
-	return h
+	h.row.set(row)
+	v.heads.keep(h)
+}
+
+func (h *head) decode(row []byte) {
+	if err := h.UnmarshalVT(row); err != nil {
+		damaged("the row of %q: %v", h.subject, err)
+	}
 }
 
 func (v *view) subjectRow(subject string) *pb.SubjectRow {
@@ -53,7 +66,10 @@ func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 
 
 // save stores a head's row and brings the indexes into line with it.
 func (m *Machine) save(h *head) {
-	m.write(subjectTable.key().last(h.subject), h.SubjectRow)
+	row := m.encode(h.SubjectRow)
+	m.put(subjectTable.key().last(h.subject), row)
+	h.row.set(row)
+	m.heads.keep(h)
 	moved, pending := h.Run != h.indexedRun, h.pending()
 	if moved && h.indexedRun != 0 {
 		m.remove(heldTable.key().number(h.indexedRun).last(h.subject))

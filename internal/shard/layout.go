@@ -42,6 +42,16 @@ const (
 	requestTable table = 'r' // generation, subject (empty for a lane), sequence, name → RequestRow
 )
 
+// Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
+func Scanned(key []byte) bool {
+	switch table(key[0]) {
+	case clockTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
+		return false
+	default:
+		return true
+	}
+}
+
 // rowKey is a key, or the start of one. Like append, its methods may reuse its memory.
 type rowKey []byte
 

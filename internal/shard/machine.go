@@ -8,6 +8,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -42,6 +43,7 @@ type Machine struct {
 	runs    []*pb.Run
 	due     dueBound
 	scratch []byte
+	spare   spares
 }
 
 // Open returns the machine for some tables, which are empty for a new shard.
@@ -49,7 +51,7 @@ func Open(tables Reader) (*Machine, error) {
 	m := new(Machine)
 	err := guard(func() {
 		m.view = newView(tables)
-		m.heads, m.lanes = newCache[*head](headOverhead), newCache[*lane](laneOverhead)
+		m.heads, m.lanes = &heads{cached: newCache[tip]()}, newCache[lane]()
 		m.loadRuns()
 		m.due = dueBound{unixMS: earliest, loose: true}
 		m.tightenDue()
@@ -63,7 +65,7 @@ func Open(tables Reader) (*Machine, error) {
 // machine nor what it wrote in this call may be used.
 func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
 	m.tables, m.out = tables, tables
-	defer func() { m.tables, m.out, m.applied = nil, nil, Applied{} }()
+	defer func() { m.tables, m.out, m.applied, m.spare = nil, nil, Applied{}, spares{} }()
 	err := guard(func() {
 		before := m.clock
 		m.applied.Results = make([][]*pb.Result, len(batches))
@@ -90,12 +92,15 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	m.advanceClock(batch.GetClockMs())
 	results := make([]*pb.Result, len(batch.GetCommands()))
+	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
 	for i, command := range batch.GetCommands() {
 		results[i] = m.applyCommand(command)
+		m.heads.endCommand()
 	}
 	m.fireDue(batch.GetWallUnixMs())
-	m.lanes.trim(cacheBytes / 3)
-	m.heads.trim(cacheBytes - m.lanes.bytes)
+	m.heads.endCommand()
+	m.lanes.trim(cacheBytes / 4)
+	m.heads.cached.trim(cacheBytes - cacheBytes/4)
 	return results
 }
 
@@ -104,7 +109,7 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 		return refuse(refused)
 	}
 	// The command points into the batch, so whatever is kept of it is copied.
-	var command pb.Command
+	command := m.spare.commandFor(encoded)
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		return refuse(invalid("the command cannot be decoded: %v", err))
 	}
@@ -146,8 +151,8 @@ func wrongState(format string, args ...any) *tesselv1.Refusal {
 	return refusal.New(refusal.WrongState, format, args...)
 }
 
-func (m *Machine) put(key rowKey, value []byte) { must(m.out.Put(key, value)) }
-func (m *Machine) remove(key rowKey)            { must(m.out.Delete(key)) }
+func (m *Machine) put(key rowKey, value []byte) { m.out.Put(key, value) }
+func (m *Machine) remove(key rowKey)            { m.out.Delete(key) }
 
 type encodable interface {
 	SizeVT() int
@@ -157,7 +162,10 @@ type encodable interface {
 // scratchBytes is the size up to which a row is encoded without allocating.
 const scratchBytes = 4 << 10
 
-func (m *Machine) write(key rowKey, row encodable) {
+func (m *Machine) write(key rowKey, row encodable) { m.put(key, m.encode(row)) }
+
+// encode returns bytes that are good until it is next called.
+func (m *Machine) encode(row encodable) []byte {
 	if m.scratch == nil {
 		m.scratch = make([]byte, scratchBytes)
 	}
@@ -167,5 +175,5 @@ func (m *Machine) write(key rowKey, row encodable) {
 	}
 	_, err := row.MarshalToSizedBufferVT(buffer[:size])
 	must(err)
-	m.put(key, buffer[:size])
+	return buffer[:size]
 }

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
 	"slices"
 
@@ -48,7 +49,9 @@ func (m *memory) Get(key []byte) ([]byte, bool, error) {
 func (m *memory) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	m.reads++
 	for _, key := range m.between(from, to) {
-		m.reads++
+		if m.reads++; !shard.Scanned([]byte(key)) {
+			return fmt.Errorf("a scan came upon %q", key)
+		}
 		// A visitor that keeps its arguments finds them wiped.
 		k, v := []byte(key), bytes.Clone(m.rows[key])
 		more := visit(k, v)
@@ -61,7 +64,7 @@ func (m *memory) Scan(from, to []byte, visit func(key, value []byte) bool) error
 	return nil
 }
 
-func (m *memory) Put(key, value []byte) error {
+func (m *memory) Put(key, value []byte) {
 	m.writes++
 	if i, found := slices.BinarySearch(m.keys, string(key)); !found {
 		m.keys = slices.Insert(m.keys, i, string(key))
@@ -69,24 +72,21 @@ func (m *memory) Put(key, value []byte) error {
 	m.toggle(string(key))
 	m.rows[string(key)] = bytes.Clone(value)
 	m.toggle(string(key))
-	return nil
 }
 
-func (m *memory) Delete(key []byte) error {
+func (m *memory) Delete(key []byte) {
 	m.writes++
 	if i, found := slices.BinarySearch(m.keys, string(key)); found {
 		m.keys = slices.Delete(m.keys, i, i+1)
 	}
 	m.toggle(string(key))
 	delete(m.rows, string(key))
-	return nil
 }
 
-func (m *memory) DeleteRange(from, to []byte) error {
+func (m *memory) Discard(from, to []byte) {
 	for _, key := range slices.Clone(m.between(from, to)) {
-		_ = m.Delete([]byte(key))
+		m.Delete([]byte(key))
 	}
-	return nil
 }
 
 func (m *memory) Head(subject string) (uint64, chain.Hash, error) {
@@ -107,10 +107,9 @@ func (m *memory) Links(subject string, after uint64, visit func(shard.Link) bool
 	return nil
 }
 
-func (m *memory) Append(subject string, link shard.Link) error {
+func (m *memory) Append(subject string, link shard.Link) {
 	m.writes++
 	link.Entry = bytes.Clone(link.Entry)
 	m.journals[subject] = append(m.journals[subject], link)
 	m.digest ^= maphash.Bytes(digestSeed, link.Hash[:])
-	return nil
 }

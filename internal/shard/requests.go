@@ -2,10 +2,10 @@ package shard
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -17,51 +17,47 @@ func generation(clock uint64) uint64 { return clock / uint64(limits.RequestMemor
 
 func (m *Machine) advanceClock(clock uint64) {
 	if now := generation(clock); now > generation(m.clock) && now > 1 {
-		must(m.out.DeleteRange(requestTable.key(), requestTable.key().number(now-1)))
+		m.out.Discard(requestTable.key(), requestTable.key().number(now-1))
 	}
 	m.clock = max(m.clock, clock)
 }
 
-func requestKey(generation uint64, subject string, sequence uint64, name string) rowKey {
-	return requestTable.key().number(generation).text(subject).number(sequence).last(name)
+// request makes a request's key in the memory of k. A lane has no subject or sequence there.
+func (k rowKey) request(generation uint64, subject string, sequence uint64, name string) rowKey {
+	return k[:0].tag(byte(requestTable)).number(generation).text(subject).number(sequence).last(name)
 }
-
-func laneKey(generation uint64, name string) rowKey { return requestKey(generation, "", 0, name) }
 
 // recall finds a row in either generation that is kept, and says in which.
-func (v *view) recall(key func(generation uint64) rowKey) (*pb.RequestRow, uint64) {
-	now := generation(v.clock)
-	if row := read[pb.RequestRow](v, key(now)); row != nil || now == 0 {
+func (v *view) recall(subject string, sequence uint64, name string) (*pb.RequestRow, uint64) {
+	now, key := generation(v.clock), requestTable.key()
+	if row := read[pb.RequestRow](v, key.request(now, subject, sequence, name)); row != nil || now == 0 {
 		return row, now
 	}
-	return read[pb.RequestRow](v, key(now-1)), now - 1
+	return read[pb.RequestRow](v, key.request(now-1, subject, sequence, name)), now - 1
 }
 
-// lane is the newest request of a lane. Its sequence is 0 if there is none.
-type lane struct {
-	*pb.RequestRow
-	generation uint64
-}
+// lane is what a cache keeps of a lane's row.
+type lane struct{ sequence, generation uint64 }
 
-const laneOverhead = 260
-
-func (v *view) lane(name string) *lane {
-	l, found := v.lanes.get(name)
+// newest returns the sequence of a lane's newest request, or 0 if there is none.
+func (v *view) newest(name string) uint64 {
+	key := fingerprint.OfString(name)
+	l, found := v.lanes.get(key)
 	if !found {
-		l = new(lane)
-		l.RequestRow, l.generation = v.recall(func(g uint64) rowKey { return laneKey(g, name) })
-		v.lanes.add(strings.Clone(name), l)
+		row, generation := v.recall("", 0, name)
+		l = lane{row.GetSequence(), generation}
+		v.lanes.set(key, l)
 	}
-	if l.RequestRow == nil || l.generation+1 < generation(v.clock) {
-		l.RequestRow = new(pb.RequestRow)
+	if l.generation+1 < generation(v.clock) {
+		return 0
 	}
-	return l
+	return l.sequence
 }
 
 // memory is what a shard knows of a request id.
 type memory struct {
-	// lane is nil for an id that the caller chose.
-	lane *lane
+	// newest is the sequence that the request's lane has reached, if it has a lane.
+	newest uint64
 	// row is nil unless the request was saved or queued.
 	row        *pb.RequestRow
 	superseded bool
@@ -69,26 +65,23 @@ type memory struct {
 
 func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 	var known memory
-	mayHaveRow := true
 	if id.Sequence > 0 {
-		known.lane = v.lane(id.Name)
-		if known.lane.Sequence == id.Sequence {
-			known.row = known.lane.RequestRow
+		if known.newest = v.newest(id.Name); known.newest == id.Sequence {
+			known.row, _ = v.recall("", 0, id.Name)
 			return known
 		}
-		// A request that was queued has a row of its own, since its lane moves on
-		// before there is an outcome to look up.
-		mayHaveRow = known.lane.Sequence > id.Sequence
 	}
-	if mayHaveRow {
-		known.row, _ = v.recall(func(g uint64) rowKey { return requestKey(g, h.subject, id.Sequence, id.Name) })
+	// A request that was queued has a row of its own, since its lane moves on
+	// before there is an outcome to look up.
+	if known.newest >= id.Sequence {
+		known.row, _ = v.recall(h.subject, id.Sequence, id.Name)
 	}
 	if known.row == nil && h.MailItems > 0 {
 		if queued := v.waiting(h, aboutRequest(id)).GetRequest(); queued != nil {
 			known.row = &pb.RequestRow{Digest: digestOf(h.subject, queued)}
 		}
 	}
-	known.superseded = known.row == nil && known.lane != nil && known.lane.Sequence > id.Sequence
+	known.superseded = known.row == nil && known.newest > id.Sequence
 	return known
 }
 
@@ -126,7 +119,7 @@ func (v *view) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memo
 	var refused *tesselv1.Refusal
 	switch {
 	case known.superseded:
-		refused = refusal.New(refusal.Superseded, "lane %q has gone on from request %d to %d", id.Name, id.Sequence, known.lane.Sequence)
+		refused = refusal.New(refusal.Superseded, "lane %q has gone on from request %d to %d", id.Name, id.Sequence, known.newest)
 	case known.row.Digest != digest:
 		refused = refusal.New(refusal.IDConflict, "request id %q was used for another request", id.Name)
 	default:
@@ -156,19 +149,24 @@ func (m *Machine) commitRequest(d *draft) {
 		return
 	}
 	id := handled.Id
-	if known.lane != nil && known.lane.Sequence <= id.Sequence {
-		m.advanceLane(known.lane, d.head, id, handled.Digest, d.entry.Position)
+	if id.Sequence > 0 && known.newest <= id.Sequence {
+		m.advanceLane(d.head, id, handled.Digest, d.entry.Position)
 	}
-	if known.lane == nil || known.any() {
-		row := &pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position}
-		m.write(requestKey(generation(m.clock), d.head.subject, id.Sequence, id.Name), row)
+	if id.Sequence == 0 || known.any() {
+		m.spare.request = pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position}
+		m.writeRequest(d.head.subject, id.Sequence, id.Name)
 	}
 }
 
-func (m *Machine) advanceLane(l *lane, h *head, id *tesselv1.RequestID, digest, position uint64) {
-	l.Subject, l.Sequence, l.Digest, l.Position = h.subject, id.Sequence, digest, position
-	l.generation = generation(m.clock)
-	m.write(laneKey(l.generation, id.Name), l.RequestRow)
+func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64) {
+	m.lanes.set(fingerprint.OfString(id.Name), lane{id.Sequence, generation(m.clock)})
+	m.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position}
+	m.writeRequest("", 0, id.Name)
+}
+
+// writeRequest files the spare request row.
+func (m *Machine) writeRequest(subject string, sequence uint64, name string) {
+	m.write(rowKey(m.spare.key[:]).request(generation(m.clock), subject, sequence, name), &m.spare.request)
 }
 
 func (m *Machine) postRequest(subject string, item *tesselv1.InboxItem) *pb.Result {
@@ -196,8 +194,8 @@ func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesse
 	if refused := checkInboxRoom(h, item); refused != nil {
 		return nil, refused
 	}
-	if known.lane != nil {
-		m.advanceLane(known.lane, h, request.Id, digest, 0)
+	if request.Id.Sequence > 0 {
+		m.advanceLane(h, request.Id, digest, 0)
 	}
 	m.enqueue(h, item)
 	m.save(h)

@@ -29,7 +29,7 @@ type draft struct {
 }
 
 func (m *Machine) step(step *pb.Step) *pb.Result {
-	entry, refused := decodeStep(step)
+	entry, refused := m.decodeStep(step)
 	if refused != nil {
 		return refuse(refused)
 	}
@@ -98,8 +98,9 @@ func onlyRecords(e *tesselv1.Entry) bool {
 
 func (m *Machine) commit(d *draft, link Link) {
 	h, entry := d.head, d.entry
-	must(m.out.Append(h.subject, link))
+	m.out.Append(h.subject, link)
 	h.position, h.hash = link.Position, link.Hash
+	m.heads.keep(h)
 	m.applied.Appended = append(m.applied.Appended, h.subject)
 	m.commitRequest(d)
 	if onlyRecords(entry) {
@@ -121,15 +122,15 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.save(h)
 }
 
-func decodeStep(step *pb.Step) (*tesselv1.Entry, *tesselv1.Refusal) {
+func (m *Machine) decodeStep(step *pb.Step) (*tesselv1.Entry, *tesselv1.Refusal) {
 	if refused := cmp.Or(checkSubject(step.Subject), checkSize("the entry", len(step.Entry), limits.EntryBytes)); refused != nil {
 		return nil, refused
 	}
 	if len(step.PreviousHash) != len(chain.Hash{}) {
 		return nil, invalid("the previous hash has %d bytes", len(step.PreviousHash))
 	}
-	entry := new(tesselv1.Entry)
-	if err := entry.UnmarshalVTUnsafe(step.Entry); err != nil {
+	entry, err := m.spare.decodeEntry(step.Entry)
+	if err != nil {
 		return nil, invalid("the entry cannot be decoded: %v", err)
 	}
 	return entry, checkEntry(entry)

@@ -13,9 +13,10 @@ type RowReader interface {
 
 // RowWriter changes a sorted map of bytes. It copies its arguments.
 type RowWriter interface {
-	Put(key, value []byte) error
-	Delete(key []byte) error
-	DeleteRange(from, to []byte) error
+	Put(key, value []byte)
+	Delete(key []byte)
+	// Discard gives up rows that will never be read or written again. They may linger.
+	Discard(from, to []byte)
 }
 
 // Link is a journal entry as it was saved.
@@ -36,7 +37,7 @@ type JournalReader interface {
 
 // JournalWriter extends subjects' journals. It copies its arguments.
 type JournalWriter interface {
-	Append(subject string, link Link) error
+	Append(subject string, link Link)
 }
 
 // Reader is a shard's state at one moment.

@@ -44,8 +44,8 @@ type view struct {
 	tables Reader
 	clock  uint64
 	live   map[uint64]*pb.RunRow
-	heads  *cache[*head]
-	lanes  *cache[*lane]
+	heads  *heads
+	lanes  *cache[lane]
 }
 
 func newView(tables Reader) *view {

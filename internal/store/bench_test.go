@@ -1,112 +1,157 @@
+//go:build linux
+
 package store
 
 import (
+	"flag"
 	"fmt"
+	"io"
+	"io/fs"
+	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
-const (
-	benchShards = 24
-	benchLanes  = 4096
-	benchBatch  = 100
-	// benchRound is how many batches are made at a time, off the clock.
-	benchRound = 1000
+var (
+	benchSteps    = flag.Int("steps", 10_000_000, "steps that BenchmarkLayout saves")
+	benchSubjects = flag.Int("subjects", 200_000, "subjects that it spreads them over")
+	benchChosen   = flag.Bool("chosen", false, "give its steps ids that the caller chose, and not lanes")
+	benchReads    = flag.Bool("reads", true, "go on to time reads and a copy")
 )
 
-// load makes steps with 200 random bytes each, for subjects spread evenly over shards.
-type load struct {
-	shards  []*Shard
-	writers []*writer
-	random  *rand.ChaCha8
-	id      func(step uint64) *tesselv1.RequestID
-	steps   uint64
+// BenchmarkLayout fills a store on disk, and then reads it with nothing cached. Run it with -benchtime 1x.
+func BenchmarkLayout(b *testing.B) {
+	l := newLoad(b, *benchSubjects/benchShards)
+	l.save(*benchSteps)
+	if !*benchReads {
+		return
+	}
+	l.timed("load", 2000, func(i int) { l.load(i%benchShards, l.random.IntN(l.perShard)) })
+	l.timed("hot-history", 3, func(i int) { l.history(i, 0) })
+	l.timed("cold-history", 500, func(i int) { l.history(i%benchShards, l.perShard-1-i/benchShards) })
+	target := openBench(b, b.TempDir())
+	l.timed("copy", 1, func(int) {
+		mark, stream, err := l.shards[0].Export()
+		require.NoError(b, err)
+		defer stream.Close()
+		require.NoError(b, shardsOf(b, target)[0].Import(mark, stream))
+	})
 }
 
-// batch holds steps for subjects of one shard, which next picks by their place in it.
-func (l *load) batch(shard int, next func(count int) int) []*pb.Batch {
-	commands, data := make([]*pb.Command, benchBatch), make([]byte, 200)
-	for i := range commands {
-		l.steps++
-		_, _ = l.random.Read(data)
-		w := l.writers[next(len(l.writers)/benchShards)*benchShards+shard]
-		commands[i] = w.step(data, &tesselv1.Handled{Id: l.id(l.steps), Digest: l.random.Uint64(), Command: "move"})
-	}
-	return []*pb.Batch{st.Batch(0, 0, commands...)}
-}
-
-func (l *load) apply(b *testing.B, shard int, batches []*pb.Batch) {
-	applied, err := l.shards[shard].Apply(batches, Mark{Index: l.steps})
-	if err != nil || len(applied.Appended) != benchBatch {
-		b.Fatalf("%d steps were saved: %v", len(applied.Appended), err)
-	}
-}
-
-// BenchmarkApply times one step, on one goroutine, with flushes and compactions behind it.
-func BenchmarkApply(b *testing.B) {
-	lane := func(step uint64) *tesselv1.RequestID {
-		return &tesselv1.RequestID{Name: fmt.Sprintf("lane-%016x", step%benchLanes), Sequence: step}
-	}
-	chosen := func(step uint64) *tesselv1.RequestID {
-		return &tesselv1.RequestID{Name: fmt.Sprintf("%016x", step*0x9e3779b97f4a7c15)}
-	}
-	b.Run("no ids", func(b *testing.B) { benchApply(b, 200_000, func(uint64) *tesselv1.RequestID { return nil }) })
-	b.Run("lanes", func(b *testing.B) { benchApply(b, 200_000, lane) })
-	b.Run("chosen ids", func(b *testing.B) { benchApply(b, 200_000, chosen) })
-	b.Run("2M subjects", func(b *testing.B) { benchApply(b, 2_000_000, lane) })
-}
-
-func benchApply(b *testing.B, subjects int, id func(uint64) *tesselv1.RequestID) {
-	l := newLoad(b, subjects, id)
-	random := rand.New(l.random)
-	b.ReportAllocs()
-	b.ResetTimer()
-	for left := (b.N + benchBatch - 1) / benchBatch; left > 0; left -= benchRound {
-		b.StopTimer()
-		round := make([][]*pb.Batch, min(left, benchRound))
-		for i := range round {
-			round[i] = l.batch(i%benchShards, random.IntN)
-		}
-		b.StartTimer()
-		for i, batches := range round {
-			l.apply(b, i%benchShards, batches)
-		}
-	}
-	b.StopTimer()
-	l.writers = nil
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "steps/s")
-	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
-}
-
-// newLoad opens a store on disk in which every subject exists.
-func newLoad(b *testing.B, subjects int, id func(uint64) *tesselv1.RequestID) *load {
-	store, err := Open(Config{FS: vfs.Default, Dir: b.TempDir(), Site: "site"})
+func openBench(b *testing.B, dir string) *Store {
+	store, err := Open(Config{FS: vfs.Default, Dir: dir, Site: "site"})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
-	l := &load{random: rand.NewChaCha8([32]byte{}), id: id}
-	for i := range subjects {
-		l.writers = append(l.writers, newWriter(fmt.Sprint("site/container/K-", i)))
-	}
-	for i := range uint32(benchShards) {
-		opened, err := store.Shard(i)
+	return store
+}
+
+func shardsOf(b *testing.B, store *Store) (shards []*Shard) {
+	for id := range uint32(benchShards) {
+		opened, err := store.Shard(id)
 		require.NoError(b, err)
-		l.shards = append(l.shards, opened)
+		shards = append(shards, opened)
 	}
-	for shard := range benchShards {
-		for made := 0; made < subjects/benchShards; {
-			l.apply(b, shard, l.batch(shard, func(count int) int { made++; return made % count }))
+	return shards
+}
+
+// save reports what a step costs, with the work behind it but without making it.
+func (l *load) save(steps int) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var waits []time.Duration
+	var making time.Duration
+	start, cpu, written := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), l.proc("io", "wchar:")
+	for i := range steps / benchBatch {
+		before := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+		// About Zipf's law with an exponent of 0.8.
+		batch := l.batch(i%benchShards, func() int { return int(math.Pow(l.random.Float64(), 5) * float64(l.perShard)) })
+		making += cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - before
+		began := time.Now()
+		l.apply(i%benchShards, batch)
+		waits = append(waits, time.Since(began))
+	}
+	l.ReportMetric(l.proc("status", "VmHWM:")/1024, "peak-MiB")
+	require.NoError(l, l.store.Close())
+	slices.Sort(waits)
+	l.ReportMetric(float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpu-making)/float64(steps), "cpu-ns/step")
+	l.ReportMetric(float64(steps)/(time.Since(start)-making).Seconds(), "steps/s")
+	l.ReportMetric(float64(waits[len(waits)*999/1000].Microseconds()), "apply-p99.9-µs")
+	l.ReportMetric((l.proc("io", "wchar:")-written)/float64(steps), "written-B/step")
+	l.ReportMetric(float64(l.evict())/float64(l.steps), "disk-B/step")
+}
+
+// timed reports the time of one operation on a store with nothing cached, and then of the same again.
+func (l *load) timed(name string, count int, do func(i int)) {
+	require.NoError(l, l.store.Close())
+	l.evict()
+	l.store = openBench(l.B, l.dir)
+	l.shards = shardsOf(l.B, l.store)
+	for _, caches := range []string{"uncached", "cached"} {
+		start := time.Now()
+		l.random = rand.New(rand.NewPCG(1, 2))
+		for i := range count {
+			do(i)
 		}
+		l.ReportMetric(float64(time.Since(start).Microseconds())/float64(count), name+"-"+caches+"-µs")
 	}
-	return l
+}
+
+func (l *load) load(shard, subject int) {
+	require.NotNil(l, l.shards[shard].Query(st.Load(benchSubject(shard, subject))).GetImage())
+}
+
+func (l *load) history(shard, subject int) {
+	q := &tesselv1.ReadJournalRequest{Subject: benchSubject(shard, subject)}
+	for q.After < l.tip(shard, subject).position {
+		page := l.shards[shard].Query(&pb.Query{Query: &pb.Query_Journal{Journal: q}}).GetJournal()
+		require.NotEmpty(l, page.GetEntries())
+		q.After += uint64(len(page.Entries))
+	}
+}
+
+// evict takes the store's files out of the page cache, and returns their size.
+func (l *load) evict() (size int64) {
+	require.NoError(l, filepath.WalkDir(l.dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := os.Open(path)
+		require.NoError(l, err)
+		defer file.Close()
+		end, err := file.Seek(0, io.SeekEnd)
+		require.NoError(l, err)
+		size += end
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}))
+	return size
+}
+
+func (l *load) proc(file, label string) float64 {
+	content, err := os.ReadFile(fmt.Sprint("/proc/self/", file))
+	require.NoError(l, err)
+	fields := strings.Fields(string(content))
+	number, err := strconv.ParseFloat(fields[slices.Index(fields, label)+1], 64)
+	require.NoError(l, err)
+	return number
+}
+
+func cpuTime(clock int32) time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(clock, &now)
+	return time.Duration(now.Nano())
 }

@@ -32,7 +32,7 @@ func TestAnImportedShardGoesOnLikeItsSource(t *testing.T) {
 			require.Equal(t, mark, r.Mark())
 			r.replay(source.log)
 			r.requireSame(source)
-			require.Equal(t, source.keys(), r.keys())
+			require.Len(t, r.files(), 1)
 		}
 	}
 }
@@ -53,13 +53,14 @@ func longAndShort(t *testing.T, fs vfs.FS) (Mark, []byte, *rig) {
 	source, target := open(t, vfs.NewMem()), open(t, fs)
 	source.record(newWriter(job), 40, frameBytes/10)
 	target.replay(source.log[:2])
+	require.NoError(t, target.Flush())
 	mark, content := source.export()
 	return mark, content, target
 }
 
 func TestABadCopyChangesNothing(t *testing.T) {
 	mark, content, target := longAndShort(t, vfs.NewMem())
-	keys := target.keys()
+	keys, files := target.keys(), target.files()
 	flipped := func(i int) []byte {
 		bad := bytes.Clone(content)
 		bad[i] ^= 0x40
@@ -73,6 +74,7 @@ func TestABadCopyChangesNothing(t *testing.T) {
 		require.Error(t, target.Import(mark, bytes.NewReader(bad)))
 		require.EqualValues(t, 2, target.position())
 		require.Equal(t, keys, target.keys())
+		require.Equal(t, files, target.files())
 	}
 	require.ErrorContains(t, target.Import(markAt(41), bytes.NewReader(content)), "index 40")
 	require.NoError(t, target.Import(mark, bytes.NewReader(content)))
@@ -93,18 +95,20 @@ func (w watched) Read(p []byte) (int, error) {
 func TestHalfAnImportIsNeverServed(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	mark, content, target := longAndShort(t, fs)
-	keys, most := target.keys(), 0
+	keys, files, written := target.keys(), target.files(), int64(0)
 	require.NoError(t, target.Import(mark, watched{bytes.NewReader(content), func() {
-		require.NoError(t, target.Flush())
-		most = max(most, target.keys())
+		for _, size := range target.files() {
+			written = max(written, size)
+		}
 		require.ErrorContains(t, target.Import(mark, nil), "already")
-		survivor := open(t, crash(fs, 0))
+		survivor := open(t, crash(fs, 100))
 		for _, r := range []*rig{target, survivor} {
 			require.Equal(t, markAt(2), r.Mark())
 			require.EqualValues(t, 2, r.position())
 		}
 		require.Equal(t, keys, survivor.keys())
+		require.Equal(t, files, survivor.files())
 	}}))
-	require.Greater(t, most, keys+30, "the copy was not written as it came")
+	require.Greater(t, written, int64(len(content)/2), "the copy was not written as it came")
 	require.EqualValues(t, 40, open(t, crash(fs, 0)).position())
 }

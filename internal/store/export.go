@@ -2,17 +2,17 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
-	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
-// The kinds of record in a copy. They say nothing of how the store lays them out.
+// The kinds of record in a copy.
 const (
-	rowRecord  = 'r' // key, value
-	linkRecord = 'j' // subject, position, hash, entry
+	chunkRecord = 'c' // a chunk, in the order of the tape
+	rowRecord   = 'r' // a key without the shard's prefix, in order, and its value
 )
 
 // copyTitle is the first frame of a copy.
@@ -20,39 +20,46 @@ func copyTitle(id uint32, mark Mark) []byte {
 	return fmt.Appendf(nil, "tessel format %d shard %d index %d term %d", format, id, mark.Index, mark.Term)
 }
 
-// Export streams a copy of the shard as of the mark that it returns, while
-// Apply goes on. The caller must close the stream.
+// Export writes a checkpoint and streams a copy of it, while Apply goes on.
+// The caller must close the stream.
 func (s *Shard) Export() (Mark, io.ReadCloser, error) {
-	s.writing.Lock()
-	mark := s.Mark()
-	t, err := s.view()
-	s.writing.Unlock()
-	if err != nil {
+	if err := s.store.enter(); err != nil {
+		return Mark{}, nil, err
+	}
+	var saved checkpoint
+	var d *disk
+	if err := s.inTurn(func() error {
+		if err := s.flush(); err != nil {
+			return err
+		}
+		saved, d = s.saved, &disk{db: s.store.db, tape: s.state.Load().tape}
+		return d.hold()
+	}); err != nil {
+		s.store.leave()
 		return Mark{}, nil, err
 	}
 	r, w := io.Pipe()
 	unwatch := context.AfterFunc(s.store.ended, func() { w.CloseWithError(context.Cause(s.store.ended)) })
 	go func() {
-		defer s.release(t)
+		defer s.store.leave()
 		defer unwatch()
-		w.CloseWithError(s.writeCopy(t, mark, w))
+		frames := &frameWriter{to: w, payload: copyTitle(s.id, saved.mark)}
+		if err := errors.Join(d.copyTo(frames, saved.tapeEnd), d.release()); err != nil {
+			w.CloseWithError(s.fail(err))
+			return
+		}
+		w.CloseWithError(frames.finish())
 	}()
-	return mark, r, nil
+	return saved.mark, r, nil
 }
 
-func (s *Shard) writeCopy(t tables, mark Mark, to io.Writer) error {
-	frames := &frameWriter{to: to, payload: copyTitle(s.id, mark)}
+// copyTo returns only the disk's errors.
+func (d *disk) copyTo(frames *frameWriter, tapeEnd int64) error {
 	frames.emit()
-	err := t.eachRow(func(key, value []byte) bool { return frames.record(rowRecord, key, value) })
-	if err == nil {
-		var position [positionBytes]byte
-		err = t.each(func(subject []byte, link shard.Link) bool {
-			binary.BigEndian.PutUint64(position[:], link.Position)
-			return frames.record(linkRecord, subject, position[:], link.Hash[:], link.Entry)
-		})
+	if err := d.tape.Walk(tapeEnd, func(c tape.Chunk) bool { return frames.record(chunkRecord, c) }); err != nil {
+		return err
 	}
-	if err != nil {
-		return s.store.fail(fmt.Errorf("shard %d: %w", s.id, err))
-	}
-	return frames.finish()
+	return d.scan(shardPrefix(nil, d.tape.Shard), markArea.of(nil, d.tape.Shard), func(key, value []byte) bool {
+		return frames.record(rowRecord, key[shardPrefixBytes:], value)
+	})
 }

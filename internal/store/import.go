@@ -2,39 +2,50 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
-// Import replaces the shard with a copy that Export made at mark, and flushes.
+// Import replaces the shard with a copy that Export made at mark, durably.
 // Until the copy is whole the shard stays as it was, even across a crash.
 func (s *Shard) Import(mark Mark, from io.Reader) error {
 	if !s.importing.CompareAndSwap(false, true) {
 		return fmt.Errorf("store: shard %d is importing a copy already", s.id)
 	}
 	defer s.importing.Store(false)
-	if err := s.fillSpare(mark, &frameReader{from: from}); err != nil {
-		cleared := s.write(func() error { return clearSlot(s.store.db, s.slot.other()) })
-		return errors.Join(fmt.Errorf("store: import shard %d: %w", s.id, err), cleared)
+	t := s.store.tapes.Open(tape.ID{Shard: s.id, Edition: s.store.serial.Add(1)})
+	in := &intake{Shard: s, tape: t.Extend(0), draft: s.store.newDraft()}
+	refused := in.receive(mark, &frameReader{from: from})
+	failed := in.tape.Close()
+	if refused == nil && failed == nil {
+		return in.install(checkpoint{mark: mark, edition: t.Edition, tapeEnd: in.tape.End()}, t)
 	}
-	if err := s.write(func() error { return s.switchSlots(mark) }); err != nil {
-		return err
+	// A bad copy is the sender's fault, and must not fail the store.
+	if failed = errors.Join(failed, in.draft.abandon(), t.Delete()); failed != nil {
+		return s.fail(failed)
 	}
-	return s.Flush()
+	return fmt.Errorf("store: import shard %d: %w", s.id, refused)
 }
 
-// fillSpare holds no lock while it waits for the sender.
-func (s *Shard) fillSpare(mark Mark, frames *frameReader) error {
+// intake writes a copy beside the shard, as a new tape and a draft.
+type intake struct {
+	*Shard
+	tape *tape.Writer
+	// key is the last that draft was given.
+	draft *draft
+	key   []byte
+}
+
+// receive holds no lock while it waits for the sender.
+func (in *intake) receive(mark Mark, frames *frameReader) error {
 	title, err := frames.next()
 	if err != nil {
 		return err
 	}
-	if want := copyTitle(s.id, mark); !bytes.Equal(title, want) {
+	if want := copyTitle(in.id, mark); !bytes.Equal(title, want) {
 		return fmt.Errorf("the copy is of %.100q, not of %q", title, want)
 	}
 	for {
@@ -42,64 +53,70 @@ func (s *Shard) fillSpare(mark Mark, frames *frameReader) error {
 		if err != nil || len(payload) == 0 {
 			return err
 		}
-		if err := s.importFrame(payload); err != nil {
+		if err := in.frame(payload); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Shard) importFrame(payload []byte) error {
-	// A bad copy is the sender's fault, and must not fail the store.
-	var bad error
-	err := s.write(func() error {
-		t := batchTables(s.store.db, s.slot.other())
-		defer t.close()
-		for len(payload) > 0 && bad == nil {
-			payload, bad = importRecord(t, payload)
-		}
-		return t.commit()
-	})
-	return errors.Join(err, bad)
+func (in *intake) frame(payload []byte) (err error) {
+	if err := in.store.enter(); err != nil {
+		return err
+	}
+	defer in.store.leave()
+	for len(payload) > 0 && err == nil {
+		payload, err = in.record(payload)
+	}
+	return errors.Join(err, in.tape.Err(), in.draft.err)
 }
 
-func importRecord(t tables, payload []byte) (rest []byte, err error) {
-	var f [4][]byte
+func (in *intake) record(payload []byte) (rest []byte, err error) {
+	var f [2][]byte
 	switch payload[0] {
+	case chunkRecord:
+		if rest, err = cutFields(payload[1:], f[:1]); err == nil && tape.Chunk(f[0]).Sound() {
+			in.tape.Copy(f[0])
+			return rest, nil
+		}
 	case rowRecord:
-		if rest, err = cutFields(payload[1:], f[:2]); err != nil {
-			return nil, err
-		}
-		return rest, t.Put(f[0], f[1])
-	case linkRecord:
-		if rest, err = cutFields(payload[1:], f[:]); err != nil {
-			return nil, err
-		}
-		if len(f[1]) == positionBytes && len(f[2]) == hashBytes {
-			return rest, t.Append(string(f[0]), shard.Link{Position: binary.BigEndian.Uint64(f[1]), Hash: chain.Hash(f[2]), Entry: f[3]})
+		if rest, err = cutFields(payload[1:], f[:]); err == nil && in.follows(f[0]) {
+			in.key = append(shardPrefix(in.key[:0], in.id), f[0]...)
+			in.draft.set(in.key, f[1])
+			return rest, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: a record is of no known kind", errDamagedCopy)
+	return nil, fmt.Errorf("%w: a record is unsound, out of order or of no known kind", errDamagedCopy)
 }
 
-// switchSlots makes the spare slot live and deletes the other, in one write.
-// Writes reach the disk in order, so if this one does, so has the whole copy.
-func (s *Shard) switchSlots(mark Mark) error {
-	spare := s.slot.other()
-	machine, err := openMachine(s.store.db, spare)
-	if err != nil {
-		return err
+func (in *intake) follows(key []byte) bool {
+	return len(key) > 0 && area(key[0]) < markArea && (in.key == nil || bytes.Compare(key, in.key[shardPrefixBytes:]) > 0)
+}
+
+// install puts the copy in the shard's place, with one change of the database.
+func (in *intake) install(saved checkpoint, t *tape.Tape) error {
+	in.draft.set(markArea.of(nil, in.id), saved.encode())
+	in.draft.endTable()
+	var old state
+	err := in.inTurn(func() (err error) {
+		in.change(func(next *state) {
+			old = *next
+			if err = in.draft.ingest(shardSpan(in.id)); err == nil {
+				err = in.start(next, saved, t)
+			}
+			if err != nil {
+				// Before any reader can pin the new rows together with the old tape.
+				err = in.fail(err)
+				return
+			}
+			in.forget(&old)
+		})
+		if err != nil {
+			return err
+		}
+		return old.tape.Delete()
+	})
+	if errors.Is(err, ErrClosed) {
+		return errors.Join(err, in.draft.abandon(), t.Delete())
 	}
-	t := batchTables(s.store.db, spare)
-	defer t.close()
-	if err := t.batch.DeleteRange(s.slot.start(), s.slot.end(), nil); err != nil {
-		return err
-	}
-	s.switching.Lock()
-	defer s.switching.Unlock()
-	if err := commitAt(t, mark); err != nil {
-		return err
-	}
-	s.slot, s.machine = spare, machine
-	s.publish(mark)
-	return nil
+	return err
 }

@@ -7,10 +7,13 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
-// format versions everything in the database, the state machine's rows included.
-const format = 1
+// format versions the database and the tapes, the state machine's rows included.
+const format = 2
 
 // The first byte of a key.
 const (
@@ -18,38 +21,31 @@ const (
 	shardSpace    = 1
 )
 
-// What follows a shard's id. Its state is in one of two slots, so that an import
-// can fill the other and then switch over in one write.
+// area follows a shard's id in a key.
+type area byte
+
 const (
-	markTag    = 0
-	firstSlot  = 1
-	secondSlot = 2
+	headArea    area = 'h' // subject → the last hash, and the open stretch
+	stretchArea area = 'i' // subject, 0, last position → a full stretch
+	rowArea     area = 'r' // the state machine's key → its value
+	markArea    area = 's' // → the checkpoint
 )
 
-// What follows a slot.
 const (
-	journalArea = 'j'
-	rowArea     = 'r'
+	shardPrefixBytes = 5
+	areaPrefixBytes  = shardPrefixBytes + 1
 )
 
-func shardKey(dst []byte, id uint32, tag byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(dst, shardSpace), id), tag)
+func shardPrefix(dst []byte, id uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(dst, shardSpace), id)
 }
 
-func markKey(id uint32) []byte { return shardKey(nil, id, markTag) }
+// of starts a key in one shard's area.
+func (a area) of(dst []byte, id uint32) []byte { return append(shardPrefix(dst, id), byte(a)) }
 
-// slot is the range of keys that holds one copy of one shard.
-type slot struct {
-	shard  uint32
-	number byte
+func shardSpan(id uint32) pebble.KeyRange {
+	return pebble.KeyRange{Start: shardPrefix(nil, id), End: (markArea + 1).of(nil, id)}
 }
-
-const areaPrefixBytes = 7
-
-func (s slot) start() []byte                  { return shardKey(nil, s.shard, s.number) }
-func (s slot) end() []byte                    { return shardKey(nil, s.shard, s.number+1) }
-func (s slot) area(dst []byte, a byte) []byte { return append(shardKey(dst, s.shard, s.number), a) }
-func (s slot) other() slot                    { return slot{s.shard, firstSlot + secondSlot - s.number} }
 
 // Mark is the last entry of a shard's log that its state includes.
 type Mark struct {
@@ -58,47 +54,115 @@ type Mark struct {
 	Members []byte
 }
 
-const markHeaderBytes = 17
-
-func encodeMark(live slot, mark Mark) []byte {
-	value := append(make([]byte, 0, markHeaderBytes+len(mark.Members)), live.number)
-	value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, mark.Index), mark.Term)
-	return append(value, mark.Members...)
+// checkpoint describes a shard as it is on disk.
+type checkpoint struct {
+	mark    Mark
+	edition uint64
+	tapeEnd int64
 }
 
-// readMark returns a shard's mark and the slot that it goes with. With
-// flushedOnly, it sees what would be left after a crash.
-func readMark(db *pebble.DB, id uint32, flushedOnly bool) (live slot, mark Mark, err error) {
-	live = slot{id, firstSlot}
-	bounds := &pebble.IterOptions{LowerBound: markKey(id), UpperBound: live.start(), OnlyReadGuaranteedDurable: flushedOnly}
-	sound := true
-	err = scan(db, bounds, func(_, value []byte) bool {
-		if sound = len(value) >= markHeaderBytes && (value[0] == firstSlot || value[0] == secondSlot); sound {
-			live.number, mark.Index, mark.Term = value[0], binary.BigEndian.Uint64(value[1:]), binary.BigEndian.Uint64(value[9:])
-			mark.Members = append([]byte(nil), value[markHeaderBytes:]...)
-		}
-		return false
-	})
-	if !sound {
-		err = fmt.Errorf("the mark of shard %d is damaged", id)
+const checkpointHeaderBytes = 32
+
+func (c checkpoint) encode() (value []byte) {
+	for _, n := range []uint64{c.mark.Index, c.mark.Term, c.edition, uint64(c.tapeEnd)} {
+		value = binary.BigEndian.AppendUint64(value, n)
 	}
-	return live, mark, err
+	return append(value, c.mark.Members...)
+}
+
+func decodeCheckpoint(value []byte) (checkpoint, error) {
+	if len(value) < checkpointHeaderBytes {
+		return checkpoint{}, fmt.Errorf("%w: a mark is cut short", shard.ErrDamaged)
+	}
+	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
+	mark := Mark{Index: number(0), Term: number(1), Members: append([]byte(nil), value[checkpointHeaderBytes:]...)}
+	return checkpoint{mark: mark, edition: number(2), tapeEnd: int64(number(3))}, nil
+}
+
+// readCheckpoints finds every shard of the database.
+func readCheckpoints(db *pebble.DB) (_ map[uint32]checkpoint, err error) {
+	iter, err := db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iter.Close()) }()
+	found := make(map[uint32]checkpoint)
+	for valid := iter.SeekGE([]byte{shardSpace}); valid; valid = iter.Next() {
+		if len(iter.Key()) < areaPrefixBytes {
+			return nil, fmt.Errorf("%w: key %q is cut short", shard.ErrDamaged, iter.Key())
+		}
+		id := binary.BigEndian.Uint32(iter.Key()[1:])
+		if key := markArea.of(nil, id); !iter.SeekGE(key) || !bytes.Equal(iter.Key(), key) {
+			return nil, fmt.Errorf("%w: shard %d has no mark", shard.ErrDamaged, id)
+		}
+		if found[id], err = decodeCheckpoint(iter.Value()); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+const (
+	tapesDir = "tapes"
+	// draftsDir holds tables until Pebble takes them in.
+	draftsDir = "drafts"
+)
+
+// recover finds the shards, and deletes whatever a crash left unfinished.
+func (s *Store) recover() (err error) {
+	if err := s.checkIdentity(); err != nil {
+		return err
+	}
+	if s.found, err = readCheckpoints(s.db); err != nil {
+		return err
+	}
+	if err := s.makeFolders(); err != nil {
+		return err
+	}
+	ends := make(map[tape.ID]int64)
+	for id, c := range s.found {
+		ends[tape.ID{Shard: id, Edition: c.edition}] = c.tapeEnd
+		s.serial.Store(max(s.serial.Load(), c.edition))
+	}
+	return s.tapes.Sweep(ends)
+}
+
+func (s *Store) makeFolders() error {
+	fs := s.config.FS
+	drafts := fs.PathJoin(s.config.Dir, draftsDir)
+	if err := errors.Join(fs.MkdirAll(s.tapes.Dir, 0o755), fs.MkdirAll(drafts, 0o755)); err != nil {
+		return err
+	}
+	names, err := fs.List(drafts)
+	for _, name := range names {
+		err = errors.Join(err, fs.Remove(fs.PathJoin(drafts, name)))
+	}
+	if err != nil {
+		return err
+	}
+	dir, err := fs.OpenDir(s.config.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // checkIdentity refuses a database that another version or site wrote, and labels a new one.
 func (s *Store) checkIdentity() error {
-	key := []byte{identitySpace}
-	var first, identity []byte
-	if err := scan(s.db, nil, func(key, value []byte) bool {
-		first, identity = bytes.Clone(key), bytes.Clone(value)
-		return false
-	}); err != nil {
+	iter, err := s.db.NewIter(nil)
+	if err != nil {
 		return err
 	}
-	switch {
+	var first, identity []byte
+	if iter.First() {
+		first, identity = bytes.Clone(iter.Key()), bytes.Clone(iter.Value())
+	}
+	if err := iter.Close(); err != nil {
+		return err
+	}
+	switch key := []byte{identitySpace}; {
 	case first == nil:
-		// Writes reach the disk in order, so nothing outlives a crash without this.
-		return s.db.Set(key, append(binary.BigEndian.AppendUint32(nil, format), s.config.Site...), pebble.NoSync)
+		return s.label(key)
 	case !bytes.Equal(first, key) || len(identity) < 4:
 		return errors.New("the database is not a Tessel store")
 	case binary.BigEndian.Uint32(identity) != format:
@@ -107,4 +171,13 @@ func (s *Store) checkIdentity() error {
 		return fmt.Errorf("the store belongs to site %q, not %q", identity[4:], s.config.Site)
 	}
 	return nil
+}
+
+func (s *Store) label(key []byte) error {
+	if err := s.makeFolders(); err != nil {
+		return err
+	}
+	d := s.newDraft()
+	d.set(key, append(binary.BigEndian.AppendUint32(nil, format), s.config.Site...))
+	return d.ingest(pebble.KeyRange{})
 }

@@ -7,43 +7,44 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// Pebble takes its memory as it needs it, and counts memtables against the cache.
 const (
-	blockCacheBytes = 256 << 20
-	memtableBytes   = 64 << 20
-	memtables       = 3
+	// blockCacheBytes is taken as it is needed.
+	blockCacheBytes = 80 << 20
+	// No write goes through a memtable, but Pebble keeps one.
+	memtableBytes = 64 << 10
+	// syncBytes is how much of a table is sent to the disk at a time.
+	syncBytes = 256 << 10
 )
 
 func (s *Store) options() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          s.config.FS,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		DisableWAL:                  true,
-		CacheSize:                   blockCacheBytes,
-		MemTableSize:                memtableBytes,
-		MemTableStopWritesThreshold: memtables,
-		// A stalled write stalls every shard, so reads pay for a backlog first.
-		L0CompactionThreshold:      4,
-		L0StopWritesThreshold:      64,
-		LBaseMaxBytes:              512 << 20,
+		FS:                 s.config.FS,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		CacheSize:          blockCacheBytes,
+		MemTableSize:       memtableBytes,
+		BytesPerSync:       syncBytes,
+		// A shard's checkpoints are merged once about half this many have gathered.
+		L0CompactionThreshold: 8,
+		// A stalled write stalls every shard, so reads pay for a backlog instead.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLog{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
-			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-				s.config.Log.Warn("store is stalling writes", "reason", info.Reason)
-			},
 		},
 	}
 	options.Experimental.FileCacheShards = 4
-	options.TargetFileSizes[0] = 16 << 20
+	options.TargetFileSizes[0] = 2 << 20
 	for i := range options.Levels {
-		options.Levels[i].BlockSize = 16 << 10
+		options.Levels[i].BlockSize = 4 << 10
 		options.Levels[i].IndexBlockSize = 64 << 10
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
 	return options
 }
 

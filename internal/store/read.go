@@ -1,41 +1,56 @@
 package store
 
 import (
-	"fmt"
+	"errors"
 
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/recent"
 )
 
-// view returns the shard as it stands. The caller must release it.
-func (s *Shard) view() (tables, error) {
+// pin returns the shard as it stands. The caller must unpin it.
+func (s *Shard) pin() (*state, *disk, error) {
 	s.switching.RLock()
 	defer s.switching.RUnlock()
 	if s.dropped {
-		return tables{}, ErrClosed
+		return nil, nil, ErrClosed
 	}
 	if err := s.store.enter(); err != nil {
-		return tables{}, err
+		return nil, nil, err
 	}
-	return snapshotTables(s.store.db, s.slot), nil
+	now := s.state.Load()
+	d := &disk{db: s.store.db, tape: now.tape}
+	if err := d.hold(); err != nil {
+		s.store.leave()
+		return nil, nil, err
+	}
+	now.eachTable((*recent.Table).Retain)
+	return now, d, nil
 }
 
-func (s *Shard) release(t tables) {
-	t.close()
-	s.store.leave()
+func (s *Shard) unpin(now *state, d *disk) error {
+	defer s.store.leave()
+	now.eachTable((*recent.Table).Release)
+	return d.release()
 }
 
-// read runs ask on a snapshot. If that shows damage, the store fails.
+func (s *state) eachTable(do func(*recent.Table)) {
+	do(s.active.Table)
+	if s.frozen.Table != nil {
+		do(s.frozen.Table)
+	}
+}
+
+// read runs ask on the shard as it stands. If that shows damage, the store fails.
 func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (none T, _ error) {
-	t, err := s.view()
+	now, d, err := s.pin()
 	if err != nil {
 		return none, err
 	}
-	defer s.release(t)
-	answer, err := ask(t)
-	if err != nil {
-		return none, s.store.fail(fmt.Errorf("shard %d: %w", s.id, err))
+	answer, err := ask(now.active.Over(now.frozen.Over(d)))
+	if err = errors.Join(err, s.unpin(now, d)); err != nil {
+		return none, s.fail(err)
 	}
 	return answer, nil
 }

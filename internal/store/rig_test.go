@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -28,9 +32,17 @@ type rig struct {
 	fatals chan error
 }
 
-func open(t testing.TB, fs vfs.FS) *rig {
+// With roomy bounds a test's shard writes only when it is told to, and with tight ones all the time.
+var (
+	roomy = bounds{recent: recentBytes, cache: cacheBytes, tapeFile: 1 << 20}
+	tight = bounds{recent: 300 << 10, cache: 1000, tapeFile: 10_000}
+)
+
+func open(t testing.TB, fs vfs.FS) *rig { return openRig(t, fs, roomy) }
+
+func openRig(t testing.TB, fs vfs.FS, b bounds) *rig {
 	r := &rig{TB: t, fatals: make(chan error, 10)}
-	store, err := Open(Config{FS: fs, Dir: dir, Site: "site", Fatal: func(err error) { r.fatals <- err }})
+	store, err := openWithin(Config{FS: fs, Dir: dir, Site: "site", Fatal: func(err error) { r.fatals <- err }}, b)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := store.Close(); !store.failed.Load() {
@@ -67,26 +79,74 @@ func (r *rig) export() (Mark, []byte) {
 	return mark, content
 }
 
+// content lists the rows and entries that a reader sees, wherever they are kept.
+func (r *rig) content() []string {
+	keys := r.rowKeys()
+	content, err := read(r.Shard, func(tables shard.Reader) (content []string, err error) {
+		for _, key := range keys {
+			value, found, failed := tables.Get([]byte(key))
+			if err = errors.Join(err, failed); found {
+				content = append(content, fmt.Sprintf("%q %x", key, value))
+			}
+			if subject, ok := strings.CutPrefix(key, "s"); ok {
+				err = errors.Join(err, tables.Links(subject, 0, func(link shard.Link) bool {
+					content = append(content, fmt.Sprintf("%d %x %x", link.Position, link.Hash, link.Entry))
+					return true
+				}))
+			}
+		}
+		return content, err
+	})
+	require.NoError(r, err)
+	return content
+}
+
+// rowKeys flushes, so that the database has them all.
+func (r *rig) rowKeys() (keys []string) {
+	require.NoError(r, r.Flush())
+	r.scanKeys(rowArea.of(nil, r.id), (rowArea+1).of(nil, r.id), func(key []byte) { keys = append(keys, string(key[areaPrefixBytes:])) })
+	return keys
+}
+
+func (r *rig) scanKeys(from, to []byte, visit func(key []byte)) {
+	d := &disk{db: r.store.db}
+	require.NoError(r, d.scan(from, to, func(key, _ []byte) bool {
+		visit(key)
+		return true
+	}))
+	require.NoError(r, d.close())
+}
+
 func (r *rig) requireSame(want *rig) {
 	r.Helper()
-	_, wanted := want.export()
-	_, got := r.export()
-	require.True(r, bytes.Equal(wanted, got), "the shards' content differs")
+	require.Equal(r, want.content(), r.content())
 	require.Equal(r, want.Mark(), r.Mark())
 	require.Equal(r, want.Clock(), r.Clock())
-	require.Equal(r, want.summary.Load().nextDue, r.summary.Load().nextDue)
+	require.Equal(r, want.state.Load().nextDue, r.state.Load().nextDue)
 	require.Len(r, r.Runs(), len(want.Runs()))
 }
 
 func (r *rig) position() uint64 { return r.Query(st.Load(job)).GetImage().GetPosition() }
 
-// keys counts the keys of every shard.
+// keys counts the keys on disk of every shard.
 func (r *rig) keys() (count int) {
-	require.NoError(r, scan(r.store.db, nil, func(key, _ []byte) bool {
-		count += int(key[0])
-		return true
-	}))
+	r.scanKeys([]byte{shardSpace}, []byte{shardSpace + 1}, func([]byte) { count++ })
 	return count
+}
+
+// files gives the size of each tape file and draft.
+func (r *rig) files() map[string]int64 {
+	fs, sizes := r.store.config.FS, make(map[string]int64)
+	for _, folder := range []string{tapesDir, draftsDir} {
+		names, err := fs.List(fs.PathJoin(dir, folder))
+		require.NoError(r, err)
+		for _, name := range names {
+			info, err := fs.Stat(fs.PathJoin(dir, folder, name))
+			require.NoError(r, err)
+			sizes[name] = info.Size()
+		}
+	}
+	return sizes
 }
 
 // writer makes one subject's steps.

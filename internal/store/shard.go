@@ -1,15 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
 // Applied is what some batches did.
@@ -21,159 +22,155 @@ type Shard struct {
 	store *Store
 	id    uint32
 
-	// writing guards the machine, and is held for each write.
+	// turn is held to change the shard on disk, and guards saved. The locks are
+	// taken in this order: turn, writing, switching.
+	turn  chan struct{}
+	saved checkpoint
+
+	// writing guards the machine and the active table, and is held to replace the state.
 	writing sync.Mutex
 	machine *shard.Machine
+	unsaved bool
 
-	// switching keeps the slot from changing while a reader takes its snapshot.
-	// The slot and dropped change only under both locks.
+	// switching keeps the tables and the tape from being replaced while a reader pins them.
 	switching sync.RWMutex
-	slot      slot
-	dropped   bool
+	state     atomic.Pointer[state]
+	// dropped is set under all three locks.
+	dropped bool
 
-	summary   atomic.Pointer[summary]
-	durable   atomic.Uint64
-	importing atomic.Bool
+	durable     atomic.Uint64
+	activeBytes atomic.Int64
+	claimed     atomic.Bool
+	importing   atomic.Bool
 }
 
-// summary is what can be asked of a shard without a lock or the disk.
-type summary struct {
+// state is a shard at one moment.
+type state struct {
 	mark    Mark
 	clock   uint64
 	runs    []*pb.Run
 	nextDue int64
 	anyDue  bool
+
+	// active lies over frozen, which lies over the disk. Frozen is there while its
+	// checkpoint is written, and it makes no difference whether the disk has it yet.
+	active, frozen recent.View
+	tape           *tape.Tape
 }
 
-func openShard(store *Store, id uint32) (*Shard, error) {
-	live, mark, err := readMark(store.db, id, false)
-	if err != nil {
-		return nil, err
+func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
+	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1)}
+	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.edition}), new(state)
+	if err := s.start(first, saved, t); err != nil {
+		return nil, errors.Join(err, t.Release())
 	}
-	s := &Shard{store: store, id: id, slot: live}
-	if s.machine, err = openMachine(store.db, live); err != nil {
-		return nil, err
-	}
-	s.publish(mark)
-	// A crash may have left half an import.
-	return s, clearSlot(store.db, live.other())
+	s.state.Store(first)
+	return s, nil
 }
 
-func openMachine(db *pebble.DB, s slot) (*shard.Machine, error) {
-	t := snapshotTables(db, s)
-	defer t.close()
-	return shard.Open(t)
-}
-
-func clearSlot(db *pebble.DB, s slot) error {
-	used := false
-	err := scan(db, &pebble.IterOptions{LowerBound: s.start(), UpperBound: s.end()}, func(_, _ []byte) bool {
-		used = true
-		return false
-	})
-	if err != nil || !used {
+// start makes the shard what the disk holds.
+func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
+	d := &disk{db: s.store.db, tape: t}
+	machine, err := shard.Open(d)
+	if err = errors.Join(err, d.close()); err != nil {
 		return err
 	}
-	return db.DeleteRange(s.start(), s.end(), pebble.NoSync)
+	s.machine, s.saved, s.unsaved = machine, saved, false
+	s.durable.Store(saved.mark.Index)
+	next.active, next.tape = recent.New(&s.store.pool).View(), t
+	s.summarize(next, saved.mark)
+	return nil
 }
 
-func (s *Shard) publish(mark Mark) {
-	mark.Members = slices.Clone(mark.Members)
-	next := &summary{mark: mark, clock: s.machine.Clock(), runs: s.machine.Runs()}
+func (s *Shard) summarize(next *state, mark Mark) {
+	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
+	next.clock, next.runs = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
-	s.summary.Store(next)
 }
 
-func (s *Shard) retire() {
+// change replaces the state between two calls of Apply, while no reader is pinning it.
+func (s *Shard) change(edit func(next *state)) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.switching.Lock()
 	defer s.switching.Unlock()
-	s.dropped, s.machine = true, nil
+	next := *s.state.Load()
+	edit(&next)
+	s.state.Store(&next)
 }
 
-// write runs change as the shard's only writer. If it fails, so does the store.
-func (s *Shard) write(change func() error) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if err := s.store.enter(); err != nil {
-		return err
-	}
-	defer s.store.leave()
+// forget gives up what was applied since the last checkpoint.
+func (s *Shard) forget(old *state) {
+	old.active.Table.Release()
+	s.store.memory.free(s.activeBytes.Swap(0))
+}
+
+// unlessGone runs work, under the turn or writing. If it fails, so does the store.
+func (s *Shard) unlessGone(work func() error) error {
 	if s.dropped {
 		return ErrClosed
 	}
-	if err := change(); err != nil {
-		return s.store.fail(fmt.Errorf("shard %d: %w", s.id, err))
+	if err := s.store.failure(); err != nil {
+		return err
+	}
+	if err := work(); err != nil {
+		return s.fail(err)
 	}
 	return nil
 }
 
+func (s *Shard) fail(err error) error { return s.store.fail(fmt.Errorf("shard %d: %w", s.id, err)) }
+
+// tables is the state machine's view of a shard while it applies.
+type tables struct {
+	recent.Reader
+	*recent.Table
+}
+
 // Apply applies batches, which take the shard's log up to through. It keeps
-// nothing that points into them.
+// nothing that points into them. It waits only if the disk has fallen far behind.
 func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err error) {
-	err = s.write(func() error {
-		t := batchTables(s.store.db, s.slot)
-		defer t.close()
-		result, err := s.machine.Apply(t, batches, rowCacheBytes/int(max(1, s.store.count.Load())))
-		if err != nil {
+	s.store.memory.awaitRoom(s.store.ended)
+	if err := s.store.enter(); err != nil {
+		return Applied{}, err
+	}
+	defer s.store.leave()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	err = s.unlessGone(func() error {
+		next := *s.state.Load()
+		d, active := &disk{db: s.store.db, tape: next.tape}, next.active.Table
+		cacheBytes := s.store.bounds.cache / max(1, s.store.count.Load())
+		result, err := s.machine.Apply(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(cacheBytes))
+		if err = errors.Join(err, d.close()); err != nil {
 			return err
 		}
-		if err := commitAt(t, through); err != nil {
-			return err
+		next.active = active.View()
+		s.summarize(&next, through)
+		s.state.Store(&next)
+		size := int64(active.Bytes())
+		// A table that shrinks is counted at its largest.
+		if more := size - s.activeBytes.Load(); more > 0 {
+			s.activeBytes.Store(size)
+			s.store.memory.take(more, size)
 		}
-		s.publish(through)
-		applied = result
+		applied, s.unsaved = result, true
 		return nil
 	})
 	return applied, err
 }
 
-// commitAt commits a batch together with the mark that makes its slot the live one.
-func commitAt(t tables, mark Mark) error {
-	if err := t.batch.Set(markKey(t.slot.shard), encodeMark(t.slot, mark), nil); err != nil {
-		return err
-	}
-	return t.commit()
-}
-
 // Mark says how much of its log the shard has applied. A read that starts later sees all of that.
-func (s *Shard) Mark() Mark { return s.summary.Load().mark }
+func (s *Shard) Mark() Mark { return s.state.Load().mark }
 
 // Clock is the shard's clock, in milliseconds.
-func (s *Shard) Clock() uint64 { return s.summary.Load().clock }
+func (s *Shard) Clock() uint64 { return s.state.Load().clock }
 
 // Runs lists the runs that have not ended, by id. The list must not be changed.
-func (s *Shard) Runs() []*pb.Run { return s.summary.Load().runs }
+func (s *Shard) Runs() []*pb.Run { return s.state.Load().runs }
 
 // NextDue returns the time of the first timer or deadline that has not fired.
 func (s *Shard) NextDue() (unixMS int64, ok bool) {
-	now := s.summary.Load()
+	now := s.state.Load()
 	return now.nextDue, now.anyDue
-}
-
-// Durable is the index of the mark that a crash would leave. The log may be
-// trimmed up to there. It is read from Pebble's flushed files alone.
-func (s *Shard) Durable() uint64 {
-	if known := s.durable.Load(); known == s.Mark().Index || s.store.enter() != nil {
-		return known
-	}
-	defer s.store.leave()
-	_, mark, err := readMark(s.store.db, s.id, true)
-	if err != nil {
-		_ = s.store.fail(err)
-	}
-	if !s.store.failed.Load() {
-		s.durable.Store(mark.Index)
-	}
-	return s.durable.Load()
-}
-
-// Flush makes all that was applied durable, in every shard of the store.
-func (s *Shard) Flush() error {
-	if err := s.store.enter(); err != nil {
-		return err
-	}
-	defer s.store.leave()
-	return s.store.flush()
 }

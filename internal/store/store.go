@@ -1,6 +1,8 @@
-// Package store keeps the state of all of a server's shards in one Pebble
-// database. Pebble's own log is off: the Raft log already holds every change, so
-// after a crash a shard is as it was at some earlier Mark, and is replayed from there.
+// Package store keeps the state of all of a server's shards. Apply writes only to
+// memory. Now and then a shard writes a checkpoint: its new entries go to the end of
+// its tape, and its rows and the entries' index into a Pebble database that all
+// shards share. The Raft log is the only log: after a crash a shard is as it was at
+// its last checkpoint, and is replayed from that Mark.
 package store
 
 import (
@@ -8,19 +10,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
 // ErrClosed is the error of a store that was closed, or of a shard that was dropped.
 var ErrClosed = errors.New("store: closed")
 
-// rowCacheBytes bounds the decoded heads and lanes of all shards together.
-const rowCacheBytes = 160 << 20
+const (
+	recentBytes = 112 << 20
+	cacheBytes  = 80 << 20
+)
 
 // stuckWait is how long Close waits for a write that a failed disk may hold for ever.
 const stuckWait = 5 * time.Second
@@ -39,7 +50,16 @@ type Config struct {
 // Store holds all of a server's shards. It is safe for concurrent use.
 type Store struct {
 	config Config
-	db     *pebble.DB
+	bounds bounds
+
+	db           *pebble.DB
+	tableOptions sstable.WriterOptions
+	tapes        tape.Folder
+	// serial numbers drafts and the editions of tapes.
+	serial atomic.Uint64
+
+	pool   recent.Pool
+	memory memory
 
 	// ended is cancelled, with the reason, once the store fails or closes.
 	ended  context.Context
@@ -47,9 +67,14 @@ type Store struct {
 	failed atomic.Bool
 
 	// gate orders the start of a call against Close, which waits for users.
-	gate   sync.RWMutex
-	closed bool
-	users  sync.WaitGroup
+	gate    sync.RWMutex
+	closing atomic.Bool
+	users   sync.WaitGroup
+
+	// opening is held to open or drop a shard, and guards found, which has the
+	// checkpoints of shards that are not yet open.
+	opening chan struct{}
+	found   map[uint32]checkpoint
 
 	mu     sync.Mutex
 	shards map[uint32]*Shard
@@ -58,83 +83,129 @@ type Store struct {
 
 // Open opens the store in a folder, or makes one there.
 func Open(config Config) (*Store, error) {
+	return openWithin(config, bounds{recent: recentBytes, cache: cacheBytes, tapeFile: tape.FileBytes})
+}
+
+func openWithin(config Config, b bounds) (*Store, error) {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{config: config, shards: make(map[uint32]*Shard)}
+	s := &Store{
+		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
+		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile},
+		memory: memory{bound: b.recent, crowded: make(chan struct{}, 1)},
+	}
 	s.ended, s.end = context.WithCancelCause(context.Background())
+	options := s.options()
 	var err error
-	if s.db, err = pebble.Open(config.Dir, s.options()); err != nil {
+	if s.db, err = pebble.Open(config.Dir, options); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", config.Dir, err)
 	}
-	if err := s.checkIdentity(); err != nil {
+	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
+	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", config.Dir, err), s.db.Close())
+	}
+	for range checkpointers {
+		s.users.Go(s.checkpointWhenCrowded)
 	}
 	return s, nil
 }
 
 // Shard returns a shard, which is empty if the store has none of that id.
 // Until Drop, each call returns the same one.
-func (s *Store) Shard(id uint32) (*Shard, error) {
-	if err := s.enter(); err != nil {
-		return nil, err
-	}
-	defer s.leave()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if opened := s.shards[id]; opened != nil {
-		return opened, nil
-	}
-	opened, err := openShard(s, id)
-	if err != nil {
-		return nil, fmt.Errorf("store: open shard %d: %w", id, err)
-	}
-	s.shards[id] = opened
-	s.count.Add(1)
-	return opened, nil
+func (s *Store) Shard(id uint32) (opened *Shard, err error) {
+	err = s.withShard(id, func(found *Shard) error {
+		opened = found
+		return nil
+	})
+	return opened, err
 }
 
-// Drop deletes a shard for good. Its *Shard fails from then on.
-func (s *Store) Drop(id uint32) error {
+// withShard opens a shard if need be, and runs use while no other is opened or dropped.
+func (s *Store) withShard(id uint32, use func(*Shard) error) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
-	if err := s.erase(id); err != nil {
-		return s.fail(err)
+	s.opening <- struct{}{}
+	defer func() { <-s.opening }()
+	if opened := s.shards[id]; opened != nil {
+		return use(opened)
 	}
-	return s.flush()
+	saved, found := s.found[id]
+	if !found {
+		saved.edition = s.serial.Add(1)
+	}
+	opened, err := openShard(s, id, saved)
+	if err != nil {
+		return fmt.Errorf("store: open shard %d: %w", id, err)
+	}
+	delete(s.found, id)
+	s.list(func() { s.shards[id] = opened })
+	return use(opened)
 }
 
-func (s *Store) erase(id uint32) error {
+func (s *Store) list(change func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if opened := s.shards[id]; opened != nil {
-		opened.retire()
-		delete(s.shards, id)
-		s.count.Add(-1)
-	}
-	return s.db.DeleteRange(markKey(id), slot{id, secondSlot}.end(), pebble.NoSync)
+	change()
+	s.count.Store(int64(len(s.shards)))
 }
 
-// Close ends all exports, waits for the calls under way, and flushes.
+// Drop deletes a shard for good. Its *Shard fails from then on.
+func (s *Store) Drop(id uint32) error {
+	return s.withShard(id, func(doomed *Shard) error {
+		return doomed.inTurn(func() error {
+			doomed.change(func(last *state) {
+				doomed.dropped, doomed.machine = true, nil
+				doomed.forget(last)
+			})
+			s.list(func() { delete(s.shards, id) })
+			if err := errors.Join(s.db.Excise(context.Background(), shardSpan(id)), s.failure()); err != nil {
+				return err
+			}
+			return doomed.state.Load().tape.Delete()
+		})
+	})
+}
+
+// Close flushes, ends all exports, and waits for the calls under way.
 func (s *Store) Close() error {
 	s.gate.Lock()
-	again := s.closed
-	s.closed = true
+	again := s.closing.Swap(true)
 	s.gate.Unlock()
 	if again {
 		return nil
 	}
 	var err error
 	if !s.failed.Load() {
-		err = s.flush()
+		err = s.flushAll()
 	}
 	s.end(ErrClosed)
 	if !s.awaitUsers() {
 		return fmt.Errorf("store: left open, since a write is stuck: %w", context.Cause(s.ended))
 	}
+	for _, opened := range s.shards {
+		err = errors.Join(err, opened.state.Load().tape.Release())
+	}
 	return errors.Join(err, s.db.Close())
+}
+
+func (s *Store) flushAll() error {
+	s.mu.Lock()
+	shards := slices.Collect(maps.Values(s.shards))
+	s.mu.Unlock()
+	var flushes errgroup.Group
+	flushes.SetLimit(checkpointers)
+	for _, opened := range shards {
+		flushes.Go(func() error {
+			if err := opened.awaitTurn(opened.flush); !errors.Is(err, ErrClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	return flushes.Wait()
 }
 
 func (s *Store) awaitUsers() bool {
@@ -159,12 +230,11 @@ func (s *Store) awaitUsers() bool {
 func (s *Store) enter() error {
 	s.gate.RLock()
 	defer s.gate.RUnlock()
-	if s.closed {
+	if s.closing.Load() {
 		return ErrClosed
 	}
-	if s.failed.Load() {
-		<-s.ended.Done()
-		return context.Cause(s.ended)
+	if err := s.failure(); err != nil {
+		return err
 	}
 	s.users.Add(1)
 	return nil
@@ -185,15 +255,11 @@ func (s *Store) fail(cause error) error {
 	return err
 }
 
-// flush makes all earlier writes durable. Pebble would retry a failed flush for ever.
-func (s *Store) flush() error {
-	flushed, err := s.db.AsyncFlush()
-	if err != nil {
-		return s.fail(err)
+// failure is why the store has failed, or nil.
+func (s *Store) failure() error {
+	if !s.failed.Load() {
+		return nil
 	}
-	select {
-	case <-flushed:
-	case <-s.ended.Done():
-	}
+	<-s.ended.Done()
 	return context.Cause(s.ended)
 }

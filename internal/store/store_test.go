@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -51,17 +53,40 @@ func TestReplayAfterACrashGivesTheSameState(t *testing.T) {
 	}
 }
 
-func TestDurableNeverRunsAheadOfTheDisk(t *testing.T) {
+func TestACrashBeforeAnyWriteLeavesAWholeCheckpoint(t *testing.T) {
+	type remains struct {
+		disk    *vfs.MemFS
+		durable uint64
+	}
+	var crashes []remains
+	var running atomic.Pointer[rig]
+	var mu sync.Mutex
 	fs := vfs.NewCrashableMem()
-	r, w := open(t, fs), newWriter(job)
-	for range 15 {
-		r.record(w, 10, 10_000)
-		_, err := r.store.db.AsyncFlush()
-		require.NoError(t, err)
-		durable := r.Durable()
-		survivor := open(t, crash(fs, 0))
-		require.GreaterOrEqual(t, survivor.Mark().Index, durable)
+	r := openRig(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if r := running.Load(); r != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			durable := r.Durable()
+			crashes = append(crashes, remains{crash(fs, len(crashes)%3*50), durable})
+		}
+		return nil
+	})), tight)
+	running.Store(r)
+	w := newWriter(job)
+	for range 5 {
+		r.record(w, 3, 2500)
+		require.NoError(t, r.Flush())
+	}
+	mu.Lock()
+	running.Store(nil)
+	mu.Unlock()
+	require.Greater(t, len(crashes), 50)
+	for _, c := range crashes {
+		survivor := openRig(t, c.disk, tight)
+		require.GreaterOrEqual(t, survivor.Mark().Index, c.durable)
 		require.Equal(t, survivor.Mark().Index, survivor.position(), "the mark and the state are apart")
+		survivor.replay(r.log)
+		survivor.requireSame(r)
 	}
 }
 
@@ -92,7 +117,7 @@ func TestCloseFlushesAndLeavesNothingRunning(t *testing.T) {
 
 func TestReadersSeeWholeBatches(t *testing.T) {
 	const stepsPerBatch = 5
-	r, w := open(t, vfs.NewMem()), newWriter(job)
+	r, w := openRig(t, vfs.NewMem(), tight), newWriter(job)
 	var readers sync.WaitGroup
 	var stop atomic.Bool
 	for range 3 {
@@ -111,7 +136,7 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 	for range 500 {
 		var steps []*pb.Command
 		for range stepsPerBatch {
-			steps = append(steps, w.step(nil, nil))
+			steps = append(steps, w.step(make([]byte, 1000), nil))
 		}
 		r.Do(st.Batch(0, 0, steps...), false)
 	}
@@ -123,12 +148,15 @@ func TestDropDeletesOneShard(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	r := open(t, fs)
 	r.record(newWriter(job), 2, 1)
-	alone := r.keys()
+	require.NoError(t, r.Flush())
+	alone, files := r.keys(), r.files()
 	for _, id := range []uint32{shardID - 1, shardID + 1} {
 		neighbour, err := r.store.Shard(id)
 		require.NoError(t, err)
 		(&rig{TB: t, Shard: neighbour}).replay(r.log)
+		require.NoError(t, neighbour.Flush())
 		require.NoError(t, r.store.Drop(id))
+		require.Equal(t, files, r.files())
 		_, err = neighbour.Apply(nil, markAt(3))
 		require.ErrorIs(t, err, ErrClosed)
 		require.NotNil(t, neighbour.Query(st.Load(job)).GetRefusal())
@@ -139,18 +167,20 @@ func TestDropDeletesOneShard(t *testing.T) {
 	survivor := open(t, crash(fs, 0))
 	survivor.requireSame(r)
 	require.Equal(t, alone, survivor.keys())
+	require.Equal(t, files, survivor.files())
 }
 
 func TestAStoreThatIsNotOursIsRefused(t *testing.T) {
 	for want, spoil := range map[string]func(*pebble.DB) error{
-		"has format 2":       func(db *pebble.DB) error { return db.Set([]byte{0}, []byte("\x00\x00\x00\x02site"), pebble.NoSync) },
-		`belongs to site "x`: func(db *pebble.DB) error { return db.Set([]byte{0}, []byte("\x00\x00\x00\x01x"), pebble.NoSync) },
+		"has format 9":       func(db *pebble.DB) error { return db.Set([]byte{0}, []byte("\x00\x00\x00\x09site"), pebble.NoSync) },
+		`belongs to site "x`: func(db *pebble.DB) error { return db.Set([]byte{0}, []byte("\x00\x00\x00\x02x"), pebble.NoSync) },
 		"not a Tessel store": func(db *pebble.DB) error { return db.Delete([]byte{0}, pebble.NoSync) },
 	} {
 		fs := vfs.NewMem()
 		r := open(t, fs)
 		r.record(newWriter(job), 1, 1)
 		require.NoError(t, spoil(r.store.db))
+		require.NoError(t, r.store.db.Flush())
 		require.NoError(t, r.store.Close())
 		_, err := Open(Config{FS: fs, Dir: dir, Site: "site"})
 		require.ErrorContains(t, err, want)
@@ -158,7 +188,7 @@ func TestAStoreThatIsNotOursIsRefused(t *testing.T) {
 }
 
 func TestAFailedFlushIsFatal(t *testing.T) {
-	for _, file := range []string{".sst", "MANIFEST"} {
+	for _, file := range []string{".tape", ".sst", "MANIFEST"} {
 		t.Run(file, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var broken atomic.Bool
@@ -185,29 +215,62 @@ func TestAFailedFlushIsFatal(t *testing.T) {
 	}
 }
 
-func TestDamageIsNeverServed(t *testing.T) {
+// damaged returns a closed store with many rows and entries, after spoiling its files of one kind.
+func damaged(t *testing.T, folder, suffix string, spoil func(fs vfs.FS, path string)) vfs.FS {
 	fs := vfs.NewMem()
-	r, w, noise := open(t, fs), newWriter(job), make([]byte, 5000)
-	random := rand.NewChaCha8([32]byte{})
-	for range 40 {
-		_, _ = random.Read(noise)
-		r.Do(st.Batch(0, 0, w.step(noise, nil)), false)
+	r := open(t, fs)
+	for i := range 2000 {
+		r.record(newWriter(fmt.Sprint("site/job/", i)), 1, 100)
 	}
 	require.NoError(t, r.store.Close())
-	names, err := fs.List(dir)
+	names, err := fs.List(fs.PathJoin(dir, folder))
 	require.NoError(t, err)
 	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			file, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			_, err = file.WriteAt([]byte("damage"), 100_000)
-			require.NoError(t, err)
-			require.NoError(t, file.Close())
+		if strings.HasSuffix(name, suffix) {
+			spoil(fs, fs.PathJoin(dir, folder, name))
 		}
 	}
-	r = open(t, fs)
-	require.NotNil(t, r.Query(st.Load(job)).GetRefusal())
-	require.ErrorContains(t, <-r.fatals, "checksum")
-	_, _, err = r.Export()
-	require.Error(t, err)
+	return fs
+}
+
+func TestDamageIsNeverServed(t *testing.T) {
+	scribble := func(fs vfs.FS, path string) {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		if info, _ := file.Stat(); info.Size() > 40_000 {
+			_, err = file.WriteAt([]byte("damage"), 40_000)
+		}
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	for folder, suffix := range map[string]string{".": ".sst", tapesDir: ".tape"} {
+		r := open(t, damaged(t, folder, suffix, scribble))
+		for i := 0; i < 2000 && len(r.fatals) == 0; i++ {
+			if answer := r.Query(st.Load(fmt.Sprint("site/job/", i))); answer.GetRefusal() == nil {
+				require.Equal(t, strings.Repeat("x", 100), string(answer.GetImage().Tail[0].Entry.Events[0].Data))
+			}
+		}
+		require.Len(t, r.fatals, 1)
+		require.ErrorContains(t, <-r.fatals, "checksum")
+		require.NotNil(t, r.Query(st.Load(job)).GetRefusal())
+
+		r = open(t, damaged(t, folder, suffix, scribble))
+		_, stream, err := r.Export()
+		require.NoError(t, err)
+		_, err = io.ReadAll(stream)
+		require.ErrorContains(t, err, "checksum")
+		require.ErrorContains(t, <-r.fatals, "checksum")
+	}
+}
+
+func TestAStoreWithoutItsWholeTapeIsRefused(t *testing.T) {
+	for _, spoil := range []func(vfs.FS, string){
+		func(fs vfs.FS, path string) { require.NoError(t, fs.Remove(path)) },
+		func(fs vfs.FS, path string) {
+			empty, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, errors.Join(err, empty.Close()))
+		},
+	} {
+		_, err := Open(Config{FS: damaged(t, tapesDir, ".tape", spoil), Dir: dir, Site: "site"})
+		require.ErrorIs(t, err, shard.ErrDamaged)
+	}
 }

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"strings"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// tip is what a cache keeps of a head.
+type tip struct {
+	position uint64
+	hash     chain.Hash
+	row      shortRow
+}
+
+// shortRow is an encoded SubjectRow, as it was last saved. Only that of a subject
+// with a long pin, or that was just taken over, does not fit.
+type shortRow struct {
+	size  uint8
+	bytes [63]byte
+}
+
+func (r *shortRow) set(row []byte) {
+	r.size = uint8(min(len(row), len(r.bytes)+1))
+	copy(r.bytes[:], row)
+}
+
+func (r *shortRow) fits() bool { return int(r.size) <= len(r.bytes) }
+
+// heads gives a machine's commands their heads. A nil one caches nothing.
+type heads struct {
+	cached *cache[tip]
+	// A command has one copy of each head. Most need only the first, whose memory is reused.
+	first    head
+	firstRow pb.SubjectRow
+	others   map[string]*head
+}
+
+// take returns the present command's copy of a head, which is empty if it is fresh.
+func (hs *heads) take(subject string) (h *head, fresh bool) {
+	switch {
+	case hs == nil:
+		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
+	case hs.first.SubjectRow == nil:
+		hs.firstRow.Reset()
+		h = &hs.first
+		*h = head{SubjectRow: &hs.firstRow, subject: strings.Clone(subject)}
+	case hs.first.subject == subject:
+		return &hs.first, false
+	case hs.others[subject] != nil:
+		return hs.others[subject], false
+	default:
+		if hs.others == nil {
+			hs.others = make(map[string]*head)
+		}
+		h = &head{SubjectRow: new(pb.SubjectRow), subject: strings.Clone(subject)}
+		hs.others[h.subject] = h
+	}
+	h.print = fingerprint.OfString(subject)
+	return h, true
+}
+
+func (hs *heads) endCommand() { hs.first.SubjectRow, hs.others = nil, nil }
+
+// recall fills in a fresh head, if it is cached.
+func (hs *heads) recall(h *head) (found bool) {
+	if hs == nil {
+		return false
+	}
+	if h.tip, found = hs.cached.get(h.print); found {
+		h.decode(h.row.bytes[:h.row.size])
+	}
+	return found
+}
+
+// keep follows each change of a head's tip.
+func (hs *heads) keep(h *head) {
+	switch {
+	case hs == nil:
+	case h.row.fits():
+		hs.cached.set(h.print, h.tip)
+	default:
+		delete(hs.cached.rows, h.print)
+	}
+}

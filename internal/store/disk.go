@@ -1,0 +1,173 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/tape"
+)
+
+// disk reads a shard as of one checkpoint, for one goroutine. The checkpoint is
+// whichever is the newest when it is pinned or first read.
+type disk struct {
+	db   *pebble.DB
+	tape *tape.Tape
+	// points serves lookups. Each scan has a clone, since its visitor may read too.
+	points *pebble.Iterator
+	key    []byte
+	passed int
+
+	// A query often comes back to the last head and the last chunk that it read.
+	subject string
+	head    *head
+	place   tape.Place
+	chunk   tape.Chunk
+}
+
+func (d *disk) pin() (err error) {
+	if d.points == nil {
+		d.points, err = d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	}
+	return err
+}
+
+func (d *disk) close() error {
+	if d.points == nil {
+		return nil
+	}
+	return d.points.Close()
+}
+
+// hold pins the database and keeps the tape, until release.
+func (d *disk) hold() error {
+	err := d.pin()
+	if err == nil {
+		d.tape.Retain()
+	}
+	return err
+}
+
+func (d *disk) release() error { return errors.Join(d.close(), d.tape.Release()) }
+
+// find returns a value that is good until the next lookup.
+func (d *disk) find(key []byte) (value []byte, found bool, err error) {
+	if err := d.pin(); err != nil {
+		return nil, false, err
+	}
+	if !d.points.SeekPrefixGE(key) {
+		return nil, false, d.points.Error()
+	}
+	value, err = d.points.ValueAndErr()
+	return value, true, err
+}
+
+func (d *disk) scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if err := d.pin(); err != nil {
+		return err
+	}
+	iter, err := d.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
+	if err != nil {
+		return err
+	}
+	counted := 0
+	for valid := iter.First(); ; valid = iter.Next() {
+		steps := iter.Stats().ForwardStepCount
+		passed := steps[pebble.InternalIterCall] - steps[pebble.InterfaceCall]
+		d.passed, counted = d.passed+passed-counted, passed
+		if !valid {
+			break
+		}
+		var value []byte
+		if value, err = iter.ValueAndErr(); err != nil || !visit(iter.Key(), value) {
+			break
+		}
+	}
+	return errors.Join(err, iter.Close())
+}
+
+func (d *disk) Passed() int { return d.passed }
+
+func (d *disk) rowKey(dst, key []byte) []byte { return append(rowArea.of(dst, d.tape.Shard), key...) }
+
+func (d *disk) Get(key []byte) ([]byte, bool, error) {
+	d.key = d.rowKey(d.key[:0], key)
+	value, found, err := d.find(d.key)
+	return bytes.Clone(value), found, err
+}
+
+func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return d.scan(d.rowKey(nil, from), d.rowKey(nil, to), func(key, value []byte) bool { return visit(key[areaPrefixBytes:], value) })
+}
+
+func (d *disk) readHead(subject string) (*head, error) {
+	if d.head != nil && d.subject == subject {
+		return d.head, nil
+	}
+	d.key = append(headArea.of(d.key[:0], d.tape.Shard), subject...)
+	value, _, err := d.find(d.key)
+	if err != nil {
+		return nil, err
+	}
+	h := new(head)
+	if err := h.decode(value); err != nil {
+		return nil, err
+	}
+	d.subject, d.head = subject, h
+	return h, nil
+}
+
+func (d *disk) Head(subject string) (uint64, chain.Hash, error) {
+	h, err := d.readHead(subject)
+	if err != nil {
+		return 0, chain.Hash{}, err
+	}
+	return h.last, h.hash, nil
+}
+
+func (d *disk) Links(subject string, after uint64, visit func(shard.Link) bool) error {
+	h, err := d.readHead(subject)
+	if err != nil {
+		return err
+	}
+	more := true
+	if id := d.tape.Shard; after < h.after {
+		var full stretch
+		failed := d.scan(stretchKey(id, subject, after+1), stretchKey(id, subject, math.MaxUint64), func(_, value []byte) bool {
+			if err = full.decode(value); err == nil {
+				more, err = d.stretchLinks(subject, &full, after, visit)
+			}
+			return more && err == nil
+		})
+		if err = errors.Join(err, failed); err != nil || !more {
+			return err
+		}
+	}
+	_, err = d.stretchLinks(subject, &h.stretch, after, visit)
+	return err
+}
+
+func (d *disk) stretchLinks(subject string, s *stretch, after uint64, visit func(shard.Link) bool) (more bool, err error) {
+	last := s.after
+	for _, c := range s.chunks[:s.count] {
+		first := last + 1
+		if last += c.entries; last <= after {
+			continue
+		}
+		if d.chunk == nil || d.place != c.Place {
+			d.place = c.Place
+			if d.chunk, err = d.tape.Read(c.Place, d.chunk); err != nil {
+				return false, err
+			}
+		}
+		more, err = d.chunk.Links(subject, first, func(link shard.Link) bool { return link.Position <= after || visit(link) })
+		if err != nil || !more {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// bounds are the sizes that decide when a store writes. Tests make them small.
+type bounds struct {
+	// recent is how much all shards together hold in memory before the largest
+	// writes a checkpoint. As each then starts from nothing, a round of checkpoints
+	// covers twice as much. Apply waits at one and a half times as much.
+	recent int64
+	// cache is for the heads and lanes of all shards together.
+	cache    int64
+	tapeFile int64
+}
+
+// checkpointers is how many checkpoints may be written at a time, if one is not enough.
+const checkpointers = 3
+
+// memory keeps what shards hold between checkpoints within its bound.
+type memory struct {
+	bound int64
+	held  atomic.Int64
+	// crowded wakes a checkpointer.
+	crowded chan struct{}
+
+	mu sync.Mutex
+	// freed is closed when memory is next freed. It is nil unless someone waits.
+	freed chan struct{}
+}
+
+// shardBound keeps one busy shard's checkpoints small.
+func (m *memory) shardBound() int64 { return m.bound / 4 }
+
+// take counts more memory for a shard, whose active table then has that size.
+func (m *memory) take(more, size int64) {
+	if m.held.Add(more) > m.bound || size > m.shardBound() {
+		select {
+		case m.crowded <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (m *memory) free(size int64) {
+	m.held.Add(-size)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.freed != nil {
+		close(m.freed)
+		m.freed = nil
+	}
+}
+
+// awaitRoom holds up a writer while the disk is too far behind.
+func (m *memory) awaitRoom(ctx context.Context) {
+	full := func() bool { return m.held.Load() > m.bound+m.bound/2 && ctx.Err() == nil }
+	for full() {
+		m.mu.Lock()
+		if m.freed == nil {
+			m.freed = make(chan struct{})
+		}
+		freed := m.freed
+		m.mu.Unlock()
+		if full() {
+			select {
+			case <-freed:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// checkpointWhenCrowded runs until the store ends.
+func (s *Store) checkpointWhenCrowded() {
+	for {
+		select {
+		case <-s.ended.Done():
+			return
+		case <-s.memory.crowded:
+		}
+		for largest := s.claimLargest(); largest != nil; largest = s.claimLargest() {
+			// A failure has ended the store, unless the shard was dropped.
+			_ = largest.Flush()
+			largest.claimed.Store(false)
+		}
+	}
+}
+
+// claimLargest picks the shard that should write a checkpoint now, if one should.
+func (s *Store) claimLargest() (largest *Shard) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	most, bound := int64(0), s.memory.bound
+	for _, candidate := range s.shards {
+		size := candidate.activeBytes.Load()
+		if candidate.claimed.Load() {
+			// Another starts only if those under way fall behind.
+			bound += s.memory.bound / (4 * checkpointers)
+		} else if size > most {
+			largest, most = candidate, size
+		}
+	}
+	if largest == nil || s.closing.Load() || s.failed.Load() || s.memory.held.Load() <= bound && most <= s.memory.shardBound() {
+		return nil
+	}
+	largest.claimed.Store(true)
+	return largest
+}

@@ -1,0 +1,127 @@
+package tape
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	// headerBytes holds the checksum of the rest of a chunk, and the chunk's size.
+	headerBytes = 8
+	// A chunk ends with the entry that takes it past chunkBytes. It is read whole.
+	chunkBytes = 32 << 10
+	// MaxChunkBytes bounds a chunk.
+	MaxChunkBytes = 2*chunkBytes + limits.EntryBytes
+
+	hashBytes = len(chain.Hash{})
+)
+
+// Chunk is a header, a subject after its length, the position of the first entry,
+// and for each entry its hash, length and bytes. Lengths and the position are varints.
+type Chunk []byte
+
+// appendChunk encodes as many links as fit in one chunk, and says how many.
+func appendChunk(dst, subject []byte, links []shard.Link) (_ []byte, count int) {
+	start := len(dst)
+	dst = append(dst, make([]byte, headerBytes)...)
+	dst = appendName(dst, subject, links[0].Position)
+	for ; count < len(links) && len(dst)-start < chunkBytes; count++ {
+		link := &links[count]
+		dst = append(binary.AppendUvarint(append(dst, link.Hash[:]...), uint64(len(link.Entry))), link.Entry...)
+	}
+	binary.BigEndian.PutUint32(dst[start+4:], uint32(len(dst)-start))
+	binary.BigEndian.PutUint32(dst[start:], chain.Checksum(dst[start+4:]))
+	return dst, count
+}
+
+func appendName[S string | []byte](dst []byte, subject S, first uint64) []byte {
+	return binary.AppendUvarint(append(binary.AppendUvarint(dst, uint64(len(subject))), subject...), first)
+}
+
+func (c Chunk) size() int { return int(binary.BigEndian.Uint32(c[4:])) }
+
+// Sound reports whether a chunk is whole and matches its checksum.
+func (c Chunk) Sound() bool {
+	return len(c) >= headerBytes && c.size() == len(c) && binary.BigEndian.Uint32(c) == chain.Checksum(c[4:])
+}
+
+// Links visits the entries of a sound chunk, which must be a subject's from
+// position first on, and reports whether visit wants more.
+func (c Chunk) Links(subject string, first uint64, visit func(shard.Link) bool) (bool, error) {
+	name := appendName(make([]byte, 0, 128), subject, first)
+	rest := c[headerBytes:]
+	if len(rest) < len(name) || string(rest[:len(name)]) != string(name) {
+		return false, fmt.Errorf("%w: another chunk is where entry %d of %q should be", shard.ErrDamaged, first, subject)
+	}
+	for rest = rest[len(name):]; len(rest) > 0; first++ {
+		size, n := binary.Uvarint(rest[min(hashBytes, len(rest)):])
+		if n <= 0 || size > uint64(len(rest)-hashBytes-n) {
+			return false, fmt.Errorf("%w: entry %d of %q is cut short", shard.ErrDamaged, first, subject)
+		}
+		if !visit(shard.Link{Position: first, Hash: chain.Hash(rest), Entry: rest[hashBytes+n:][:size]}) {
+			return false, nil
+		}
+		rest = rest[hashBytes+n+int(size):]
+	}
+	return true, nil
+}
+
+// Place says where a chunk is on its tape.
+type Place struct {
+	At   int64
+	Size int
+}
+
+// Read returns the sound chunk at a place, using buffer's memory if it can.
+func (t *Tape) Read(place Place, buffer Chunk) (Chunk, error) {
+	if place.Size > MaxChunkBytes {
+		return nil, t.damaged(place.At)
+	}
+	c := slices.Grow(buffer[:0], place.Size)[:place.Size]
+	if _, err := t.ReadAt(c, place.At); err != nil {
+		return nil, err
+	}
+	if !c.Sound() {
+		return nil, t.damaged(place.At)
+	}
+	return c, nil
+}
+
+func (t *Tape) damaged(at int64) error {
+	size := t.folder.FileBytes
+	return fmt.Errorf("%w: the checksum at byte %d of %s is wrong", shard.ErrDamaged, at%size, t.folder.path(t.ID, at/size))
+}
+
+// Walk visits each chunk up to the tape's end, checked, until visit returns false.
+func (t *Tape) Walk(end int64, visit func(Chunk) bool) error {
+	from := bufio.NewReaderSize(io.NewSectionReader(t, 0, end), int(min(end, pieceBytes)))
+	var c Chunk
+	for at := int64(0); at < end; at += int64(len(c)) {
+		header, err := from.Peek(headerBytes)
+		if err != nil {
+			return err
+		}
+		size := Chunk(header).size()
+		if size > MaxChunkBytes || int64(size) > end-at {
+			return t.damaged(at)
+		}
+		c = slices.Grow(c[:0], size)[:size]
+		if _, err := io.ReadFull(from, c); err != nil {
+			return err
+		}
+		if !c.Sound() {
+			return t.damaged(at)
+		}
+		if !visit(c) {
+			break
+		}
+	}
+	return nil
+}
