@@ -159,8 +159,12 @@ type writer struct {
 func newWriter(subject string) *writer { return &writer{subject: subject, hash: chain.Origin(subject)} }
 
 func (w *writer) step(data []byte, request *tesselv1.Handled) *pb.Command {
+	return w.write(&tesselv1.Entry{Request: request, Events: []*tesselv1.Event{{Type: "moved", Data: data}}})
+}
+
+func (w *writer) write(entry *tesselv1.Entry) *pb.Command {
 	w.position++
-	entry := &tesselv1.Entry{Position: w.position, Epoch: 1, Run: 1, Request: request, Events: []*tesselv1.Event{{Type: "moved", Data: data}}}
+	entry.Position, entry.Epoch, entry.Run = w.position, 1, 1
 	if w.position == 1 {
 		entry.Begin = &tesselv1.Begin{Host: &tesselv1.Host{Name: "s1"}}
 	}

@@ -1,0 +1,79 @@
+package recent_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/store/recent"
+)
+
+// nothing is an empty disk.
+type nothing struct{ recent.Reader }
+
+func (nothing) Get([]byte) ([]byte, bool, error)                 { return nil, false, nil }
+func (nothing) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return nil }
+func (nothing) Passed() int                                      { return 0 }
+
+// moment is a reader and what it must see, however much is written later.
+type moment struct {
+	recent.Reader
+	rows map[string]string
+}
+
+const keys = 400
+
+func key(n int) string { return fmt.Sprintf("q%03d", n) }
+
+func (m moment) check(t *testing.T, random *rand.Rand) {
+	from, to, limit := key(random.IntN(keys)), key(random.IntN(2*keys)), 1+random.IntN(keys/4)
+	var want, got []string
+	for _, k := range slices.Sorted(maps.Keys(m.rows)) {
+		if from <= k && k < to && len(want) < limit {
+			want = append(want, k+m.rows[k])
+		}
+	}
+	require.NoError(t, m.Scan([]byte(from), []byte(to), func(k, value []byte) bool {
+		got = append(got, string(k)+string(value))
+		return len(got) < limit
+	}))
+	require.Equal(t, want, got)
+	value, found, err := m.Get([]byte(from))
+	require.NoError(t, err)
+	require.Equal(t, m.rows[from], string(value))
+	require.Equal(t, m.rows[from] != "", found)
+}
+
+func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
+	for seed := range uint64(10) {
+		random, rows := rand.New(rand.NewPCG(seed, 0)), map[string]string{}
+		var below recent.Reader = nothing{}
+		var moments []moment
+		for range 3 {
+			table := recent.New(new(recent.Pool))
+			for round := range 30 {
+				// Long runs, so that there are gaps to note and to fill again.
+				first, put := random.IntN(keys), random.IntN(2) == 0
+				for n := first; n < first+1<<random.IntN(8); n++ {
+					if put {
+						rows[key(n)] = fmt.Sprint("=", round)
+						table.Put([]byte(key(n)), []byte(rows[key(n)]))
+					} else {
+						delete(rows, key(n))
+						table.Delete([]byte(key(n)))
+					}
+				}
+				moment{table.Live().Over(below), rows}.check(t, random)
+				moments = append(moments, moment{table.View().Over(below), maps.Clone(rows)})
+				for range 5 {
+					moments[max(0, len(moments)-1-random.IntN(10))].check(t, random)
+				}
+			}
+			below = table.View().Over(below)
+		}
+	}
+}
