@@ -31,19 +31,12 @@ func main() {
 
 // serveIfAsked never returns in a child that was started as a server.
 func serveIfAsked(args []string) {
-	switch {
-	case len(args) < 2:
-	case args[0] == "serve":
+	if len(args) > 0 && args[0] == "serve" {
 		os.Exit(cli.Main(args))
-	case args[0] == "etcd":
-		peer.ServeEtcd(args[1:])
-		os.Exit(0)
-	case args[0] == "nats":
-		if err := peer.ServeNATS(args[1]); err != nil {
-			fmt.Fprintln(os.Stderr, err)
-			os.Exit(exitFailed)
-		}
-		os.Exit(0)
+	}
+	if err := peer.ServeIfAsked(args); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(exitFailed)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdmain"
 	"go.uber.org/zap"
 
 	"github.com/tessel-freight/tessel/internal/bench"
@@ -22,9 +21,6 @@ const (
 	etcdBatch = 500
 	etcdPage  = 5000
 )
-
-// ServeEtcd runs an etcd server with its usual flags. The executable must call it for the command "etcd".
-func ServeEtcd(args []string) { etcdmain.Main(append([]string{"etcd"}, args...)) }
 
 // etcd keeps one key for each event. A transaction saves a batch if its positions are free.
 type etcd struct {

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
@@ -29,22 +28,6 @@ jetstream { store_dir: %q, sync_interval: always, max_file_store: 1TB, max_buffe
 cluster { name: bench, listen: %q, routes: ["nats://%s"] }
 `
 )
-
-// ServeNATS runs a NATS server from a config file. The executable must call it for the command "nats".
-func ServeNATS(config string) error {
-	options, err := server.ProcessConfigFile(config)
-	if err != nil {
-		return err
-	}
-	s, err := server.NewServer(options)
-	if err != nil {
-		return err
-	}
-	s.ConfigureLogger()
-	s.Start()
-	s.WaitForShutdown()
-	return nil
-}
 
 // jetStream has a NATS subject for each subject. A publish must name the stream
 // sequence of the one before, so they cannot overlap; instead one message holds

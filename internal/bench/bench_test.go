@@ -198,3 +198,16 @@ func BenchmarkGeneratorAtAMillionASecond(b *testing.B) {
 		b.ReportMetric(float64(figures.Lag.Microseconds()), "lag-µs")
 	}
 }
+
+func TestARateAboveThePeakEndsTheRun(t *testing.T) {
+	m := &memory{journals: map[int][][]byte{}}
+	m.delay = func() time.Duration {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return time.Duration(m.appends/small.Subjects) * time.Hour // It stalls once the subjects exist.
+	}
+	endless := small
+	endless.Duration = time.Hour
+	_, err := (&Load{Shape: endless, Store: m, MaxBacklog: 100}).Run(t.Context())
+	require.ErrorIs(t, err, ErrOverloaded)
+}

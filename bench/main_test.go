@@ -1,0 +1,91 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/bench"
+)
+
+func TestMain(m *testing.M) {
+	serveIfAsked(os.Args[1:])
+	m.Run()
+}
+
+func planOf(t *testing.T, args string) plan {
+	p, err := parsePlan(strings.Fields(args))
+	require.NoError(t, err)
+	return p
+}
+
+// runsOf makes up one system's peak and waits.
+func runsOf(system string, rate int64, wait time.Duration) results {
+	figures := bench.Figures{Shape: bench.Shape{Duration: time.Second}, Saved: rate, Stored: rate, WorstP99: wait, Cost: &bench.Cost{}}
+	return results{{System: system, Test: peakTest, Figures: figures}, {System: system, Test: waitsTest, Figures: figures, Overloaded: wait == 0}}
+}
+
+func TestVerdict(t *testing.T) {
+	const milli = time.Millisecond
+	others := slices.Concat(runsOf("postgres", 100_000, 20*milli), runsOf("nats", 70_000, 10*milli), runsOf("etcd", 30_000, 0))
+	enough := runsOf(tessel, 300_000, 5*milli)
+	for _, c := range []struct {
+		flags string
+		all   results
+		want  string
+	}{
+		{"", slices.Concat(others, enough), "peak_ratio=3.00 (to postgres, needs 3) wait_ratio=2.00 (to nats, needs 2): targets met"},
+		{"", slices.Concat(others, runsOf(tessel, 299_999, milli)), "peak_ratio=2.99"},
+		{"", slices.Concat(others, runsOf(tessel, 900_000, 6*milli)), "targets missed"},
+		{"", slices.Concat(others, runsOf(tessel, 900_000, 0)), "wait_ratio=0.00"},
+		{"", slices.Concat(others, enough, results{{System: "nats", Test: killTest, Failure: "lost"}}), "1 of the runs failed"},
+		{"", slices.Concat(others[2:], enough), "postgres was not fully measured"},
+		{"--peak 179s", slices.Concat(others, enough), "held for under"},
+		{"--server-cores 8", slices.Concat(others, enough), "not shown"},
+	} {
+		line, met := c.all.verdict(planOf(t, c.flags).Terms)
+		require.Contains(t, line, c.want)
+		require.Equal(t, strings.HasSuffix(c.want, "targets met"), met, line)
+	}
+}
+
+func TestTableGivesMediansAndRanges(t *testing.T) {
+	all := slices.Concat(runsOf("etcd", 90_000, 0), runsOf("etcd", 20_000, time.Second), runsOf("etcd", 30_000, 0))
+	table := all.table(planOf(t, "").Terms)
+	require.Contains(t, table, "30 (20-90)")
+	require.Contains(t, table, "over (1000-over)")
+}
+
+func TestBadFlagsAreRefused(t *testing.T) {
+	for _, args := range []string{"--systems redis", "--tests cut", "--repeats 0", "--peak 0s", "--rate 0", "--server-cores -1", "etcd"} {
+		_, err := parsePlan(strings.Fields(args))
+		require.Error(t, err, args)
+	}
+}
+
+func TestRunsAddUpAndLeaveNothingBehind(t *testing.T) {
+	file, scratch := filepath.Join(t.TempDir(), "results"), t.TempDir()
+	t.Setenv("TMPDIR", scratch)
+	small := "--quick --server-cores 0 --subjects 100 --concurrency 64 --warmup 0s --peak 1s --rate 200 --waits 1s --tests peak,waits --results " + file
+	_, err := planOf(t, small+" --systems tessel").run(t.Context(), io.Discard)
+	require.NoError(t, err)
+	all, err := planOf(t, small+" --systems etcd").run(t.Context(), io.Discard)
+	require.NoError(t, err)
+	require.Len(t, all, 4)
+	for _, r := range all {
+		require.Empty(t, r.Failure)
+		require.Greater(t, r.Stored, int64(100))
+	}
+	left, err := os.ReadDir(scratch)
+	require.NoError(t, err)
+	require.Empty(t, left)
+
+	_, err = planOf(t, small+" --systems etcd --subjects 200").run(t.Context(), io.Discard)
+	require.ErrorContains(t, err, "other settings")
+}
