@@ -25,6 +25,14 @@ var (
 	smallFiles = []string{path.Join(dataDir, "site-map"), path.Join(dataDir, "control-state")}
 )
 
+// unshared is a disk that only one process ever uses. It needs no real locks,
+// and a MemFS deadlocks if it is copied while one is being taken.
+type unshared struct{ vfs.FS }
+
+func (d unshared) Lock(name string) (io.Closer, error) {
+	return d.Create(name, vfs.WriteCategoryUnspecified)
+}
+
 // copyOf keeps what was flushed, and about this much of the other blocks and names.
 func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
 	if disk == nil {

@@ -171,7 +171,7 @@ func (m *machine) boot(disk scenario.Disk) {
 	}
 	l := &life{memory: m.restore(disk), clock: fault.NewClock(fault.NewFakeClock())}
 	l.ctx, l.end = context.WithCancel(context.Background())
-	l.disk, l.freezer = fault.NewSlowDisk(l.memory), &freezer{clock: l.clock}
+	l.disk, l.freezer = fault.NewSlowDisk(unshared{l.memory}), &freezer{clock: l.clock}
 	l.clock.Jump(m.conditions.Skew)
 	l.freezer.set(m.paused)
 	cfg := m.cfg
