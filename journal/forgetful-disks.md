@@ -41,6 +41,9 @@ The search left these out. An old disk has an old idea of whom to ask, so the ru
 - Asks and answers carry the newest committed membership known. A replica that learns a newer one asks again, with a new nonce.
 - Answers also name the voters of uncommitted membership entries, since a promotion can be committed before anyone has applied it.
 - A removed voter is not asked, yet it may hold a vote that was forgotten. So whoever knows of a removal refuses to elect that node.
+- Such a voter gives its term, but sets no floor until its promotion is known to be committed. The seeded simulation found a learner
+  that alone held its own promotion after the leader lost its disk, and the voters waited for ever for a log that only it had.
+  So an answer gives the membership as of the commit index, not as applied.
 - A replica that cannot be a voter needs only a healthy quorum. Otherwise a newcomer would wait for the dead server that it replaces.
 - `Remove` leaves at least three voters, and nothing is proposed while a change is in flight. With two, the removed replica and one
   forgetful disk would have been a quorum.

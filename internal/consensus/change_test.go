@@ -101,6 +101,47 @@ func TestRestartWaitsForAVoterWhosePromotionNobodyHasApplied(t *testing.T) {
 	})
 }
 
+func TestALearnerThatAloneHoldsItsPromotionSetsNoFloor(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.start(d)
+		cl.change((*Group).AddLearner, d)
+		cl.converge()
+		time.Sleep(tickInterval)
+		cl.only(func(to NodeID, m message) bool { return to == d || len(m.raft.GetEntries()) == 0 })
+		ctx, cancel := context.WithTimeout(context.Background(), tickInterval)
+		defer cancel()
+		require.ErrorIs(t, cl.node(a).group(0).Promote(ctx, d), context.DeadlineExceeded)
+		cl.crash(b, c)
+		cl.start(b, c) // They hear of the promotion from a, and so ask d too.
+		time.Sleep(tickInterval)
+		cl.restartFrom(a, emptyImage())
+		cl.only(nil)
+		cl.converge()
+	})
+}
+
+// Whoever asks takes its floor from voters only, so one that has acknowledged writes must say that it is one.
+func TestAnAnswerShowsAPromotionThatIsCommittedButNotApplied(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.start(d)
+		cl.change((*Group).AddLearner, d)
+		cl.converge()
+		time.Sleep(tickInterval)
+		defer cl.node(d).stall("apply")()
+		cl.change((*Group).Promote, d)
+		cl.write(0, 1, 0)
+		views := make(chan members, 1)
+		cl.only(func(_ NodeID, m message) bool {
+			if m.from == d && m.kind == kindAnswer && len(views) == 0 {
+				views <- m.report.view
+			}
+			return true
+		})
+		cl.node(d).engine.post(func() { cl.node(d).group(0).sendReport(b, kindAnswer, 0) })
+		require.True(t, (<-views).isVoter(d))
+	})
+}
+
 func TestWrongFoundersOnAnEmptyDiskAreCorrectedByTheLog(t *testing.T) {
 	simulate(t, options{}, func(cl *cluster) {
 		cl.start(d)

@@ -148,12 +148,17 @@ func (g *Group) alignLog() error {
 	}
 	l.commit = min(max(l.commit, g.applied.index), l.lastIndex())
 	g.flushed, g.view = l.end(), g.members
-	for _, m := range l.changes {
-		if m.index <= l.commit && m.index > g.view.index {
+	g.viewCommitted()
+	return nil
+}
+
+// viewCommitted brings the view up to the log's commit index, however far behind the machine is.
+func (g *Group) viewCommitted() {
+	for _, m := range g.log.changes {
+		if m.index <= g.log.commit && m.index > g.view.index {
 			g.view = m
 		}
 	}
-	return nil
 }
 
 func (g *Group) startRaft() {

@@ -82,6 +82,7 @@ func (g *Group) save(m *pb.Message) {
 		}
 	}
 	must(store.append(l, m.GetEntries()))
+	g.viewCommitted()
 	l.shrinkCache(maxCachedBytes / uint64(len(g.engine.groups)))
 	if len(m.GetResponses()) > 0 {
 		g.afterFlush(m.GetResponses())

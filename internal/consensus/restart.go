@@ -172,8 +172,12 @@ func (g *Group) joinIfAnswered() {
 	term := max(g.log.term, g.log.end().term)
 	for _, id := range except(g.possibleVoters(), g.self) {
 		if answer := r.answers[id]; answer != nil {
-			r.vouchers = append(r.vouchers, id)
 			term = max(term, answer.term)
+			// A learner cannot lead, so a floor that only it reaches would never be met.
+			// Had its acknowledgement ever been needed, its answer would show it as a voter.
+			if g.view.isVoter(id) {
+				r.vouchers = append(r.vouchers, id)
+			}
 		}
 	}
 	// A vote for itself keeps it from voting for anyone else in that term.

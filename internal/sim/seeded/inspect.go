@@ -55,7 +55,8 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 		case err != nil:
 			return err
 		case found.InboxCount > 0 || found.OwesCount > 0:
-			return fmt.Errorf("%s, held by %q, still has %v in its inbox and owes %v", found.Subject, found.Holder.GetName(), found.Inbox, found.Owes)
+			return fmt.Errorf("%s, held by %q and pinned to %q, still has %v in its inbox and owes %v",
+				found.Subject, found.Holder.GetName(), found.PinnedTo, found.Inbox, found.Owes)
 		default:
 			e.subjects = append(e.subjects, found)
 		}
