@@ -34,7 +34,7 @@ func (d *Dispatcher) place(id string) (host string, _ *tesselv1.Refusal) {
 			return pin, nil
 		}
 		// The receiving end of a move is gone, so any host may have the subject.
-		unpin := &pb.Takeover{Subject: id, Epoch: authority.Epoch, Reason: pin + " cannot take it"}
+		unpin := &pb.Takeover{Subject: id, Epoch: authority.Epoch, IfAwaiting: pin, Reason: pin + " cannot take it"}
 		d.Leader.Submit(shard, pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}}), func(*pb.Result) {})
 		return "", refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}

@@ -752,9 +752,12 @@ type Takeover struct {
 	// The epoch to end. If a later one has begun, nothing happens.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The host to pin the subject to. Empty unpins it.
-	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Stopped       bool   `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	To      string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Reason  string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Stopped bool   `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// If set, nothing happens unless the subject is vacant and pinned to this host.
+	// That makes it safe to repeat, so it acts again if that pin comes back.
+	IfAwaiting    string `protobuf:"bytes,6,opt,name=if_awaiting,json=ifAwaiting,proto3" json:"if_awaiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +825,13 @@ func (x *Takeover) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *Takeover) GetIfAwaiting() string {
+	if x != nil {
+		return x.IfAwaiting
+	}
+	return ""
 }
 
 // Parcels is the front of one of a subject's outgoing queues. It has one queue
@@ -1319,13 +1329,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05Fence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"|\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\"\x9d\x01\n" +
 	"\bTakeover\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
-	"\astopped\x18\x05 \x01(\bR\astopped\"\x84\x01\n" +
+	"\astopped\x18\x05 \x01(\bR\astopped\x12\x1f\n" +
+	"\vif_awaiting\x18\x06 \x01(\tR\n" +
+	"ifAwaiting\"\x84\x01\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +

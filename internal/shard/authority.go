@@ -161,6 +161,11 @@ func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
 		return nil
 	case t.Epoch > h.Epoch:
 		return wrongState("%s is under epoch %d, not %d", t.Subject, h.Epoch, t.Epoch)
+	case t.IfAwaiting != "":
+		if now := m.authority(h.SubjectRow); now.Holder != nil || now.PinnedTo != t.IfAwaiting {
+			return nil
+		}
+		m.oust(h, t)
 	case slices.Contains(earlier, digest):
 	case len(earlier) >= maxTakeovers:
 		return refusal.New(refusal.Overloaded, "epoch %d of %s was taken over %d times", h.Epoch, t.Subject, len(earlier))

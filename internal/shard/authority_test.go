@@ -140,6 +140,20 @@ func TestALateTakeoverDoesNothing(t *testing.T) {
 	r.refused(refusal.Overloaded, takeover(2, "s1"))
 }
 
+func TestAPinToAnAbsentHostIsClearedEachTime(t *testing.T) {
+	r := newRig(t)
+	unpin := st.Takeover(&pb.Takeover{Subject: job, Epoch: 1, IfAwaiting: "gone"})
+	r.ok(r.begin(job, runA))
+	r.idle(unpin)
+	for _, reason := range []string{"first", "second"} {
+		r.ok(st.Takeover(&pb.Takeover{Subject: job, Epoch: 1, To: "gone", Reason: reason}))
+		r.ok(unpin)
+		require.Empty(t, r.image(job).Authority.PinnedTo)
+	}
+	r.ok(takeover(1, "s2"))
+	r.idle(unpin)
+}
+
 func TestASuccessorWaitsOnlyWhileAnActionMayStart(t *testing.T) {
 	released := changes{plain("c"), st.Release("c")}
 	for name, c := range map[string]struct {
