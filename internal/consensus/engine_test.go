@@ -79,6 +79,11 @@ func TestFailoverFollowsDetectionAtOnceWithoutSplitVotes(t *testing.T) {
 	}{
 		"killed":  {func(cl *cluster) { cl.crash(a) }, 0},
 		"cut off": {func(cl *cluster) { cl.isolate(a) }, detectionTime},
+		"noticed unevenly": {func(cl *cluster) {
+			cl.cut(a, b)
+			time.Sleep(170 * time.Millisecond)
+			cl.isolate(a)
+		}, detectionTime},
 		"with one follower behind": {func(cl *cluster) {
 			cl.cut(a, b)
 			for id := GroupID(0); id < 24; id += 3 {

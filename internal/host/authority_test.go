@@ -196,6 +196,7 @@ func TestAReleaseGivenUpBeforeItsRunEndsIsStillCarriedOut(t *testing.T) {
 		s.crane.ends(kind.Done)
 		b.commands.open()
 		pass(time.Second)
+		require.EqualValues(t, 2, s.crane.tries.Load())
 		require.Empty(t, requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1).Doubt)
 		require.Equal(t, []string{"FULFILLED"}, s.notes(box))
 	})

@@ -187,6 +187,9 @@ func TestAShardThatRefusesEverythingIsNotHammered(t *testing.T) {
 				handled := s.journal(box)[0].Request
 				require.Equal(t, "q", handled.Id.Name)
 				require.Equal(t, verdict == pb.Verdict_REFUSED, handled.Refusal != nil, "only the shard's refusal is final")
+				require.Len(t, s.journal(box), 1)
+				require.Equal(t, handled.Refusal == nil, len(s.notes(box)) == 1, "it ran or was refused, not both")
+				require.Zero(t, s.describe(box).InboxCount)
 			})
 		})
 	}
@@ -212,8 +215,10 @@ func TestAFullOutboxHoldsUpOnlyStepsThatSend(t *testing.T) {
 		s.post(queued("q", sender, time.Hour))
 		pass(10 * time.Second)
 		require.EqualValues(t, 1, s.describe(box).InboxCount)
+		requireCode(t, refusal.Overloaded, a.send(script{}.to(box))) // It may not pass the queued request.
 		a.refuse.Store(nil)
 		pass(3 * time.Second)
+		require.Zero(t, s.describe(box).InboxCount)
 		require.Equal(t, []string{"hi from " + box}, s.notes(other))
 	})
 }

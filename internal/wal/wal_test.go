@@ -154,8 +154,8 @@ func checkCut(t *rapid.T, c cut, written []record, ends []Position) {
 	if len(o.records) > 0 {
 		start = min(start, o.records[0].ref.At)
 	}
-	outside := func(r record) bool { return r.ref.At < max(start, written[0].ref.At) || r.ref.At >= o.End() }
-	requireSame(t, slices.DeleteFunc(slices.Clone(written), outside), slices.DeleteFunc(o.records, outside))
+	outside := func(r record) bool { return r.ref.At < start || r.ref.At >= o.End() }
+	requireSame(t, slices.DeleteFunc(slices.Clone(written), outside), o.records)
 }
 
 func TestDamageBeforeTheLastBatchIsNeverTakenForATornTail(t *testing.T) {

@@ -176,7 +176,7 @@ func (m *model) change(s *modelSubject, change *Change, writer uint64, taken *te
 		require.True(m.t, c.state == open && (c.run == writer || c.givenUp), "%+v was handed back", c)
 		c.run, c.givenUp = 0, false
 	case change.GetDoubt() != "":
-		require.True(m.t, c.run != 0 && (heard || c.state == inDoubt || m.ended[c.run] || taken.GetRunEnded() != nil), "%+v was doubted", c)
+		require.True(m.t, c.run != 0 && (heard || c.state == inDoubt || m.ended[c.run] || taken.GetRunEnded().GetRun() == c.run), "%+v was doubted", c)
 		c.state = inDoubt
 	case change.GetSettle() != nil:
 		m.settle(c, change.GetSettle(), heard, taken)
