@@ -50,6 +50,9 @@ func (s *subject) checkAction(a *record.Action) {
 	}
 	if problem != "" {
 		s.broke(AtMostOnce, problem, c.actionFact(a), m.fact())
+	} else if later := s.glances[s.glancesUntil(a.At):]; len(later) > 0 && later[0].Head < m.released {
+		s.broke(AtMostOnce, "an action ran before its release was saved", c.actionFact(a),
+			c.seen(later[0].Began, "a plain read begins, which says that the journal ends at position %d", later[0].Head), m.fact())
 	}
 }
 

@@ -66,6 +66,7 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"begun twice":             func(r *run) { r.begin(box).Epoch = 1 },
 		"no epoch":                func(r *run) { r.journals[box].entries[0].Epoch = 0 },
 		"after it had handed":     func(r *run) { r.append(box, &v1.Entry{HandOver: &v1.HandOver{}}); r.save(box, sec, ms) },
+		"after it was taken over": func(r *run) { r.add(&record.Ousted{Subject: box, At: at(ms), Epoch: 1}); r.save(box, sec, ms) },
 		"merged into the journal": func(r *run) { q := r.provisionalOnly(); r.begin(tractor); r.write(q) },
 	},
 	check.Provisional: {
@@ -104,18 +105,25 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 			r.settle(q, fulfilled, v1.Basis_REPORT)
 			r.list(q, cancelled)
 		},
-		"is not waiting":  func(r *run) { q := r.released(); r.doubt(q); r.release(q); r.list(q, inDoubt) },
-		"listed as open":  func(r *run) { q := r.released(); r.doubt(q); r.list(q, open) },
-		"is handed back":  func(r *run) { q := r.commit(); r.handBack(q); r.list(q, open) },
-		"is put in doubt": func(r *run) { q := r.commit(); r.doubt(q); r.list(q, open) },
+		"never settled it": func(r *run) { q := r.released(); r.act(q); r.list(q, fulfilled) },
+		"is not waiting":   func(r *run) { q := r.released(); r.doubt(q); r.release(q); r.list(q, inDoubt) },
+		"listed as open":   func(r *run) { q := r.released(); r.doubt(q); r.list(q, open) },
+		"is handed back":   func(r *run) { q := r.commit(); r.handBack(q); r.list(q, open) },
+		"is put in doubt":  func(r *run) { q := r.commit(); r.doubt(q); r.list(q, open) },
 	},
 	check.AtMostOnce: {
 		"twice under one key":        func(r *run) { q := r.released(); r.act(q); r.doubt(q); r.act(q); r.list(q, inDoubt) },
 		"without a saved commitment": func(r *run) { r.act(r.draft(box, sec, 1)) },
 		"without a saved release":    func(r *run) { q := r.commit(); r.act(q); r.list(q, open) },
 		"after it was handed back":   func(r *run) { q := r.released(); r.act(q); r.handBack(q); r.list(q, open) },
-		"another epoch":              func(r *run) { q := r.released(); r.begin(box); r.act(q); r.list(q, inDoubt) },
-		"another key":                func(r *run) { q := r.released(); r.act(q).Key += "x"; r.list(q, open) },
+		"before its release": func(r *run) {
+			q := r.released()
+			r.act(q)
+			r.glance(3*sec, 2)
+			r.list(q, open)
+		},
+		"another epoch": func(r *run) { q := r.released(); r.begin(box); r.act(q); r.list(q, inDoubt) },
+		"another key":   func(r *run) { q := r.released(); r.act(q).Key += "x"; r.list(q, open) },
 	},
 	check.Readers: {
 		"saw a gap":          func(r *run) { r.saveThree(); r.read(5*sec, 1, 2); r.read(6*sec, 4) },

@@ -130,6 +130,7 @@ func (c *checker) eachSubject(do func(*subject)) {
 func (c *checker) concludeAll() {
 	c.eachSubject(func(s *subject) {
 		if s.journal.complete {
+			s.sortGlances()
 			s.concludeSteps()
 			s.concludeHistory()
 			s.concludeCommitments()

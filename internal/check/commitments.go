@@ -121,7 +121,7 @@ func (s *subject) concludeCommitments() {
 }
 
 // checkListed compares the list with the journal. The list was read later, so
-// it may be ahead where the journal had not settled, and then it counts.
+// it may have a commitment that was opened since, and then it counts.
 func (s *subject) checkListed(listed *tesselv1.Commitment) {
 	head, m := s.journal.position, s.journal.commitments[listed.Id]
 	fact := func() Fact { return found("the list of commitments has %s as %v", listed.Id, listed.State) }
@@ -136,10 +136,10 @@ func (s *subject) checkListed(listed *tesselv1.Commitment) {
 		return
 	}
 	m.listed = true
-	if release := listed.Release; release.GetPosition() > head && !isFinal(m.state) {
+	if release := listed.Release; release != nil && m.opened > head {
 		m.released, m.releaseEpoch, m.changed = release.Position, release.Epoch, release.Position
 	}
-	if problem := m.disagreement(listed); problem != "" {
+	if problem := m.disagreement(listed, head); problem != "" {
 		s.broke(Commitments, problem, m.fact(), fact())
 	} else if !isFinal(m.state) {
 		m.state, m.basis = listed.State, listed.Settlement.GetBasis()
@@ -153,7 +153,7 @@ func (s *subject) openedOnBoard(listed *tesselv1.Commitment) bool {
 	return st != nil && st.is(onboard|rejected) && st.is(commits)
 }
 
-func (m *commitment) disagreement(listed *tesselv1.Commitment) string {
+func (m *commitment) disagreement(listed *tesselv1.Commitment, head uint64) string {
 	switch state := listed.State; {
 	case state != tesselv1.CommitmentState_OPEN && state != tesselv1.CommitmentState_IN_DOUBT && !isFinal(state):
 		return "a commitment is in none of the four states"
@@ -161,6 +161,8 @@ func (m *commitment) disagreement(listed *tesselv1.Commitment) string {
 		return "a commitment is in two states at once"
 	case isFinal(m.state) && state != m.state:
 		return "a commitment is listed in another state than its journal settled it in"
+	case !isFinal(m.state) && isFinal(state) && m.opened <= head:
+		return "a commitment is listed as settled, but its journal never settled it"
 	case m.state == tesselv1.CommitmentState_IN_DOUBT && state == tesselv1.CommitmentState_OPEN:
 		return "a commitment that its journal has in doubt is listed as open"
 	case state == tesselv1.CommitmentState_IN_DOUBT && m.released == 0:

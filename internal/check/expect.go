@@ -253,13 +253,7 @@ func (in *scope) drain() (w worst) {
 			if named := in.Members.Servers; len(named) > 0 && !slices.ContainsFunc(named, func(n uint32) bool { return in.plan.ServerName(n) == server }) {
 				continue
 			}
-			empty := never
-			for _, at := range in.drained[server] {
-				if at.Add(in.Skew) >= f.At {
-					empty = min(empty, at)
-				}
-			}
-			w.observe(between(f.At, empty), server, 1)
+			w.observe(between(f.At, in.drainedAt(f, server)), server, 1)
 		}
 	}
 	return w

@@ -13,7 +13,7 @@ const maxIntervals = 600
 
 func (c *checker) result() *Result {
 	slices.Sort(c.incomplete)
-	r := &Result{Name: c.Name, Duration: Span(c.Duration), Incomplete: c.incomplete, Promises: c.promises}
+	r := &Result{Name: c.Name, Duration: Span(c.Duration), Incomplete: c.incomplete, Unfinished: c.unfinished(), Promises: c.promises}
 	for _, v := range r.Broken() {
 		c.explain(v.Shortest)
 	}

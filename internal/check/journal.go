@@ -136,6 +136,19 @@ func (s *subject) checkWriter(e *tesselv1.Entry) {
 	s.broke(OneWriter, problem, append(history, found(wrote, e.Position, e.Run, e.Epoch, when(e.Begin != nil, ", and begins that epoch")))...)
 }
 
+// checkFenceHeld finds a fenced host that went on writing before its successor
+// began. The journal alone shows nothing wrong then.
+func (s *subject) checkFenceHeld(w *written, st *step) {
+	c := s.checker
+	for _, o := range s.ousters {
+		if w.Epoch <= o.Epoch && st.meant > o.At.Add(c.Skew) {
+			s.broke(OneWriter, "an epoch went on writing after it was taken over",
+				s.story(w.id, st, c.seen(o.At, "an operator is told: epoch %d is taken over", o.Epoch), w.fact())...)
+			return
+		}
+	}
+}
+
 // checkReply compares an entry's reply with the state that the journal's events add up to.
 func (s *subject) checkReply(e *tesselv1.Entry) {
 	j, a := &s.journal, s.journal.auditor

@@ -82,10 +82,17 @@ var goodRecords = map[string]func(r *run){
 		r.list(q, cancelled)
 	},
 	"an operator's wrong ruling": func(r *run) { q := r.released(); r.settle(q, fulfilled, v1.Basis_RULING); r.list(q, fulfilled) },
-	"a commitment that goes on during the audit": func(r *run) {
-		q := r.commit()
+	"a commitment that is opened during the audit": func(r *run) {
+		q := r.send(box, sec)
+		r.tell(q, record.Failed, "", ms)
 		r.act(q).At = at(2 * time.Minute)
-		r.list(q, fulfilled, func(c *v1.Commitment) { c.Release = &v1.Release{Epoch: 1, Position: 3} })
+		r.list(q, fulfilled, func(c *v1.Commitment) { c.OpenedAt, c.Release = 2, &v1.Release{Epoch: 1, Position: 2} })
+	},
+	"a step that races a takeover": func(r *run) {
+		r.add(&record.Ousted{Subject: box, At: at(sec + ms), Epoch: 1})
+		r.save(box, sec, 2*ms)
+		r.begin(box)
+		r.save(box, 2*sec, ms)
 	},
 	"a reader that starts late and rests": func(r *run) {
 		r.saveThree()
@@ -160,4 +167,15 @@ func TestMalformedRecordsAreErrors(t *testing.T) {
 		_, err := check.Check(r.record())
 		require.ErrorContains(t, err, problem)
 	}
+}
+
+func TestDrainsAndTakeoversThatCameToNothingAreNamed(t *testing.T) {
+	r := newRun(t)
+	r.fault("drain", sec, 2*sec)
+	r.fault("takeover", 3*sec, 4*sec, box, crate)
+	r.add(&record.Drained{Server: "server1", At: at(ms)}, &record.Ousted{Subject: box, At: at(3*sec + ms), Epoch: 1})
+	require.Equal(t, []string{"the drain at 1s left 1 of 1 servers undrained", "the takeover at 3s left 1 of 2 subjects untouched"}, r.check().Unfinished)
+
+	r.add(&record.Drained{Server: "server1", At: at(sec + ms)}, &record.Ousted{Subject: crate, At: at(3*sec + ms), Epoch: 1})
+	require.Empty(t, r.check().Unfinished)
 }

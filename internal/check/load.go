@@ -120,6 +120,8 @@ func (l *loader) apply(item record.Item) error {
 			return errUntimed
 		}
 		return l.with(item.Subject, func(s *subject) error { s.glances = append(s.glances, *item); return nil })
+	case *record.Ousted:
+		return l.with(item.Subject, func(s *subject) error { s.ousters = append(s.ousters, *item); return nil })
 	case *record.Action:
 		return l.with(item.Step.Subject, func(s *subject) error { s.loadAction(*item); return nil })
 	case *record.Commitment:

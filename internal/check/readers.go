@@ -137,10 +137,18 @@ func (s *subject) concludeReaders() {
 	}
 }
 
+func (s *subject) sortGlances() {
+	slices.SortFunc(s.glances, func(a, b record.Glance) int { return cmp.Compare(a.Began, b.Began) })
+}
+
+// glancesUntil counts the plain reads that may have begun by a time.
+func (s *subject) glancesUntil(at record.Time) int {
+	return sort.Search(len(s.glances), func(i int) bool { return s.glances[i].Began.Add(-s.checker.Skew) > at })
+}
+
 // checkGlances holds each plain read to everything that was known before it began.
 func (s *subject) checkGlances() {
 	c := s.checker
-	slices.SortFunc(s.glances, func(a, b record.Glance) int { return cmp.Compare(a.Began, b.Began) })
 	// known[i] is the highest position that became known just before glance i began.
 	type knowledge struct {
 		arrival
@@ -148,8 +156,7 @@ func (s *subject) checkGlances() {
 	}
 	known := make([]knowledge, len(s.glances)+1)
 	learn := func(position uint64, at record.Time, how string) {
-		i := sort.Search(len(s.glances), func(i int) bool { return s.glances[i].Began.Add(-c.Skew) > at })
-		if position > known[i].position {
+		if i := s.glancesUntil(at); position > known[i].position {
 			known[i] = knowledge{arrival{position, at}, how}
 		}
 	}

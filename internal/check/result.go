@@ -12,7 +12,9 @@ type Result struct {
 	Name     string `json:"name"`
 	Duration Span   `json:"duration_ms"`
 	// Incomplete lists what the record lacks. With anything here, the run has not passed.
-	Incomplete   []string      `json:"incomplete,omitempty"`
+	Incomplete []string `json:"incomplete,omitempty"`
+	// Unfinished lists the operators' faults that did not take full effect, so that the run was milder than its scenario.
+	Unfinished   []string      `json:"unfinished,omitempty"`
 	Promises     []Verdict     `json:"promises"`
 	Expectations []Expectation `json:"expectations,omitempty"`
 	Figures      Figures       `json:"figures"`
@@ -28,6 +30,11 @@ func (r *Result) Broken() []Verdict {
 // Missed lists the expectations that were not met.
 func (r *Result) Missed() []Expectation {
 	return slices.DeleteFunc(slices.Clone(r.Expectations), func(e Expectation) bool { return e.Met })
+}
+
+// Unmeasured lists the expectations that were met only because nothing fell under them.
+func (r *Result) Unmeasured() []Expectation {
+	return slices.DeleteFunc(slices.Clone(r.Expectations), func(e Expectation) bool { return e.Measured != nothing })
 }
 
 // Verdict says whether one promise held.

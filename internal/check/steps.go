@@ -106,6 +106,7 @@ func (s *subject) checkSentStep(w *written) {
 	if st.is(onboard) {
 		st.acked = min(st.acked, s.syncedAt(w.Position))
 	}
+	s.checkFenceHeld(w, st)
 	if promise, problem := s.judgeWritten(w, st); problem != "" {
 		s.broke(promise, problem, s.story(w.id, st, w.fact())...)
 	}

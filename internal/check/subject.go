@@ -28,6 +28,7 @@ type subject struct {
 	syncs   []syncMark
 	readers []*reader
 	glances []record.Glance
+	ousters []record.Ousted
 	actions []*record.Action
 	listed  []*tesselv1.Commitment
 	faults  []*fault // that named it or struck its host

@@ -1,6 +1,7 @@
-# The site loses power twice: every server dies at once, and keeps only what it had flushed.
+# The site loses power five times: every server dies at once, and keeps only what it had flushed.
+# After the first time the disks are slow, so that flushes are under way.
 seed: 15
-duration: 14s
+duration: 16s
 
 fleet: {sites: 1, servers: 3, subjects: 500}
 
@@ -16,7 +17,8 @@ readers:
   - {of: hot, count: 4, replay: true}
 
 faults:
-  - {at: [3s, 9s], kill: servers, disk: synced, for: 1s}
+  - {at: [4s, 7s, 10s, 13s], stall: servers, by: 160ms, for: 1.2s}
+  - {at: [2s, 5s, 8.04s, 10.88s, 13.7s], kill: servers, disk: synced, for: 500ms}
 
 expect:
   - {saved: 100%, in_doubt: 0%}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -17,6 +18,8 @@ import (
 const (
 	workers = 64
 	parts   = 16
+	// maxListings is how often a subject's commitments are listed while its journal keeps growing.
+	maxListings = 100
 )
 
 // Auditor makes one audit.
@@ -27,6 +30,16 @@ type Auditor struct {
 	Entries atomic.Int64
 	// Hosts is, after Run, who has run each subject.
 	Hosts [][]Tenure
+
+	writers [parts]*record.Writer
+	copies  []journalCopy
+}
+
+// journalCopy is how far a subject's journal has been copied.
+type journalCopy struct {
+	position uint64
+	// owed counts the commitments that it leaves unsettled.
+	owed int
 }
 
 // Tenure is a host's time with a subject, which lasts until the next tenure.
@@ -39,8 +52,19 @@ type Tenure struct {
 }
 
 // Run makes the audit. Each call to the cluster has 30 s to succeed.
-func (a *Auditor) Run(ctx context.Context) error {
-	if err := a.copyJournals(ctx); err != nil {
+func (a *Auditor) Run(ctx context.Context) (err error) {
+	for i := range a.writers {
+		if a.writers[i], err = a.Record.Create(fmt.Sprintf("audit-%d", i+1), record.Journals); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, a.writers[i].Close()) }()
+	}
+	subjects := make([]uint32, len(a.Cluster.IDs))
+	for i := range subjects {
+		subjects[i] = uint32(i)
+	}
+	a.Hosts, a.copies = make([][]Tenure, len(subjects)), make([]journalCopy, len(subjects))
+	if err := reach.Each(ctx, workers, subjects, func(ctx context.Context, _ int, subject uint32) error { return a.copyJournal(ctx, subject) }); err != nil {
 		return err
 	}
 	part, err := a.Record.Create("audit", record.Live)
@@ -48,32 +72,19 @@ func (a *Auditor) Run(ctx context.Context) error {
 		return err
 	}
 	if err = a.copyCommitments(ctx, part); err == nil {
+		owing := slices.DeleteFunc(subjects, func(subject uint32) bool { return a.copies[subject].owed == 0 })
+		err = reach.Each(ctx, workers, owing, func(ctx context.Context, _ int, subject uint32) error { return a.copyOwing(ctx, subject, part) })
+	}
+	if err == nil {
 		part.Write(&record.Audited{At: a.Cluster.Now()})
 	}
 	return errors.Join(err, part.Close())
 }
 
-func (a *Auditor) copyJournals(ctx context.Context) (err error) {
-	var writers [parts]*record.Writer
-	for i := range writers {
-		if writers[i], err = a.Record.Create(fmt.Sprintf("audit-%d", i+1), record.Journals); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, writers[i].Close()) }()
-	}
-	a.Hosts = make([][]Tenure, len(a.Cluster.IDs))
-	subjects := make([]uint32, len(a.Cluster.IDs))
-	for i := range subjects {
-		subjects[i] = uint32(i)
-	}
-	return reach.Each(ctx, workers, subjects, func(ctx context.Context, worker int, subject uint32) error {
-		return a.copyJournal(ctx, subject, writers[worker%parts])
-	})
-}
-
-func (a *Auditor) copyJournal(ctx context.Context, subject uint32, part *record.Writer) error {
-	site := a.Cluster.Home(subject)
-	request := &tesselv1.ReadJournalRequest{Subject: a.Cluster.IDs[subject], Raw: true}
+// copyJournal goes on from where the last call for the subject ended.
+func (a *Auditor) copyJournal(ctx context.Context, subject uint32) error {
+	site, part := a.Cluster.Home(subject), a.writers[subject%parts]
+	request := &tesselv1.ReadJournalRequest{Subject: a.Cluster.IDs[subject], Raw: true, After: a.copies[subject].position}
 	for {
 		copied := record.Journal{Subject: subject, Began: site.Now()}
 		page, err := site.Client.API().ReadJournal(ctx, request)
@@ -83,6 +94,7 @@ func (a *Auditor) copyJournal(ctx context.Context, subject uint32, part *record.
 		for _, entry := range page.GetEntries() {
 			copied.Entries = append(copied.Entries, record.Link{Raw: entry.Raw, Hash: entry.Hash})
 			a.noteHost(subject, entry.Entry)
+			a.copies[subject].note(entry.Entry)
 		}
 		if len(copied.Entries) > 0 {
 			request.After = max(page.Entries[len(page.Entries)-1].Entry.GetPosition(), request.After+1)
@@ -99,6 +111,17 @@ func (a *Auditor) copyJournal(ctx context.Context, subject uint32, part *record.
 	}
 }
 
+func (c *journalCopy) note(entry *tesselv1.Entry) {
+	c.position = entry.GetPosition()
+	for _, change := range entry.GetCommitments() {
+		if change.GetOpen() != nil {
+			c.owed++
+		} else if change.GetSettle() != nil {
+			c.owed--
+		}
+	}
+}
+
 func (a *Auditor) noteHost(subject uint32, entry *tesselv1.Entry) {
 	hosts := &a.Hosts[subject]
 	if begin := entry.GetBegin(); begin != nil {
@@ -110,6 +133,7 @@ func (a *Auditor) noteHost(subject uint32, entry *tesselv1.Entry) {
 	}
 }
 
+// copyCommitments leaves out the subjects that still owe something.
 func (a *Auditor) copyCommitments(ctx context.Context, part *record.Writer) error {
 	numbers := make(map[string]uint32, len(a.Cluster.IDs))
 	for number, id := range a.Cluster.IDs {
@@ -118,7 +142,7 @@ func (a *Auditor) copyCommitments(ctx context.Context, part *record.Writer) erro
 	return reach.Each(ctx, workers, a.Cluster.Sites, func(ctx context.Context, _ int, site *reach.Site) error {
 		err := site.Commitments(ctx, new(tesselv1.ListCommitmentsRequest), func(commitment *tesselv1.Commitment) error {
 			subject, simulated := numbers[commitment.Subject]
-			if !simulated {
+			if !simulated || a.copies[subject].owed != 0 {
 				return nil
 			}
 			raw, err := commitment.MarshalVT()
@@ -130,4 +154,31 @@ func (a *Auditor) copyCommitments(ctx context.Context, part *record.Writer) erro
 		}
 		return nil
 	})
+}
+
+// copyOwing lists the commitments of a subject that may settle one at any time.
+// If its journal has not grown afterwards, list and journal show the same moment.
+func (a *Auditor) copyOwing(ctx context.Context, subject uint32, part *record.Writer) error {
+	id := a.Cluster.IDs[subject]
+	for range maxListings {
+		var list []record.Commitment
+		if err := a.Cluster.Home(subject).Commitments(ctx, &tesselv1.ListCommitmentsRequest{Subject: id}, func(commitment *tesselv1.Commitment) error {
+			raw, err := commitment.MarshalVT()
+			list = append(list, record.Commitment{Subject: subject, Raw: raw})
+			return err
+		}); err != nil {
+			return fmt.Errorf("listing the commitments of %s: %w", id, err)
+		}
+		before := a.copies[subject].position
+		if err := a.copyJournal(ctx, subject); err != nil {
+			return err
+		}
+		if a.copies[subject].position == before {
+			for i := range list {
+				part.Write(&list[i])
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("the journal of %s grew during each of %d listings of its commitments", id, maxListings)
 }

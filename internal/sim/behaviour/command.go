@@ -36,6 +36,11 @@ func ID(step *scenario.Step) record.StepID {
 	return record.StepID{Subject: step.Subject, Stream: step.Stream, Seq: step.Seq}
 }
 
+// RequestBytes is the size of the data of a step whose events are all of one size.
+func RequestBytes(events, size int) int {
+	return orderBytes + 1 + events*(lengthBytes+max(size, record.TagBytes))
+}
+
 // Request builds a step's request to the subject with that id, and sums up its payloads.
 func Request(subject string, step *scenario.Step) (*tesselv1.SendRequest, record.Tally) {
 	id, owes := ID(step), owesNothing

@@ -53,8 +53,9 @@
 // The outside system: an Action for each request, on arrival and before it
 // answers, from set-up until the audit has ended.
 //
-// Faults: a Fault when a hit strikes, a Lifted when it is undone, and a Drained
-// when a server that was asked to drain is first seen to run no subjects.
+// Faults: a Fault when a hit strikes, a Lifted when it is undone, an Ousted
+// when a takeover is accepted, and a Drained when a server that was asked to
+// drain is first seen to run no subjects.
 //
 // The audit starts after settling, when every caller and reader has stopped,
 // and goes through the public API in this order:
@@ -64,7 +65,9 @@
 //  2. Every subject's journal from position 1, with raw set: Journal pages, in
 //     order and all in one part of the role Journals. The last has Complete set.
 //     A subject that does not exist gets one empty, complete page.
-//  3. Every commitment of every site, in all states: a Commitment each.
+//  3. Every commitment of every site, in all states: a Commitment each. Where a
+//     journal leaves some unsettled, list the subject's and then read on in its
+//     journal, until that has not grown. Write only the last such list.
 //  4. Audited, only if all of that succeeded. Without it a record cannot pass.
 //
 // Usage may be written at any time.

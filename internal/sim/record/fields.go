@@ -20,13 +20,14 @@ const (
 	kindJournal
 	kindCommitment
 	kindAudited
+	kindOusted
 )
 
 // blanks has one item of each kind, in order, to decode into.
 func blanks() []Item {
 	return []Item{
 		&History{}, &Sent{}, &Answer{}, &Synced{}, &Read{}, &Glance{}, &Action{}, &Fault{},
-		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{},
+		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{}, &Ousted{},
 	}
 }
 
@@ -133,6 +134,13 @@ func (d *Drained) fields(c *coder) kind {
 	c.text(&d.Server)
 	c.time(&d.At)
 	return kindDrained
+}
+
+func (o *Ousted) fields(c *coder) kind {
+	number(c, &o.Subject)
+	c.time(&o.At)
+	number(c, &o.Epoch)
+	return kindOusted
 }
 
 func (u *Usage) fields(c *coder) kind {

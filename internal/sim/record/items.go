@@ -202,6 +202,13 @@ type Drained struct {
 	At     Time
 }
 
+// Ousted says that an operator was told that the takeover of a subject's epoch is accepted.
+type Ousted struct {
+	Subject uint32
+	At      Time
+	Epoch   uint64
+}
+
 // Usage is what one server used. Several for one name, as after restarts, add up.
 type Usage struct {
 	Server string

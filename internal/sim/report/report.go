@@ -44,6 +44,12 @@ func ExitCode(r *check.Result) int {
 // Verdict sums a result up in one line, which starts with PASSED, MISSED, BROKEN or INCOMPLETE.
 func Verdict(r *check.Result) string {
 	line := outcome(r)
+	if empty := r.Unmeasured(); len(empty) > 0 {
+		line += fmt.Sprintf("; %d of the expectations had NOTHING TO MEASURE, first line %d: %s of %s", len(empty), empty[0].Line, empty[0].Figure, empty[0].Of)
+	}
+	if len(r.Unfinished) > 0 {
+		line += fmt.Sprintf("; %d of the faults were UNFINISHED, first %s", len(r.Unfinished), r.Unfinished[0])
+	}
 	if lag := r.Figures.GeneratorLag; lag.P99 >= behind {
 		line += fmt.Sprintf("; the load generator fell behind (p99 %v, at most %v), and the waits include that", lag.P99, lag.Max)
 	}

@@ -64,6 +64,13 @@ func TestAGeneratorThatFellBehindSaysSo(t *testing.T) {
 	require.Contains(t, report.Verdict(r), "the load generator fell behind (p99 80ms, at most 1.235s)")
 }
 
+func TestAPassThatProvesLessThanItSeemsSaysSo(t *testing.T) {
+	r := passed()
+	r.Expectations[0].Measured, r.Unfinished = "nothing to measure", []string{"the drain at 1s left 1 of 1 servers undrained"}
+	require.Contains(t, report.Verdict(r), "1 of the expectations had NOTHING TO MEASURE, first line 9: p99 of lane")
+	require.Contains(t, report.Verdict(r), "1 of the faults were UNFINISHED, first the drain at 1s")
+}
+
 func TestJSON(t *testing.T) {
 	var out bytes.Buffer
 	require.NoError(t, report.WriteJSON(&out, passed()))

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
@@ -46,6 +48,7 @@ func NewJob(name string, text []byte, evidence *record.Record, tractorsOnServers
 			return nil, fmt.Errorf("%s: a site needs at least %d servers, and %s has %d", name, leastServers, site.Name, len(site.Servers))
 		}
 	}
+	job.warnOfLargeSteps()
 	switch {
 	case plan.Tractors == 0:
 	case !tractorsOnServers:
@@ -58,6 +61,17 @@ func NewJob(name string, text []byte, evidence *record.Record, tractorsOnServers
 		job.warn("the subjects of %d tractors ran on servers, so no fault struck a tractor and no event was provisional", plan.Tractors)
 	}
 	return job, nil
+}
+
+// warnOfLargeSteps gives the reason for what would otherwise show only as steps that were not saved.
+func (j *Job) warnOfLargeSteps() {
+	for _, stream := range j.Plan.Streams {
+		for _, size := range stream.Sizes {
+			if bytes := behaviour.RequestBytes(stream.Events.Max, size.Bytes.Max); bytes > limits.RequestBytes {
+				j.warn("a step of line %d can have %d bytes, and the cluster refuses any over %d", stream.Line, bytes, limits.RequestBytes)
+			}
+		}
+	}
 }
 
 // leastServers is how many replicas a shard has.

@@ -94,6 +94,9 @@ func (j *Job) Settle(ctx context.Context, cluster *reach.Cluster, deadline recor
 	j.say("settling")
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(deadline-cluster.Now()))
 	defer cancel()
+	if ctx.Err() != nil {
+		return // Drive has used the time up, and said so.
+	}
 	if err := cluster.AwaitSettled(ctx); err != nil {
 		j.warn("settling ran out: %v", err)
 	}

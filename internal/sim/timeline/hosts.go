@@ -98,6 +98,9 @@ func (t *Timeline) Write(part *record.Writer, start record.Time, hosts [][]audit
 			part.Write(&record.Lifted{Hit: uint32(i), At: s.lifted})
 		}
 	}
+	for _, ousted := range t.ousted {
+		part.Write(&ousted)
+	}
 	for _, drained := range t.drained {
 		part.Write(&drained)
 	}

@@ -79,10 +79,7 @@ func (t *Timeline) takeover(hit scenario.Hit) act {
 			known = description
 			before.Store(subject, description)
 		}
-		_, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.TakeOverSubject, &tesselv1.TakeOverSubjectRequest{
-			Subject: t.Cluster.IDs[subject], Epoch: known.(*tesselv1.Description).GetEpoch(), By: operatorName, Reason: "the scenario asks for it",
-		})
-		return err
+		return t.oust(ctx, subject, known.(*tesselv1.Description).GetEpoch())
 	}
 	moveBack := func(ctx context.Context, subject uint32) error {
 		known, described := before.Load(subject)
@@ -106,6 +103,18 @@ func (t *Timeline) takeover(hit scenario.Hit) act {
 			return nil
 		},
 	}
+}
+
+func (t *Timeline) oust(ctx context.Context, subject uint32, epoch uint64) error {
+	if _, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.TakeOverSubject, &tesselv1.TakeOverSubjectRequest{
+		Subject: t.Cluster.IDs[subject], Epoch: epoch, By: operatorName, Reason: "the scenario asks for it",
+	}); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ousted = append(t.ousted, record.Ousted{Subject: subject, At: t.Cluster.Now(), Epoch: epoch})
+	return nil
 }
 
 // drain counts the drains that overlap on one server.

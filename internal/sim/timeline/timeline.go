@@ -41,6 +41,7 @@ type Timeline struct {
 
 	mu      sync.Mutex
 	drained []record.Drained
+	ousted  []record.Ousted
 	fenced  map[string]*tally
 }
 
