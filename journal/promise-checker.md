@@ -26,8 +26,9 @@ restore shows in the next reply, with no need to read state.
 and its event would look invented.
 
 **Journals are audited before commitments are listed.** The audit is not atomic. In this order the list can only be
-ahead of the journal, so whatever the journal settled must match exactly. The price is that a commitment listed as
-settled is believed while its journal has it open. It is still compared with the outside system, and counts against `in_doubt`.
+ahead of the journal, so whatever the journal settled must match exactly. At first a commitment listed as settled
+was believed while its journal had it open. Now a subject that still owes something is listed by itself, and its journal
+read on, until the journal has not grown. List and journal then show one moment, and must agree.
 
 ## What went wrong
 
@@ -43,7 +44,48 @@ reach twice what is live. The checker now collects at 20% growth when a record h
 | default collector | 31.9 s | 16.5 s | 3,615 MiB |
 | collect at 20% | 38.7 s | 18.3 s | 2,202 MiB |
 
-Each figure is one run, on a 32-core machine with a load average of 30 to 55, so the times are rough.
+Each figure is one run, on a 32-core machine with a load average of 30 to 55, so the times are rough. With the
+two rules of the next section it took 38.2 s and 18.2 s, in 2,195 MiB, at a load average of about 35.
+A second run, beside other tests and at 40, took 47.2 s and 21.9 s, in 2,307 MiB.
+
+## Planted bugs
+
+A checker that never fails proves nothing. Each of these bugs was put into a scratch copy of the runtime, and run with
+`tessel-sim run` on real processes. Each run below exited 2, and its scenario exits 0 without the bug.
+
+| bug | how it was planted | scenario in `scenarios/short` | promise broken, and how often |
+| --- | --- | --- | --- |
+| Acknowledge before the flush | The log reports a batch as flushed between its write and its `fdatasync`. | `lost-writes` | `saved-once`, in 6 runs of 6 |
+| Skip the fence | The shard takes any entry that extends the head, whoever wrote it, unless it begins an epoch. | `operator` | `one-writer`, 401 |
+| Send an in-doubt action again | The host calls `Do` where it should call `Check`. | `kill` | `at-most-once`, 17 |
+| Lose a commitment | The shard deletes a commitment's rows when a step puts it in doubt. | `kill` | `commitments`, 16 |
+| Serve a stale read | A leader answers without asking a quorum whether it still leads. | `partial-cut` | `readers`, 15 |
+| Drop a queued request | The shard answers "queued" and stores nothing. | `kill` | `answered`, 48 |
+| Run a repeat twice | The shard forgets ids that the caller chose. | `kill` | `saved-once`, 2,309; `true-results`, 937 |
+| Act before the release is saved | The host starts the action as it submits the step. | `stall` | `at-most-once`, 30 |
+| Skip the restart rule | A replica waits for no answers, and has no floor. | `forgotten-writes` | `saved-once`, 2,861, and three more promises |
+
+`internal/check/testdata` keeps one subject's part of a real record for each. Those of the fence, the stale read and the
+early action are from runs with less load, to keep them small.
+
+Four of the nine needed something new.
+
+**The early acknowledgement passed `lost-writes`.** A flush took 0.15 ms, and a step is lost only if no server has it.
+With flushes slowed by 100 ms before one power cut it passed again, and with 160 ms it was caught in one run of two.
+Probably the servers' flushes must line up, or the restart rule recovers the step from the one that has it.
+The scenario now has four slow power cuts, each at another point of the flush.
+
+**The skipped restart rule passed `old-disk` and `empty-disk`.** Neither leaves a forgetful server alone with one that is
+behind. `forgotten-writes` does.
+
+**A skipped fence leaves a tidy journal.** The hash chain still stops a stale host once its successor has written. Until
+then it just goes on under its old epoch. So the record now notes when each takeover was accepted, and a step sent after
+that must be in a later epoch. An automatic fence has no such moment that a caller can see: the same bug passes `pause`.
+The shard's own tests do fail with it.
+
+**An early action leaves a tidy journal too,** if its release is saved a moment later. The outside system could read the
+commitment before each action, but that adds load to the run that is being measured. The readers' plain reads already
+serve: one that begins after an action must show its release. This covers only subjects that have readers, and needs a slow disk.
 
 ## Two figures that needed a reading
 

@@ -67,15 +67,18 @@ func memoryFleet(plan *scenario.Plan) runner.Fleet {
 	return fleet
 }
 
-// runInMemory runs a scenario that must pass, on fake time.
-func runInMemory(t *testing.T, text string) *check.Result {
+// runInMemory runs a scenario that must pass, on fake time, with warnings that match these patterns.
+func runInMemory(t *testing.T, text string, warnings ...string) *check.Result {
 	t.Helper()
 	job, err := runner.NewJob("memory", []byte("seed: 1\nfleet: {sites: 1, servers: 3, subjects: 30}\n"+text), record.Memory(), false)
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		outcome, err := runner.Run(t.Context(), job, memoryFleet(job.Plan))
 		require.NoError(t, err)
-		require.Empty(t, outcome.Warnings)
+		require.Len(t, outcome.Warnings, len(warnings))
+		for i, pattern := range warnings {
+			require.Regexp(t, pattern, outcome.Warnings[i])
+		}
 	})
 	result, err := check.Check(job.Record)
 	require.NoError(t, err)
@@ -103,4 +106,13 @@ load: [{to: subjects, rate: 200, during: 500ms..1500ms}]
 faults: [{at: 1s, kill: two}]
 `)
 	require.Equal(t, check.Forever, result.Figures.Waits.Max)
+}
+
+// Actions end just as settling does, so journals and lists change while they are read.
+func TestCommitmentsThatSettleDuringTheAuditRaiseNoAlarm(t *testing.T) {
+	result := runInMemory(t, `duration: 1s
+load: [{to: subjects, rate: 500, commit: 100%, action: 60.4s..60.6s}]
+`, "settling ran out")
+	require.Positive(t, result.Figures.Unsettled)
+	require.Less(t, result.Figures.Unsettled, result.Figures.Commitments)
 }
