@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -35,6 +36,10 @@ type Client struct {
 	// rescheduled tells the watcher that the next retry is sooner than it thought.
 	rescheduled chan struct{}
 
+	// arrivals holds the calls that are not yet dispatched, the newest first.
+	arrivals                atomic.Pointer[call]
+	inFlight, bytesInFlight atomic.Int64
+
 	// mu guards the rest, and the changing parts of servers, links and calls. Release it with unlock.
 	mu      sync.Mutex
 	closed  bool
@@ -50,10 +55,8 @@ type Client struct {
 	ticks   int
 
 	// Each unanswered call is on one link, in retries, or parked for want of a link.
-	retries       retryQueue
-	parked        []*call
-	inFlight      int
-	bytesInFlight int
+	retries retryQueue
+	parked  []*call
 	// ended holds the calls whose callers hear once mu is released.
 	ended []*call
 }
@@ -122,11 +125,20 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// unlock releases mu, and then answers the callers whose calls have ended.
+// unlock releases mu, and then answers the callers whose calls have ended. It
+// also dispatches the calls that arrived meanwhile, so no caller waits for mu.
 func (c *Client) unlock() {
-	ended := c.ended
-	c.ended = nil
-	c.mu.Unlock()
+	var ended []*call
+	for locked := true; locked; locked = c.arrivals.Load() != nil && c.mu.TryLock() {
+		c.dispatchArrivals()
+		if ended == nil {
+			ended = c.ended
+		} else {
+			ended = append(ended, c.ended...)
+		}
+		c.ended = nil
+		c.mu.Unlock()
+	}
 	for _, k := range ended {
 		k.done(k.last)
 	}

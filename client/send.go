@@ -20,9 +20,14 @@ type call struct {
 	// req is the client's copy, with an id. A link may be encoding it, so it is replaced and never changed.
 	req      *tesselv1.SendRequest
 	size     int
+	to       destination
 	lane     lane.ID
 	deadline time.Time
 	done     func(*tesselv1.Receipt)
+
+	// next is the neighbour among the arrivals.
+	next  *call
+	first tesselv1.SendRequest
 
 	attempts int
 	// mayHaveRun is set for good by an attempt that did not end with a definite answer.
@@ -78,38 +83,57 @@ func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped er
 		deadline = time.Now().Add(defaultTimeout)
 	}
 	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
-	k.req = &tesselv1.SendRequest{
+	k.first = tesselv1.SendRequest{
 		Subject: req.GetSubject(), Command: req.GetCommand(), Data: bytes.Clone(req.GetData()),
 		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
 	}
-	k.size = k.req.SizeVT()
-
-	c.mu.Lock()
-	defer c.unlock()
-	c.inFlight++
-	c.bytesInFlight += k.size
+	k.req, k.size, k.to = &k.first, k.first.SizeVT(), destinationOf(req.GetSubject())
 	if refused := c.admit(k, stopped); refused != nil {
+		c.mu.Lock()
 		c.end(k, refusal.Receipt(refused))
+		c.unlock()
 		return k
 	}
-	if k.req.RequestId == "" && k.req.Sequence == 0 {
-		k.lane = c.lanes.Take()
-		k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
+	for k.next = c.arrivals.Load(); !c.arrivals.CompareAndSwap(k.next, k); {
+		k.next = c.arrivals.Load()
 	}
-	c.dispatch(k)
+	if c.mu.TryLock() {
+		c.unlock()
+	}
 	return k
 }
 
+// admit counts a call, even one that it refuses.
 func (c *Client) admit(k *call, stopped error) *tesselv1.Refusal {
+	calls, size := c.inFlight.Add(1), c.bytesInFlight.Add(int64(k.size))
 	switch {
 	case stopped != nil:
 		return refusal.From(stopped)
 	case k.size > maxRequestBytes:
 		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit for its data is %d", k.size, limits.RequestBytes)
-	case c.inFlight > c.maxInFlight || c.bytesInFlight > maxBytesInFlight:
+	case calls > int64(c.maxInFlight) || size > maxBytesInFlight:
 		return refusal.New(refusal.Overloaded, "the client has too many requests in flight: the limit is %d, or %d bytes", c.maxInFlight, maxBytesInFlight)
+	case c.ctx.Err() != nil:
+		return closedRefusal()
 	}
 	return nil
+}
+
+// dispatchArrivals gives new calls their ids and links, the oldest first.
+func (c *Client) dispatchArrivals() {
+	var oldest *call
+	for k := c.arrivals.Swap(nil); k != nil; {
+		k, oldest, k.next = k.next, k, oldest
+	}
+	for oldest != nil {
+		k := oldest
+		oldest, k.next = k.next, nil
+		if !k.over && k.req.RequestId == "" && k.req.Sequence == 0 {
+			k.lane = c.lanes.Take()
+			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
+		}
+		c.dispatch(k)
+	}
 }
 
 // dispatch starts the next attempt of a call that is on no link.
@@ -137,7 +161,9 @@ func (c *Client) dispatch(k *call) {
 }
 
 func (k *call) destination() destination {
-	return destination{site: siteOf(k.req.Subject), subject: k.req.Subject, avoid: k.avoid, attempts: k.attempts}
+	to := k.to
+	to.avoid, to.attempts = k.avoid, k.attempts
+	return to
 }
 
 // answered acts on a server's answer to the attempt under way.
@@ -202,8 +228,8 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
 	}
 	k.last, k.over = receipt, true
-	c.inFlight--
-	c.bytesInFlight -= k.size
+	c.inFlight.Add(-1)
+	c.bytesInFlight.Add(-int64(k.size))
 	c.ended = append(c.ended, k)
 }
 

@@ -138,9 +138,16 @@ func (c *Client) linksChanged() {
 
 // destination is what the choice of a link depends on.
 type destination struct {
-	site, subject string
-	avoid         *server
-	attempts      int
+	site string
+	// hash is the subject's, if there is one.
+	hash       subject.Hash
+	hasSubject bool
+	avoid      *server
+	attempts   int
+}
+
+func destinationOf(subjectID string) destination {
+	return destination{site: siteOf(subjectID), hash: subject.HashOf(subjectID), hasSubject: subjectID != ""}
 }
 
 func siteOf(subjectID string) string {
@@ -150,10 +157,10 @@ func siteOf(subjectID string) string {
 
 func (c *Client) leaderOf(to destination) *link {
 	leaders := c.leaders[to.site]
-	if len(leaders) == 0 || to.subject == "" {
+	if len(leaders) == 0 || !to.hasSubject {
 		return nil
 	}
-	return leaders[subject.Shard(to.subject, len(leaders))]
+	return leaders[to.hash.Shard(len(leaders))]
 }
 
 // pick prefers the shard's leader, then another server of its site, then any. It returns nil if no link is usable.
@@ -161,7 +168,7 @@ func (c *Client) pick(to destination) *link {
 	if leader := c.leaderOf(to); leader.usable() && leader.server != to.avoid {
 		return leader
 	}
-	from := int(subject.Shard(to.subject, len(c.servers))) + to.attempts
+	from := int(to.hash.Shard(len(c.servers))) + to.attempts
 	atSite := func(l *link) bool { return l.routes.Site == to.site }
 	if l := c.findLink(from, func(l *link) bool { return atSite(l) && l.server != to.avoid }); l != nil {
 		return l

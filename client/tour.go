@@ -34,9 +34,8 @@ type stay struct {
 func (c *Client) newTour(req any) *tour {
 	t := &tour{client: c}
 	if about, ok := req.(interface{ GetSubject() string }); ok {
-		t.to.subject = about.GetSubject()
+		t.to = destinationOf(about.GetSubject())
 	}
-	t.to.site = siteOf(t.to.subject)
 	if about, ok := req.(interface{ GetSite() string }); ok {
 		t.to.site = cmp.Or(t.to.site, about.GetSite())
 	}

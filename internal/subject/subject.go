@@ -52,14 +52,33 @@ func outsideLabel(r rune) bool {
 // CheckText checks free-form text that identifies something. Stored keys rely
 // on it to hold no zero byte.
 func CheckText(what, text string) error {
-	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+	if !printableASCII(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
 		return fmt.Errorf("%s %q must be UTF-8 without control characters", what, text)
 	}
 	return nil
 }
 
+// printableASCII is the usual case, which needs no decoding.
+func printableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
 // Shard maps a subject id, or a site-wide key, to one of count equal hash ranges.
-func Shard(id string, count int) uint32 {
-	shard, _ := bits.Mul64(xxhash.Sum64String(id), uint64(count))
+func Shard(id string, count int) uint32 { return HashOf(id).Shard(count) }
+
+// Hash is the part of Shard that does not depend on the count.
+type Hash uint64
+
+// HashOf hashes a subject id, or a site-wide key.
+func HashOf(id string) Hash { return Hash(xxhash.Sum64String(id)) }
+
+// Shard is the one of count equal ranges that holds the hash.
+func (h Hash) Shard(count int) uint32 {
+	shard, _ := bits.Mul64(uint64(h), uint64(count))
 	return uint32(shard)
 }
