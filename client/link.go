@@ -19,6 +19,11 @@ import (
 const (
 	firstReconnect = 20 * time.Millisecond
 	longReconnect  = time.Second
+
+	// A link with busyLink requests unanswered leaves sendGap between batches. Its server
+	// is letting work gather anyway, and each batch costs that server several wake-ups.
+	busyLink = 16
+	sendGap  = 250 * time.Microsecond
 )
 
 // link is one connection to a server, with its send stream.
@@ -131,7 +136,7 @@ func (c heardConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// write sends whatever has gathered while it was last sending, so batching adds no wait.
+// write sends whatever has gathered since it last sent. An idle link adds no wait.
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 	for {
 		select {
@@ -139,14 +144,18 @@ func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 		case <-l.ctx.Done():
 			return
 		}
+		batch, pause := c.nextBatch(l)
 		// If sending fails, the reader learns why.
-		if batch := c.nextBatch(l); len(batch.Requests) > 0 && stream.Send(batch) != nil {
+		if len(batch.Requests) > 0 && stream.Send(batch) != nil {
 			return
+		}
+		if pause {
+			time.Sleep(sendGap)
 		}
 	}
 }
 
-func (c *Client) nextBatch(l *link) *tesselv1.SendBatch {
+func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 	c.mu.Lock()
 	defer c.unlock()
 	most := min(len(l.queue), apiwire.BatchItems)
@@ -166,7 +175,7 @@ func (c *Client) nextBatch(l *link) *tesselv1.SendBatch {
 	if l.queue = slices.Delete(l.queue, 0, taken); len(l.queue) > 0 {
 		signal(l.ready)
 	}
-	return batch
+	return batch, len(l.queue) == 0 && len(l.sent)-len(batch.Tags) >= busyLink
 }
 
 func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -89,8 +90,7 @@ type outbox struct {
 type outFrame struct {
 	data []byte
 	// urgent frames leave at the end of the loop's pass, others with the next poll.
-	urgent   bool
-	lastSize int
+	urgent bool
 }
 
 // begin starts a message, whose body the caller appends.
@@ -103,9 +103,8 @@ func (o *outbox) begin(to NodeID, group GroupID, kind uint64, size int) *outFram
 	if len(f.data) >= fullFrame {
 		o.sendFrame(to, f)
 	}
-	if f.data == nil {
-		const headers = 32
-		f.data = appendNumbers(make([]byte, 0, max(min(f.lastSize, fullFrame), size+headers)), wireVersion)
+	if len(f.data) == 0 {
+		f.data = appendNumbers(f.data, wireVersion)
 	}
 	f.data = appendNumbers(f.data, uint64(group), kind, uint64(size))
 	return f
@@ -125,14 +124,17 @@ func (o *outbox) addReport(to NodeID, group GroupID, kind uint64, r *report) {
 // send hands the urgent frames to the transport, or all of them.
 func (o *outbox) send(all bool) {
 	for to, f := range o.frames {
-		if f.urgent || all && f.data != nil {
+		if f.urgent || all && len(f.data) > 0 {
 			o.sendFrame(to, f)
 		}
 	}
 }
 
 func (o *outbox) sendFrame(to NodeID, f *outFrame) {
+	// Gathering in a buffer that is kept spares each frame its growing and zeroing.
 	data := f.data
-	*f = outFrame{lastSize: len(data)}
+	if *f = (outFrame{}); cap(data) <= 2*fullFrame {
+		f.data, data = data[:0], slices.Clone(data)
+	}
 	o.transport.Send(to, data)
 }

@@ -35,8 +35,9 @@ type desk struct {
 
 // journey is one request, from its arrival to its receipt.
 type journey struct {
-	req   *tesselv1.SendRequest
-	done  func(*tesselv1.Receipt)
+	req  *tesselv1.SendRequest
+	done func(*tesselv1.Receipt)
+	// began is zero until the request is first parked or reviewed, which spares most a system call.
 	began time.Duration
 	hop   hop
 	// at is where the request is now. If it is zero, the request waits for retryAt.
@@ -64,7 +65,7 @@ type leg struct {
 }
 
 func (d *desk) accept(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	j := &journey{req: req, done: done, began: d.Clock.Uptime()}
+	j := &journey{req: req, done: done}
 	d.mu.Lock()
 	d.tag++
 	j.hop.tag = d.tag
@@ -90,7 +91,8 @@ func (d *desk) park(j *journey, why *tesselv1.Refusal) {
 	j.at, j.why = roster.Link{}, why
 	j.hop.round++
 	j.backoff = min(max(2*j.backoff, firstBackoff), maxBackoff)
-	j.retryAt = d.Clock.Uptime() + j.backoff
+	now := d.Clock.Uptime()
+	j.began, j.retryAt = cmp.Or(j.began, now), now+j.backoff
 	d.parked.Ring()
 }
 
@@ -163,6 +165,7 @@ func (d *desk) review() {
 	view := d.Roster.View()
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
 	for tag, j := range d.open {
+		j.began = cmp.Or(j.began, now)
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
 			// Without a leader its holder cannot save it, so the caller hears sooner.

@@ -10,7 +10,7 @@ const (
 	incarnationBytes = 450
 )
 
-// recency lists the idle subjects of a table by when they became idle.
+// recency lists the subjects of a table by when they last became idle. Some may be busy again.
 type recency struct{ oldest, newest *incarnation }
 
 func (l *recency) add(a *incarnation, now time.Duration) {
@@ -38,6 +38,17 @@ func (l *recency) remove(a *incarnation) {
 	a.older, a.newer = nil, nil
 }
 
+// noteIdle lists a subject as the newest. While memory is plentiful its order within
+// one sweep's time does not matter, and moving it would touch three cold neighbours.
+func (t *table) noteIdle(a *incarnation) {
+	a.idle = true
+	listed := a.older != nil || t.recency.oldest == a
+	if !listed || a.idleSince != t.sweptAt || t.host.nearBudget() {
+		t.recency.remove(a)
+		t.recency.add(a, t.sweptAt)
+	}
+}
+
 // weigh brings the host's estimate of its memory up to date.
 func (a *incarnation) weigh() {
 	bytes := int64(incarnationBytes + len(a.id))
@@ -55,6 +66,10 @@ func (h *Host) overBudget() bool {
 	return h.awake.Load() > h.memory.Subjects || h.bytes.Load() > h.memory.Bytes
 }
 
+func (h *Host) nearBudget() bool {
+	return h.awake.Load() > h.memory.Subjects/4*3 || h.bytes.Load() > h.memory.Bytes/4*3
+}
+
 // evictOverBudget drops a few of this table's subjects. Subjects spread evenly
 // over the tables, so these are among the host's longest idle.
 func (t *table) evictOverBudget() {
@@ -63,9 +78,12 @@ func (t *table) evictOverBudget() {
 	}
 }
 
-// evict drops an idle subject from memory. The host stays its holder.
+// evict drops a subject from memory if it is idle, and else only from the list. The host stays its holder.
 func (t *table) evict(a *incarnation) {
-	t.recency.remove(a)
+	if !a.idle {
+		t.recency.remove(a)
+		return
+	}
 	if a.work != nil {
 		a.stopAlarm()
 	}
@@ -74,6 +92,7 @@ func (t *table) evict(a *incarnation) {
 
 func (t *table) remove(a *incarnation) {
 	a.gone = true
+	t.recency.remove(a)
 	delete(t.subjects, a.id)
 	t.host.awake.Add(-1)
 	t.host.bytes.Add(-a.bytes)
@@ -106,7 +125,7 @@ func (t *table) sweep() bool {
 	since := t.sweptAt - t.host.memory.Idle
 	for range sweepBatch {
 		a := t.recency.oldest
-		if a == nil || a.idleSince > since && a.run == t.run.Load() && !t.host.overBudget() {
+		if a == nil || a.idle && a.idleSince > since && a.run == t.run.Load() && !t.host.overBudget() {
 			return false
 		}
 		t.evict(a)

@@ -104,7 +104,7 @@ func New(config Config) *Host {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.turns = newPool(maxTurns, &h.goroutines)
-	h.spareWork.New = func() any { return &work{requests: requests{byID: map[requestID]*request{}}} }
+	h.spareWork.New = func() any { return new(work) }
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted)
 	}

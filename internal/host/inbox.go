@@ -99,7 +99,7 @@ func (a *incarnation) stepInbox() bool {
 			send:   &tesselv1.SendRequest{RequestId: id.GetName(), Sequence: id.GetSequence()},
 			digest: f.Entry.Request.Digest, submitted: true,
 		}
-		a.byID[f.request.id()] = f.request
+		a.byID.replace(f.request)
 	}
 	return true
 }

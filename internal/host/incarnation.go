@@ -25,6 +25,7 @@ type incarnation struct {
 	older, newer             *incarnation
 	idleSince                time.Duration
 	scheduled, stirred, gone bool
+	idle                     bool
 
 	// The rest belongs to the turn.
 
@@ -166,7 +167,7 @@ func (a *incarnation) rest(ready bool) ending {
 		return endIdle
 	}
 	w := a.work
-	*w = work{requests: requests{byID: w.byID}, flights: flights{inFlight: w.inFlight}}
+	*w = work{flights: flights{inFlight: w.inFlight}}
 	a.table.host.spareWork.Put(w)
 	a.work = nil
 	if a.view == nil {

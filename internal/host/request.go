@@ -68,7 +68,46 @@ type requests struct {
 	// redo holds those whose steps were not accepted. They go ahead of the waiting ones.
 	redo requestList
 	// byID holds the first of each id that is waiting or in flight.
-	byID map[requestID]*request
+	byID requestIndex
+}
+
+// requestIndex finds requests by id. Most subjects have one at a time, which needs no map.
+type requestIndex struct {
+	one  *request
+	more map[requestID]*request
+}
+
+// add returns the request that has r's id, which is r if there was none.
+func (x *requestIndex) add(r *request) *request {
+	if x.one == r || x.one != nil && x.one.id() == r.id() {
+		return x.one
+	}
+	if first := x.more[r.id()]; first != nil {
+		return first
+	}
+	switch {
+	case x.one == nil:
+		x.one = r
+	case x.more == nil:
+		x.more = map[requestID]*request{r.id(): r}
+	default:
+		x.more[r.id()] = r
+	}
+	return r
+}
+
+// replace makes r the request with its id.
+func (x *requestIndex) replace(r *request) {
+	x.remove(x.add(r))
+	x.add(r)
+}
+
+func (x *requestIndex) remove(r *request) {
+	if x.one == r {
+		x.one = nil
+	} else if x.more[r.id()] == r {
+		delete(x.more, r.id())
+	}
 }
 
 // reserve makes room for a request, or refuses it.
@@ -109,11 +148,8 @@ func (a *incarnation) join(r *request) bool {
 	if r.send.RequestId == "" {
 		return false
 	}
-	first := a.byID[r.id()]
-	if first == nil {
-		a.byID[r.id()] = r
-	}
-	if first == nil || first == r {
+	first := a.byID.add(r)
+	if first == r {
 		return false
 	}
 	first.repeats.push(r)
@@ -221,9 +257,7 @@ func (a *incarnation) requeue() {
 // finish answers a request and its repeats. A repeat with other content, or of
 // a request that has no answer, goes on by itself.
 func (a *incarnation) finish(r *request, receipt *tesselv1.Receipt) {
-	if id := r.id(); a.byID[id] == r {
-		delete(a.byID, id)
-	}
+	a.byID.remove(r)
 	delete(a.refusals, r)
 	a.answer(r, receipt)
 	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {

@@ -144,8 +144,7 @@ func (t *table) deliver(a *incarnation, r *request) *tesselv1.Refusal {
 func (t *table) schedule(a *incarnation) {
 	a.stirred = true
 	if !a.scheduled {
-		a.scheduled = true
-		t.recency.remove(a)
+		a.scheduled, a.idle = true, false
 		t.host.turns.submit(a)
 	}
 }
@@ -199,7 +198,7 @@ func (t *table) endTurn(a *incarnation, how ending) {
 	case endEmpty:
 		t.remove(a)
 	case endIdle:
-		t.recency.add(a, t.sweptAt)
+		t.noteIdle(a)
 		t.evictOverBudget()
 	}
 }

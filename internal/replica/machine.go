@@ -9,6 +9,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
+// usualCommandBytes sizes a list of commands, so that it seldom has to grow.
+const usualCommandBytes = 320
+
 // machine is the face that a replica shows to its Raft group.
 type machine struct{ *Replica }
 
@@ -31,7 +34,7 @@ func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
 func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error {
 	batches := make([]*pb.Batch, len(entries))
 	for i, entry := range entries {
-		batches[i] = new(pb.Batch)
+		batches[i] = &pb.Batch{Commands: make([][]byte, 0, min(len(entry.Data)/usualCommandBytes+1, 1<<10))}
 		if err := batches[i].UnmarshalVTUnsafe(entry.Data); err != nil {
 			return fmt.Errorf("shard %d, entry %d: %w", m.shard, entry.Index, err)
 		}

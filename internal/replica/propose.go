@@ -45,6 +45,9 @@ func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
 		return false
 	}
 	first := len(r.queue.commands) == 0
+	if first {
+		r.queue = proposal{make([][]byte, 0, r.lastCount), make([]func(*pb.Result), 0, r.lastCount)}
+	}
 	r.queue.commands = append(r.queue.commands, command)
 	r.queue.done = append(r.queue.done, done)
 	r.queuedBytes += len(command)
@@ -69,6 +72,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	if r.queuedBytes -= size; len(r.queue.commands) == 0 {
 		r.queue = proposal{}
 	}
+	r.lastCount = max(count, r.lastCount*3/4)
 	r.mu.Unlock()
 
 	if tick := t.tick.Swap(false); count == 0 && !tick {
