@@ -2,7 +2,10 @@
 // that the map holds no pointers for the collector to scan.
 package fingerprint
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"unsafe"
+)
 
 // Print stands for a key within one process. Its seeds are random and secret,
 // so that two keys sharing one is far less likely than a fault of the memory.
@@ -10,10 +13,8 @@ type Print [2]uint64
 
 var first, second = maphash.MakeSeed(), maphash.MakeSeed()
 
-// Of returns the print of a key.
-func Of(key []byte) Print { return Print{maphash.Bytes(first, key), maphash.Bytes(second, key)} }
+// Of returns the print of a key, which is never zero.
+func Of(key []byte) Print { return Print{maphash.Bytes(first, key) | 1, maphash.Bytes(second, key)} }
 
-// OfString returns the print of a key that is text.
-func OfString(key string) Print {
-	return Print{maphash.String(first, key), maphash.String(second, key)}
-}
+// OfString is Of for a key that is text.
+func OfString(key string) Print { return Of(unsafe.Slice(unsafe.StringData(key), len(key))) }

@@ -27,8 +27,8 @@ func Authority(tables Reader, subject string) (authority *pb.Authority, err erro
 // CachedAuthority is Authority for a held subject that is in memory, and otherwise nil.
 func (m *Machine) CachedAuthority(subject string) *pb.Authority {
 	var row pb.SubjectRow
-	cached, found := m.heads.cached.get(fingerprint.OfString(subject))
-	if found && row.UnmarshalVT(cached.row.bytes[:cached.row.size]) == nil && m.live[row.Run] != nil {
+	cached := m.heads.cached.get(fingerprint.OfString(subject))
+	if cached != nil && row.UnmarshalVT(cached.row.bytes[:cached.row.size]) == nil && m.live[row.Run] != nil {
 		return m.authority(&row)
 	}
 	return nil

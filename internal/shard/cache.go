@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"unsafe"
+	"math/rand/v2"
 
 	"github.com/tessel-freight/tessel/internal/fingerprint"
 )
@@ -9,7 +9,7 @@ import (
 // cache keeps what plain steps need of some rows, without pointers. Writes go
 // through to the tables, so what it holds never changes an answer. A nil cache holds nothing.
 type cache[V any] struct {
-	rows map[fingerprint.Print]stamped[V]
+	rows fingerprint.Map[stamped[V]]
 	// now counts batches.
 	now uint32
 }
@@ -19,19 +19,20 @@ type stamped[V any] struct {
 	set uint32
 }
 
-func newCache[V any]() *cache[V] { return &cache[V]{rows: make(map[fingerprint.Print]stamped[V])} }
-
-func (c *cache[V]) get(key fingerprint.Print) (row V, found bool) {
+// get returns nil if the row is not there. The pointer is good until the cache changes.
+func (c *cache[V]) get(key fingerprint.Print) *V {
 	if c == nil {
-		return row, false
+		return nil
 	}
-	kept, found := c.rows[key]
-	return kept.row, found
+	if kept := c.rows.Get(key); kept != nil {
+		return &kept.row
+	}
+	return nil
 }
 
 func (c *cache[V]) set(key fingerprint.Print, row V) {
 	if c != nil {
-		c.rows[key] = stamped[V]{row, c.now}
+		*c.rows.Add(key) = stamped[V]{row, c.now}
 	}
 }
 
@@ -42,12 +43,10 @@ const evictionSample = 6
 // trim ends a batch, and drops rows that have not been set lately.
 func (c *cache[V]) trim(bytes int) {
 	c.now++
-	// A map is a little over half full, on average.
-	room := bytes / int((unsafe.Sizeof(fingerprint.Print{})+unsafe.Sizeof(stamped[V]{}))*8/5)
-	for len(c.rows) > room {
+	for c.rows.Len() > bytes/c.rows.BytesPerKey() {
 		var stalest fingerprint.Print
 		age, seen := uint32(0), 0
-		for key, kept := range c.rows {
+		for key, kept := range c.rows.From(fingerprint.Print{rand.Uint64(), rand.Uint64()}) {
 			if c.now-kept.set >= age {
 				stalest, age = key, c.now-kept.set
 			}
@@ -55,6 +54,6 @@ func (c *cache[V]) trim(bytes int) {
 				break
 			}
 		}
-		delete(c.rows, stalest)
+		c.rows.Delete(stalest)
 	}
 }

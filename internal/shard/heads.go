@@ -65,14 +65,16 @@ func (hs *heads) take(subject string) (h *head, fresh bool) {
 func (hs *heads) endCommand() { hs.first.SubjectRow, hs.others = nil, nil }
 
 // recall fills in a fresh head, if it is cached.
-func (hs *heads) recall(h *head) (found bool) {
+func (hs *heads) recall(h *head) bool {
 	if hs == nil {
 		return false
 	}
-	if h.tip, found = hs.cached.get(h.print); found {
+	cached := hs.cached.get(h.print)
+	if cached != nil {
+		h.tip = *cached
 		h.decode(h.row.bytes[:h.row.size])
 	}
-	return found
+	return cached != nil
 }
 
 // keep follows each change of a head's tip.
@@ -82,6 +84,6 @@ func (hs *heads) keep(h *head) {
 	case h.row.fits():
 		hs.cached.set(h.print, h.tip)
 	default:
-		delete(hs.cached.rows, h.print)
+		hs.cached.rows.Delete(h.print)
 	}
 }

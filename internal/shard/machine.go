@@ -51,7 +51,7 @@ func Open(tables Reader) (*Machine, error) {
 	m := new(Machine)
 	err := guard(func() {
 		m.view = newView(tables)
-		m.heads, m.lanes = &heads{cached: newCache[tip]()}, newCache[lane]()
+		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
 		m.loadRuns()
 		m.due = dueBound{unixMS: earliest, loose: true}
 		m.tightenDue()

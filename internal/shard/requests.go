@@ -42,8 +42,10 @@ type lane struct{ sequence, generation uint64 }
 // newest returns the sequence of a lane's newest request, or 0 if there is none.
 func (v *view) newest(name string) uint64 {
 	key := fingerprint.OfString(name)
-	l, found := v.lanes.get(key)
-	if !found {
+	var l lane
+	if cached := v.lanes.get(key); cached != nil {
+		l = *cached
+	} else {
 		row, generation := v.recall("", 0, name)
 		l = lane{row.GetSequence(), generation}
 		v.lanes.set(key, l)

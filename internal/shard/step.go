@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -33,9 +34,12 @@ func (m *Machine) step(step *pb.Step) *pb.Result {
 	if refused != nil {
 		return refuse(refused)
 	}
-	h := m.head(step.Subject)
+	// The cached rows arrive while the entry is hashed.
+	m.heads.cached.rows.Expect(fingerprint.OfString(step.Subject))
+	m.lanes.rows.Expect(fingerprint.OfString(entry.Request.GetId().GetName()))
 	previous := chain.Hash(step.PreviousHash)
 	link := Link{Position: entry.Position, Hash: chain.Next(previous, step.Entry), Entry: step.Entry}
+	h := m.head(step.Subject)
 	if link.Position <= h.position && m.hashAt(h, link.Position) == link.Hash {
 		return m.accept(h, entry)
 	}

@@ -58,10 +58,11 @@ func (s *Shard) flush() error {
 
 // freeze sets aside what was applied since the last checkpoint, if anything was.
 func (s *Shard) freeze() (frozen *recent.Table, size int64, mark Mark) {
+	successor := s.state.Load().active.Table.Successor()
 	s.change(func(next *state) {
 		if s.unsaved {
 			frozen, size, mark, s.unsaved = next.active.Table, s.activeBytes.Swap(0), next.mark, false
-			next.frozen, next.active = next.active, recent.New(&s.store.pool).View()
+			next.frozen, next.active = next.active, successor.View()
 		}
 	})
 	return frozen, size, mark

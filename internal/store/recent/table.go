@@ -16,16 +16,16 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// About what a key takes in an index, and in the tree.
+// orderedBytes is about what a key takes in the tree.
+const orderedBytes = 80
+
 const (
-	indexedBytes = 40
-	orderedBytes = 80
+	treeDegree  = 8
+	maxArrivals = 64
 )
 
-const treeDegree = 8
-
 // index finds the newest record of each key.
-type index map[fingerprint.Print]ref
+type index = fingerprint.Map[ref]
 
 // tree holds the rows that scans may visit, without the deleted ones. Its keys
 // and values point into the blocks.
@@ -42,9 +42,10 @@ type Table struct {
 	rows, links index
 	gaps        gaps
 
-	free  []byte
-	end   ref
-	bytes int
+	arrivals []arrival
+	free     []byte
+	end      ref
+	bytes    int
 	// shown is a copy of ordered for views, or nil if ordered has changed since.
 	ordered, shown *tree
 	discarded      []Span
@@ -55,9 +56,20 @@ type Span struct{ From, To []byte }
 
 // New returns an empty table, which its owner must release.
 func New(pool *Pool) *Table {
-	t := &Table{pool: pool, rows: index{}, links: index{}, ordered: btreemap.New[[]byte, []byte](treeDegree, bytes.Compare)}
+	t := &Table{pool: pool, ordered: btreemap.New[[]byte, []byte](treeDegree, bytes.Compare)}
 	t.users.Store(1)
 	return t
+}
+
+// Successor returns an empty table with room for as many keys. Anyone may ask.
+func (t *Table) Successor() *Table {
+	t.mu.Lock()
+	rows, links := t.rows.Len(), t.links.Len()
+	t.mu.Unlock()
+	next := New(t.pool)
+	next.rows.Reserve(rows)
+	next.links.Reserve(links)
+	return next
 }
 
 // Retain keeps the table's memory until a matching Release.
@@ -74,16 +86,36 @@ func (t *Table) Release() {
 
 // Bytes is about how much memory the table takes. Only the writer may ask.
 func (t *Table) Bytes() int {
-	return t.bytes + (len(t.rows)+len(t.links))*indexedBytes + t.ordered.Len()*orderedBytes
+	return t.bytes + (t.rows.Len()+t.links.Len())*t.rows.BytesPerKey() + t.ordered.Len()*orderedBytes
 }
 
-// link makes a record the newest of its key.
-func (t *Table) link(in index, at ref, r record) {
+// arrival is a record that is not yet in its index.
+type arrival struct {
+	index *index
+	key   fingerprint.Print
+	at    ref
+}
+
+// link makes a record the newest of its key. That is put off until it is needed,
+// by when the key's place in the index has reached the processor's cache.
+func (t *Table) link(in *index, at ref, r record) {
+	if len(t.arrivals) == maxArrivals {
+		t.settle()
+	}
 	key := fingerprint.Of(r.key())
+	in.Expect(key)
+	t.arrivals = append(t.arrivals, arrival{in, key, at})
+}
+
+func (t *Table) settle() {
 	t.mu.Lock()
-	r.setPrevious(in[key])
-	in[key] = at
-	t.mu.Unlock()
+	defer t.mu.Unlock()
+	for _, a := range t.arrivals {
+		newest := a.index.Add(a.key)
+		t.blocks.at(a.at).setPrevious(*newest)
+		*newest = a.at
+	}
+	t.arrivals = t.arrivals[:0]
 }
 
 // Put sets a row.
@@ -91,7 +123,7 @@ func (t *Table) Put(key, value []byte) {
 	at, r := t.allocate(len(key), len(value))
 	copy(r.key(), key)
 	copy(r.value(), value)
-	t.link(t.rows, at, r)
+	t.link(&t.rows, at, r)
 	if shard.Scanned(key) {
 		t.ordered.ReplaceOrInsert(r.key(), r.value())
 		t.shown = nil
@@ -103,7 +135,7 @@ func (t *Table) Delete(key []byte) {
 	at, r := t.allocate(len(key), 0)
 	copy(r.key(), key)
 	r.setDeleted()
-	t.link(t.rows, at, r)
+	t.link(&t.rows, at, r)
 	if shard.Scanned(key) {
 		t.ordered.Delete(key)
 		t.shown = nil
@@ -129,7 +161,7 @@ func (t *Table) Append(subject string, link shard.Link) {
 	binary.LittleEndian.PutUint64(value, link.Position)
 	copy(value[hashOffset:], link.Hash[:])
 	copy(value[entryOffset:], link.Entry)
-	t.link(t.links, at, r)
+	t.link(&t.links, at, r)
 }
 
 func (r record) position() uint64 { return binary.LittleEndian.Uint64(r.value()) }

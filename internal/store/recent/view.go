@@ -25,6 +25,7 @@ type View struct {
 
 // View returns the table as it stands. Only the writer may ask.
 func (t *Table) View() View {
+	t.settle()
 	if t.shown == nil {
 		t.shown = t.ordered.Clone()
 	}
@@ -49,9 +50,16 @@ type layer struct {
 }
 
 // newest returns the last record of a key that the view sees, or nil.
-func (v View) newest(in index, key fingerprint.Print) (record, blocks) {
+func (v View) newest(in *index, key fingerprint.Print) (record, blocks) {
+	if v.limit == everything {
+		v.Table.settle()
+	}
+	var at ref
 	v.Table.mu.Lock()
-	at, held := in[key], v.Table.blocks
+	if newest := in.Get(key); newest != nil {
+		at = *newest
+	}
+	held := v.Table.blocks
 	v.Table.mu.Unlock()
 	for at >= v.limit && at != 0 {
 		at = held.at(at).previous()
@@ -63,7 +71,7 @@ func (v View) newest(in index, key fingerprint.Print) (record, blocks) {
 }
 
 func (v View) row(key []byte) record {
-	r, _ := v.newest(v.Table.rows, fingerprint.Of(key))
+	r, _ := v.newest(&v.Table.rows, fingerprint.Of(key))
 	return r
 }
 
@@ -75,7 +83,7 @@ func (l *layer) Get(key []byte) ([]byte, bool, error) {
 }
 
 func (l *layer) Head(subject string) (uint64, chain.Hash, error) {
-	if r, _ := l.newest(l.Table.links, fingerprint.OfString(subject)); r != nil {
+	if r, _ := l.newest(&l.Table.links, fingerprint.OfString(subject)); r != nil {
 		link := r.link()
 		return link.Position, link.Hash, nil
 	}
@@ -86,7 +94,7 @@ func (l *layer) Head(subject string) (uint64, chain.Hash, error) {
 const nearHead = 256
 
 func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool) error {
-	last, held := l.newest(l.Table.links, fingerprint.OfString(subject))
+	last, held := l.newest(&l.Table.links, fingerprint.OfString(subject))
 	if last == nil {
 		return l.below.Links(subject, after, visit)
 	}
@@ -95,7 +103,7 @@ func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool)
 	}
 	var walked []record
 	if last.position()-after <= nearHead {
-		walked = held.back(nil, last, after)
+		walked = held.back(last, after)
 	}
 	if len(walked) == 0 || walked[len(walked)-1].position() > after+1 {
 		more := true
@@ -108,7 +116,7 @@ func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool)
 		}
 	}
 	if len(walked) == 0 {
-		walked = held.back(nil, last, after)
+		walked = held.back(last, after)
 	}
 	for _, r := range slices.Backward(walked) {
 		if !visit(r.link()) {
@@ -118,8 +126,8 @@ func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool)
 	return nil
 }
 
-// back appends a subject's entries from the given one down to just after a position.
-func (b blocks) back(walked []record, r record, after uint64) []record {
+// back lists a subject's entries from the given one down to just after a position.
+func (b blocks) back(r record, after uint64) (walked []record) {
 	for {
 		walked = append(walked, r)
 		if r.previous() == 0 || r.position() == after+1 {
