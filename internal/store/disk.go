@@ -152,11 +152,16 @@ func (d *disk) Links(subject string, after uint64, visit func(shard.Link) bool) 
 }
 
 func (d *disk) stretchLinks(subject string, s *stretch, after uint64, visit func(shard.Link) bool) (more bool, err error) {
-	last := s.after
-	for _, c := range s.chunks[:s.count] {
+	last, chunks, expected := s.after, s.chunks[:s.count], false
+	for i, c := range chunks {
 		first := last + 1
 		if last += c.entries; last <= after {
 			continue
+		}
+		// A reader that goes on past its first chunk is likely to want the rest, which the disk can fetch together.
+		if first > after+1 && !expected {
+			d.expect(chunks[i:])
+			expected = true
 		}
 		if d.chunk == nil || d.place != c.Place {
 			d.place = c.Place
@@ -170,4 +175,12 @@ func (d *disk) stretchLinks(subject string, s *stretch, after uint64, visit func
 		}
 	}
 	return true, nil
+}
+
+func (d *disk) expect(chunks []chunk) {
+	if len(chunks) > 1 {
+		for _, c := range chunks {
+			d.tape.Expect(c.Place)
+		}
+	}
 }

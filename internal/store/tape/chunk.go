@@ -99,11 +99,17 @@ func (t *Tape) damaged(at int64) error {
 	return fmt.Errorf("%w: the checksum at byte %d of %s is wrong", shard.ErrDamaged, at%size, t.folder.path(t.ID, at/size))
 }
 
+// piecesAhead is how far a walk has the disk read ahead.
+const piecesAhead = 4
+
 // Walk visits each chunk up to the tape's end, checked, until visit returns false.
 func (t *Tape) Walk(end int64, visit func(Chunk) bool) error {
 	from := bufio.NewReaderSize(io.NewSectionReader(t, 0, end), int(min(end, pieceBytes)))
 	var c Chunk
-	for at := int64(0); at < end; at += int64(len(c)) {
+	for at, expected := int64(0), int64(0); at < end; at += int64(len(c)) {
+		for ; expected < min(end, at+piecesAhead*pieceBytes); expected += pieceBytes {
+			t.Expect(Place{expected, pieceBytes})
+		}
 		header, err := from.Peek(headerBytes)
 		if err != nil {
 			return err

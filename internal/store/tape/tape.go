@@ -134,11 +134,21 @@ func (t *Tape) file(number int64) (vfs.File, error) {
 	if file := t.files[number]; file != nil {
 		return file, nil
 	}
-	file, err := t.folder.FS.Open(t.folder.path(t.ID, number))
+	// The system cannot guess what is read next, and may guess megabytes. Expect tells it.
+	file, err := t.folder.FS.Open(t.folder.path(t.ID, number), vfs.RandomReadsOption)
 	if err == nil {
 		t.files[number] = file
 	}
 	return file, err
+}
+
+// Expect has the disk start on a place that is before the tape's end, and does not wait for it.
+func (t *Tape) Expect(place Place) {
+	size := t.folder.FileBytes
+	// It is only a hint. The read reports whatever is wrong.
+	if file, err := t.file(place.At / size); err == nil {
+		_ = file.Prefetch(place.At%size, int64(place.Size))
+	}
 }
 
 // ReadAt reads bytes that are before the tape's end, unchecked.
