@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
 )
 
@@ -18,6 +19,8 @@ type nothing struct{ recent.Reader }
 func (nothing) Get([]byte) ([]byte, bool, error)                 { return nil, false, nil }
 func (nothing) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return nil }
 func (nothing) Passed() int                                      { return 0 }
+
+func (nothing) Links(string, uint64, func(shard.Link) bool) error { return nil }
 
 // moment is a reader and what it must see, however much is written later.
 type moment struct {
@@ -74,6 +77,33 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 				}
 			}
 			below = table.View().Over(below)
+			moment{table.View().Over(below), rows}.check(t, random)
+		}
+	}
+}
+
+func TestAnEntryIsSeenOnceWhetherOrNotItsCheckpointIsWritten(t *testing.T) {
+	const perTable, total = 300, 900
+	var views []recent.View
+	for position := uint64(1); position <= total; {
+		table := recent.New(new(recent.Pool))
+		for range perTable {
+			table.Append("job", shard.Link{Position: position})
+			position++
+		}
+		views = append(views, table.View())
+	}
+	unwritten := views[0].Over(nothing{})
+	for _, disk := range []recent.Reader{unwritten, views[1].Over(unwritten)} {
+		for after := range uint64(total + 1) {
+			last := after
+			require.NoError(t, views[2].Over(views[1].Over(disk)).Links("job", after, func(link shard.Link) bool {
+				if last++; link.Position != last {
+					t.Fatalf("entry %d came in place of %d", link.Position, last)
+				}
+				return true
+			}))
+			require.EqualValues(t, total, last)
 		}
 	}
 }

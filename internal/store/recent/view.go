@@ -35,7 +35,8 @@ func (t *Table) View() View {
 // Live returns a view that follows every write, for the writer alone.
 func (t *Table) Live() View { return View{t, everything, t.ordered} }
 
-// Over lays the view over an older state, for one goroutine.
+// Over lays the view over an older state, for one goroutine. That state may or
+// may not include what the view has.
 func (v View) Over(below Reader) Reader {
 	if v.Table == nil {
 		return below
@@ -108,18 +109,19 @@ func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool)
 	if len(walked) == 0 || walked[len(walked)-1].position() > after+1 {
 		more := true
 		err := l.below.Links(subject, after, func(link shard.Link) bool {
-			more = visit(link)
+			after, more = link.Position, visit(link)
 			return more
 		})
 		if err != nil || !more {
 			return err
 		}
 	}
-	if len(walked) == 0 {
+	if len(walked) == 0 && after < last.position() {
 		walked = held.back(last, after)
 	}
 	for _, r := range slices.Backward(walked) {
-		if !visit(r.link()) {
+		// Below has the table's own entries too, from the moment that its checkpoint is written.
+		if r.position() > after && !visit(r.link()) {
 			break
 		}
 	}
