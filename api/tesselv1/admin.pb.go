@@ -445,7 +445,9 @@ type HostStatus struct {
 	// Writes of this process that were refused because its epoch had ended.
 	FencedWrites uint64 `protobuf:"varint,12,opt,name=fenced_writes,json=fencedWrites,proto3" json:"fenced_writes,omitempty"`
 	// Why it is unwell, such as a stalled or full disk.
-	Trouble       string `protobuf:"bytes,13,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble string `protobuf:"bytes,13,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Folders on the server that hold damaged data, which only an operator deletes.
+	SetAside      []string `protobuf:"bytes,20,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +573,13 @@ func (x *HostStatus) GetTrouble() string {
 	return ""
 }
 
+func (x *HostStatus) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
 type ShardStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -691,7 +700,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vother_sites\x18\x06 \x03(\tR\n" +
 	"otherSites\x124\n" +
 	"\btractors\x18\n" +
-	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\"\x93\x03\n" +
+	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\"\xb0\x03\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -710,7 +719,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vhanded_over\x18\v \x01(\x04R\n" +
 	"handedOver\x12#\n" +
 	"\rfenced_writes\x18\f \x01(\x04R\ffencedWrites\x12\x18\n" +
-	"\atrouble\x18\r \x01(\tR\atrouble\"\xa8\x01\n" +
+	"\atrouble\x18\r \x01(\tR\atrouble\x12\x1b\n" +
+	"\tset_aside\x18\x14 \x03(\tR\bsetAside\"\xa8\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +

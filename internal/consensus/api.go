@@ -119,6 +119,8 @@ type Config struct {
 	// LogBudget is how many bytes of log to keep before flushing machines and
 	// trimming. Zero means 512 MiB.
 	LogBudget int64
+	// Full, if set, says that the disk has no room for more of a group. It must be cheap.
+	Full func(GroupID) bool
 }
 
 // Status describes a group as this node sees it.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/wal"
@@ -34,6 +35,8 @@ type Engine struct {
 	pacer  pacer
 	// flushTurn and importTurns bound the slow work that machines do at once.
 	flushTurn, importTurns semaphore
+
+	flushWait atomic.Int64
 
 	mu    sync.Mutex
 	inbox inbox

@@ -142,6 +142,7 @@ func (g *Group) alignLog() error {
 	}
 	if behind {
 		g.logger.Warn("the state is older than the log; catching up from the others", "applied", g.applied.index)
+		store.noteLoss(l)
 	}
 	if !l.holds(g.applied) {
 		store.reset(l, g.applied)

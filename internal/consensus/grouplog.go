@@ -27,6 +27,9 @@ type slot struct {
 
 // groupLog indexes one group's part of the shared log, unflushed writes included.
 type groupLog struct {
+	// lost is where the log ended when it had to be dropped; see noteLoss.
+	lost point
+
 	id GroupID
 
 	term, vote, commit uint64

@@ -111,6 +111,7 @@ func (e *Engine) running(id GroupID) *Group {
 func (e *Engine) poll() {
 	e.now += pollInterval
 	e.disk.poll(e.store.wal)
+	e.flushWait.Store(int64(e.disk.waited))
 	tick := e.now%tickInterval == 0
 	for _, g := range e.ordered {
 		g.poll(tick)

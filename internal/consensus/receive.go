@@ -38,7 +38,7 @@ func (g *Group) admit(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgApp:
 		g.hearLeader(m)
-		return len(m.GetEntries()) == 0 || !g.backlogged()
+		return len(m.GetEntries()) == 0 || !g.backlogged() && g.hasRoomFor(m)
 	case pb.MsgHeartbeat:
 		g.hearLeader(m)
 		g.distrustHeartbeat(m)

@@ -189,7 +189,7 @@ func (g *Group) joinIfAnswered() {
 
 func (g *Group) checkFloor() {
 	r := &g.restart
-	if r.recovering && g.node != nil && !g.flushed.before(r.floor()) {
+	if r.recovering && g.node != nil && !g.flushed.before(g.floor()) {
 		*r = restart{}
 		g.planFirstElection()
 		g.published.stale = true
@@ -197,7 +197,7 @@ func (g *Group) checkFloor() {
 }
 
 func (g *Group) belowFloor(request *pb.Message) bool {
-	return point{request.GetLogTerm(), request.GetIndex()}.before(g.restart.floor())
+	return point{request.GetLogTerm(), request.GetIndex()}.before(g.floor())
 }
 
 // outlived reports whether a candidate was removed and does not know it yet.
@@ -225,7 +225,7 @@ func (g *Group) distrustHeartbeat(m *pb.Message) {
 // follower never falls, so it will not send again what the follower forgot.
 func (g *Group) watchGain(lacking bool) {
 	r, now := &g.restart, g.engine.now
-	busy := g.importing || len(g.unflushed) > 0 || g.backlogged()
+	busy := g.importing || len(g.unflushed) > 0 || g.backlogged() || g.full()
 	if !lacking || busy || r.gained != g.log.end() || r.gainedAt < g.election.ledSince {
 		r.gained, r.gainedAt = g.log.end(), now
 	} else if now-r.gainedAt >= electionTimeout {

@@ -18,6 +18,8 @@ const (
 	recordEntry = 2 // previous term, commit, term, index, type, data
 	recordReset = 3 // term, index: the log is now empty, and follows that entry
 	recordDrop  = 4
+	recordLoss  = 16 // term, index: where the log ended when its machine was lost
+	recordEnd   = 17 // term, index: where the log ends, in case all its entries get trimmed
 )
 
 const (
@@ -108,6 +110,12 @@ func (s *store) replay(ref wal.Ref, record []byte) error {
 	case recordReset:
 		l.reset(point{d.number(), d.number()})
 		l.commit = l.base.index
+	case recordLoss:
+		l.lost = point{d.number(), d.number()}
+	case recordEnd:
+		if end := (point{d.number(), d.number()}); l.lastIndex() == 0 {
+			l.reset(end)
+		}
 	case recordDrop:
 		delete(s.logs, l.id)
 	default:
@@ -133,6 +141,7 @@ func (s *store) write(l *groupLog, kind uint64, data []byte, fields ...uint64) w
 func (s *store) writeState(l *groupLog, term, vote uint64) {
 	l.term, l.vote = term, vote
 	l.stateAt = s.write(l, recordState, appendNodes(nil, l.founders), term, vote).At
+	s.writeReach(l)
 }
 
 // writeEntry also saves the commit index, which never needs a flush of its

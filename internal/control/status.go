@@ -30,9 +30,8 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 			status.Problems = append(status.Problems, host.Name+" did not answer")
 		case host.Class == tesselv1.HostClass_SERVER && !view.Heard[host.Name].Recovered:
 			status.Problems = append(status.Problems, host.Name+" is catching up")
-		case host.Trouble != "":
-			status.Problems = append(status.Problems, host.Name+": "+host.Trouble)
 		}
+		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
 	}
 	for _, name := range view.Strangers {
 		status.Problems = append(status.Problems, name+" has data from another cluster, and is ignored")
@@ -41,6 +40,9 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 	for i := range m.GetGroups() {
 		group := groupStatus(m, view, uint32(i))
 		trouble := groupTrouble(group)
+		if full := LacksRoom(m, view, uint32(i)); full != "" {
+			trouble = "nothing can be saved, since " + full
+		}
 		if i == len(m.Groups)-1 {
 			if status.Control = group; trouble != "" {
 				status.Problems = append(status.Problems, "the control group: "+trouble)
@@ -63,6 +65,7 @@ func hostStatuses(m *pb.SiteMap, view *roster.View) []*tesselv1.HostStatus {
 		}
 		host := cmp.Or(member.Status.CloneVT(), new(tesselv1.HostStatus))
 		host.Name, host.Class, host.Heard, host.ApiAddress = name, member.Class, true, member.ApiAddress
+		host.SetAside = member.SetAside
 		hosts[name] = host
 	}
 	for i, server := range m.GetServers() {

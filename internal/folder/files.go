@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (f *Folder) Save(name string, m proto.Message) error {
 	return f.Write(name, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
 }
 
-// Load reads what Save wrote.
+// Load reads what Save wrote. It sets a damaged file aside.
 func (f *Folder) Load(name string, m proto.Message) error {
 	data, err := f.Read(name)
 	if err != nil {
@@ -91,7 +92,7 @@ func (f *Folder) Load(name string, m proto.Message) error {
 	}
 	end := len(data) - 8
 	if end < 0 || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
-		return fmt.Errorf("%s: %w", f.Path(name), ErrDamaged)
+		return cmp.Or(f.SetAside(name), fmt.Errorf("%s: %w", f.Path(name), ErrDamaged))
 	}
 	return proto.Unmarshal(data[:end], m)
 }

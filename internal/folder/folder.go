@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -37,8 +38,9 @@ type identity struct {
 	Format int   `json:"format"`
 	Owner  Owner `json:"owner"`
 	// Place tells the folder from a copy of it, whose lock proves nothing about the original.
-	Place string   `json:"place"`
-	Boots []uint64 `json:"boots"`
+	Place    string   `json:"place"`
+	Boots    []uint64 `json:"boots"`
+	Checksum uint64   `json:"checksum"`
 }
 
 // Folder is a locked data folder.
@@ -50,6 +52,8 @@ type Folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
+	// aside names the folder for what this lifetime finds damaged.
+	aside string
 }
 
 // Open makes or checks a folder, locks it, and records this lifetime in it.
@@ -62,7 +66,7 @@ func Open(disk vfs.FS, dir, machine string, owner Owner, boot uint64) (*Folder, 
 	if err != nil {
 		return nil, fmt.Errorf("the data folder %s is in use by another process: %w", dir, err)
 	}
-	f := &Folder{fs: disk, dir: dir, lock: lock}
+	f := &Folder{fs: disk, dir: dir, lock: lock, aside: fmt.Sprintf("%s%016x", asidePrefix, boot)}
 	if err := f.claim(machine, owner, boot); err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", dir, err), f.Close())
 	}
@@ -70,13 +74,15 @@ func Open(disk vfs.FS, dir, machine string, owner Owner, boot uint64) (*Folder, 
 }
 
 func (f *Folder) claim(machine string, owner Owner, boot uint64) error {
-	found := identity{Format: format, Owner: owner}
-	data, err := f.Read(identityFile)
-	if err == nil {
-		err = json.Unmarshal(data, &found)
+	found, err := f.readIdentity()
+	if errors.Is(err, ErrDamaged) {
+		// The rest is kept: the site map, the log and the store each say whose they are.
+		found, err = identity{Format: format, Owner: owner}, f.SetAside(identityFile)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		found, err = identity{Format: format, Owner: owner}, nil
 	}
 	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		return fmt.Errorf("%s: %w", identityFile, err)
 	case found.Format != format:
 		return fmt.Errorf("it has format %d, and this version reads format %d", found.Format, format)
@@ -93,10 +99,29 @@ func (f *Folder) claim(machine string, owner Owner, boot uint64) error {
 	}
 	found.Place, found.Boots = place, append([]uint64{}, f.StoppedBoots...)
 	found.Boots = append(found.Boots, boot)
-	if data, err = json.Marshal(found); err != nil {
+	found.Checksum = found.sum()
+	data, err := json.Marshal(found)
+	if err != nil {
 		return err
 	}
 	return f.Write(identityFile, data)
+}
+
+func (i identity) sum() uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %q %q %q %q %d", i.Format, i.Owner.Cluster, i.Owner.Site, i.Owner.Name, i.Owner.Layout, i.Place, i.Boots))
+}
+
+// readIdentity does not take another format for damage, whatever else the file holds.
+func (f *Folder) readIdentity() (found identity, _ error) {
+	data, err := f.Read(identityFile)
+	if err != nil {
+		return found, err
+	}
+	err = json.Unmarshal(data, &found)
+	if known := found.Format == 0 || found.Format == format; known && (err != nil || found.Checksum != found.sum()) {
+		return found, ErrDamaged
+	}
+	return found, nil
 }
 
 // Path returns the path of something in the folder.

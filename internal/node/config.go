@@ -56,8 +56,10 @@ type Config struct {
 	Kinds                       []kind.Hosted
 	// guest marks a worker that stands for a server of another site.
 	guest bool
-	Env   env.Env
-	Log   *slog.Logger
+	// damage is what the lifetime before this one found wrong with the store.
+	damage error
+	Env    env.Env
+	Log    *slog.Logger
 }
 
 func (c *Config) isServer() bool { return c.DataDir != "" }

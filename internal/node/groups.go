@@ -5,8 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/control"
+	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
@@ -20,16 +23,19 @@ type groups struct {
 	shards  *replica.Set
 	control atomic.Pointer[control.Replica]
 
-	data  *folder.Folder
-	state *store.Store
+	files  vfs.FS
+	health atomic.Pointer[disk.Health]
+	data   *folder.Folder
+	state  *store.Store
 	// engine is nil until the site map has given this server its Raft id.
 	engine atomic.Pointer[consensus.Engine]
 	shared *replica.Config
 }
 
 // attach gives a server's groups their disk and their way to other servers.
-func (g *groups) attach(data *folder.Folder, state *store.Store) {
-	g.data, g.state = data, state
+func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
+	g.files, g.data, g.state = files, data, state
+	g.health.Store(new(disk.Health))
 	g.transport().deliverTo(&g.engine)
 }
 
@@ -44,8 +50,8 @@ func (g *groups) open() error {
 	n, cfg := g.node, &g.node.cfg
 	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := consensus.Open(consensus.Config{
-		ID: self, FS: cfg.Env.FS, Dir: g.data.Path("log"), Transport: g.transport(), Log: cfg.Log, Fatal: n.fail,
-		LogBudget: cfg.LogBudget,
+		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.fail,
+		LogBudget: cfg.LogBudget, Full: g.full,
 	})
 	if err != nil {
 		return err
@@ -53,9 +59,9 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Clock: cfg.Env.Clock, Log: cfg.Log,
-		Wake: n.dispatcher.Wake, Deliver: n.deliver,
+		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking,
 	}
-	return nil
+	return g.reportSetAside()
 }
 
 func (g *groups) close() error {
@@ -117,7 +123,7 @@ func (g *groups) Commands(group uint32) uint64 {
 	return 0
 }
 
-func (g *groups) Trouble() string { return "" }
+func (g *groups) Trouble() string { return g.health.Load().Trouble }
 
 func (g *groups) Submit(group uint32, command []byte, done func(*pb.Result)) bool {
 	if g.isControl(group) {

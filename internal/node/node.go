@@ -24,6 +24,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/sitemap"
 	"github.com/tessel-freight/tessel/internal/upkeep"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // lease is how long after asking its shard a server or worker may start an
@@ -33,7 +34,7 @@ const lease = 500 * time.Millisecond
 // lastCalls is how long a server that leaves waits for the calls that it has taken.
 const lastCalls = 300 * time.Millisecond
 
-// Node is a running process.
+// Node is one lifetime of a process.
 type Node struct {
 	cfg  Config
 	boot uint64
@@ -48,6 +49,7 @@ type Node struct {
 	dispatcher *dispatch.Dispatcher
 	gateway    *gateway.Gateway
 	visits     visits
+	room       room
 
 	failed chan error
 	// closers run in reverse.
@@ -55,11 +57,8 @@ type Node struct {
 	close   func() error
 }
 
-// Start starts a process's parts. It does not wait for the rest of the site.
-func Start(cfg Config) (*Node, error) {
-	if err := cfg.complete(); err != nil {
-		return nil, err
-	}
+// begin starts a lifetime's parts, from a complete config.
+func begin(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, boot: rand.Uint64() | 1, failed: make(chan error, 1)}
 	n.close = sync.OnceValue(func() (err error) {
 		for _, closer := range slices.Backward(n.closers) {
@@ -76,9 +75,6 @@ func Start(cfg Config) (*Node, error) {
 	}
 	return n, nil
 }
-
-// Failed delivers the error after which the process cannot go on, such as a lost disk.
-func (n *Node) Failed() <-chan error { return n.failed }
 
 // Leave hands the process's subjects and shards to others, so that a Close
 // afterwards disturbs nothing. It gives up when ctx ends.
@@ -111,6 +107,13 @@ func (n *Node) onStop(stop func()) {
 	})
 }
 
+// spawn runs a task until the node closes.
+func (n *Node) spawn(task func(context.Context)) {
+	tasks := wait.NewGroup()
+	tasks.Go(task)
+	n.onStop(tasks.Stop)
+}
+
 func (n *Node) startWorker() error {
 	if err := n.assemble(nil, nil, &pb.Presence{Class: tesselv1.HostClass_WORKER, Guest: n.cfg.guest}); err != nil {
 		return err
@@ -126,6 +129,7 @@ func (n *Node) run(replicas upkeep.Replicas) {
 		Clock: n.cfg.Env.Clock, Log: n.cfg.Log, Fatal: n.fail,
 	})
 	n.onStop(n.upkeep.Close)
+	n.spawn(n.followRoom)
 	n.mesh.Start()
 }
 

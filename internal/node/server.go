@@ -7,21 +7,23 @@ import (
 	"net"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/store"
 )
 
 func (n *Node) startServer() error {
 	cfg := &n.cfg
 	owner := folder.Owner{Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Layout: cfg.layout()}
-	data, err := folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, owner, n.boot)
+	files := disk.NewFS(cfg.Env.FS, cfg.DataDir)
+	n.onStop(files.Retire)
+	data, err := folder.Open(files, cfg.DataDir, cfg.Env.Machine, owner, n.boot)
 	if err != nil {
 		return err
 	}
 	n.onClose(data.Close)
-	state, err := store.Open(store.Config{FS: cfg.Env.FS, Dir: data.Path("store"), Site: cfg.Site, Log: cfg.Log, Fatal: n.fail})
+	state, err := n.openStore(files, data)
 	if err != nil {
 		return err
 	}
@@ -46,9 +48,11 @@ func (n *Node) startServer() error {
 		return err
 	}
 	n.onClose(n.visits.close)
-	n.groups.attach(data, state)
+	n.groups.attach(files, data, state)
 	n.onClose(n.groups.close)
+	n.watchDisk(files)
 	n.run(n.groups)
+	n.onStop(files.SetPatient())
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Listener: api, Env: cfg.Env, Log: cfg.Log,

@@ -57,7 +57,7 @@ func (v *visits) to(site string) *Node {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.guests != nil && v.guests[site] == nil {
-		guest, err := Start(cfg)
+		guest, err := begin(cfg)
 		if err != nil {
 			cfg.Log.Error("cannot join the site", "error", err)
 			return nil

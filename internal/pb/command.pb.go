@@ -96,7 +96,9 @@ type Batch struct {
 	// The leader's wall clock. Timers and deadlines up to here fire.
 	WallUnixMs int64 `protobuf:"varint,3,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
 	// Each is an encoded Command, so that a leader passes them on unread.
-	Commands      [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Asks each replica for a digest of this slice of its state, just after this batch.
+	Compare       *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Batch) GetWallUnixMs() int64 {
 func (x *Batch) GetCommands() [][]byte {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *Batch) GetCompare() *Slice {
+	if x != nil {
+		return x.Compare
 	}
 	return nil
 }
@@ -1287,13 +1296,15 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"x\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xa9\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1a\n" +
-	"\bcommands\x18\x04 \x03(\fR\bcommands\"\xab\x04\n" +
+	"\bcommands\x18\x04 \x03(\fR\bcommands\x12/\n" +
+	"\acompare\x18\n" +
+	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\"\xab\x04\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1408,42 +1419,44 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Parcel)(nil),              // 11: tessel.cluster.Parcel
 	(*Delivered)(nil),           // 12: tessel.cluster.Delivered
 	(*Result)(nil),              // 13: tessel.cluster.Result
-	(*SetServerState)(nil),      // 14: tessel.cluster.SetServerState
-	(*tesselv1.Snapshot)(nil),   // 15: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),     // 16: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),  // 17: tessel.v1.InboxItem
-	(*tesselv1.Message)(nil),    // 18: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 19: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 20: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 21: tessel.v1.Receipt
+	(*Slice)(nil),               // 14: tessel.cluster.Slice
+	(*SetServerState)(nil),      // 15: tessel.cluster.SetServerState
+	(*tesselv1.Snapshot)(nil),   // 16: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),     // 17: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),  // 18: tessel.v1.InboxItem
+	(*tesselv1.Message)(nil),    // 19: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil), // 20: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),    // 21: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),    // 22: tessel.v1.Receipt
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	3,  // 0: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	5,  // 1: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	6,  // 2: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	7,  // 3: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	8,  // 4: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	9,  // 5: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	10, // 6: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	12, // 7: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	14, // 8: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	4,  // 9: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	15, // 10: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	16, // 11: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	15, // 12: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	17, // 13: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	11, // 14: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	18, // 15: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	19, // 16: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 17: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	20, // 18: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	21, // 19: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	12, // 20: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	3,  // 1: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
+	5,  // 2: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	6,  // 3: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	7,  // 4: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	8,  // 5: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	9,  // 6: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	10, // 7: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	12, // 8: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	15, // 9: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	4,  // 10: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	16, // 11: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	17, // 12: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	16, // 13: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	18, // 14: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	11, // 15: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	19, // 16: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	20, // 17: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 18: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	21, // 19: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	22, // 20: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	12, // 21: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1451,6 +1464,7 @@ func file_tessel_cluster_command_proto_init() {
 	if File_tessel_cluster_command_proto != nil {
 		return
 	}
+	file_tessel_cluster_compare_proto_init()
 	file_tessel_cluster_site_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Step)(nil),

@@ -50,7 +50,19 @@ type Presence struct {
 	// It belongs to another site, and runs only the subjects that are pinned to it.
 	Guest bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
 	// Each of its replicas runs, and holds all that it may have acknowledged before a restart.
-	Recovered     bool `protobuf:"varint,15,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered bool `protobuf:"varint,15,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// Its disk is down to the reserve, so it takes no more entries.
+	DiskFull bool `protobuf:"varint,30,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// Its longest recent flush, roughly. 0 unless that was slow.
+	FlushLagMs uint32 `protobuf:"varint,31,opt,name=flush_lag_ms,json=flushLagMs,proto3" json:"flush_lag_ms,omitempty"`
+	// The folders in which it keeps damaged data.
+	SetAside []string `protobuf:"bytes,32,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// What the comparison of replicas has found and not mended, by shard.
+	Findings map[uint32]string `protobuf:"bytes,33,rep,name=findings,proto3" json:"findings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The lifetime of each other server that it hears.
+	Boots map[string]uint64 `protobuf:"bytes,34,rep,name=boots,proto3" json:"boots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Lifetimes that someone still hears, though another has taken their place.
+	ReplacedBoots []uint64 `protobuf:"fixed64,35,rep,packed,name=replaced_boots,json=replacedBoots,proto3" json:"replaced_boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +200,48 @@ func (x *Presence) GetRecovered() bool {
 		return x.Recovered
 	}
 	return false
+}
+
+func (x *Presence) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Presence) GetFlushLagMs() uint32 {
+	if x != nil {
+		return x.FlushLagMs
+	}
+	return 0
+}
+
+func (x *Presence) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+func (x *Presence) GetFindings() map[uint32]string {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *Presence) GetBoots() map[string]uint64 {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
+func (x *Presence) GetReplacedBoots() []uint64 {
+	if x != nil {
+		return x.ReplacedBoots
+	}
+	return nil
 }
 
 // Ask goes to a shard's leader.
@@ -503,7 +557,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xa3\x05\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x9c\b\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -522,14 +576,28 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
 	"\x05guest\x18\x0e \x01(\bR\x05guest\x12\x1c\n" +
-	"\trecovered\x18\x0f \x01(\bR\trecovered\x1a8\n" +
+	"\trecovered\x18\x0f \x01(\bR\trecovered\x12\x1b\n" +
+	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12 \n" +
+	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +
+	"flushLagMs\x12\x1b\n" +
+	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +
+	"\bfindings\x18! \x03(\v2&.tessel.cluster.Presence.FindingsEntryR\bfindings\x129\n" +
+	"\x05boots\x18\" \x03(\v2#.tessel.cluster.Presence.BootsEntryR\x05boots\x12%\n" +
+	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessel.cluster.GroupReportR\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessel.cluster.GroupReportR\x05value:\x028\x01\x1a;\n" +
+	"\rFindingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"BootsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
 	"\x03Ask\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12+\n" +
@@ -563,7 +631,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),             // 0: tessel.cluster.Presence
 	(*Ask)(nil),                  // 1: tessel.cluster.Ask
@@ -573,35 +641,39 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Return)(nil),               // 5: tessel.cluster.Return
 	nil,                          // 6: tessel.cluster.Presence.LeadsEntry
 	nil,                          // 7: tessel.cluster.Presence.GroupsEntry
-	(tesselv1.HostClass)(0),      // 8: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),  // 9: tessel.v1.HostStatus
-	(*Query)(nil),                // 10: tessel.cluster.Query
-	(*Result)(nil),               // 11: tessel.cluster.Result
-	(*Answer)(nil),               // 12: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 13: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 14: tessel.v1.Receipt
-	(*GroupReport)(nil),          // 15: tessel.cluster.GroupReport
+	nil,                          // 8: tessel.cluster.Presence.FindingsEntry
+	nil,                          // 9: tessel.cluster.Presence.BootsEntry
+	(tesselv1.HostClass)(0),      // 10: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),  // 11: tessel.v1.HostStatus
+	(*Query)(nil),                // 12: tessel.cluster.Query
+	(*Result)(nil),               // 13: tessel.cluster.Result
+	(*Answer)(nil),               // 14: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil), // 15: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),     // 16: tessel.v1.Receipt
+	(*GroupReport)(nil),          // 17: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	8,  // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	10, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
 	6,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
 	7,  // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	9,  // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	2,  // 4: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	10, // 5: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 6: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	11, // 7: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
-	12, // 8: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 9: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	13, // 10: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 11: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	14, // 12: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	15, // 13: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	8,  // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	9,  // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	2,  // 6: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	12, // 7: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 8: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	13, // 9: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	14, // 10: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 11: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	15, // 12: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 13: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	16, // 14: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	17, // 15: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -618,7 +690,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,8 @@ const (
 	Overloaded  Code = "overloaded"
 	InboxFull   Code = "inbox_full"
 	Unavailable Code = "unavailable"
+	// DiskFull means that too few of the shard's replicas have room.
+	DiskFull Code = "disk_full"
 	// Stopped means that the subject's journal holds an event that its code cannot apply.
 	Stopped Code = "subject_stopped"
 )
@@ -56,6 +58,7 @@ var retryAfter = map[Code]time.Duration{
 	Overloaded:  50 * time.Millisecond,
 	InboxFull:   time.Second,
 	Unavailable: 100 * time.Millisecond,
+	DiskFull:    time.Second,
 	Stopped:     10 * time.Second,
 	Unknown:     10 * time.Millisecond,
 }

@@ -25,7 +25,11 @@ func (m machine) Led(leadership consensus.Leadership) {
 }
 
 func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
-	if data, p := m.nextBatch(m.beginTenure(term)); p != nil {
+	t := m.beginTenure(term)
+	if m.Paused(m.shard) {
+		return nil, nil
+	}
+	if data, p := m.nextBatch(t); p != nil {
 		return data, p
 	}
 	return nil, nil

@@ -25,6 +25,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Wake finds a host for a subject that has work pending. It must not block for long.
 	Wake func(subject string)
+	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
+	Paused func(shard uint32) bool
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
 }

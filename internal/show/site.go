@@ -23,6 +23,13 @@ func Site(status *tesselv1.SiteStatus) string {
 		s.add("health", "all is well")
 	}
 	s.add("problems", list(status.Problems, 0, Text)...)
+	var aside []string
+	for _, h := range status.Hosts {
+		for _, folder := range h.SetAside {
+			aside = append(aside, Text(h.Name+": "+folder))
+		}
+	}
+	s.add("set aside", aside...)
 	table := tabwriter.NewWriter(&s, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  HOST\tSTATE\tRACK\tREPLICAS\tLEADS\tAPI")
 	for _, h := range status.Hosts {

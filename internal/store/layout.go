@@ -110,6 +110,10 @@ const (
 
 // recover finds the shards, and deletes whatever a crash left unfinished.
 func (s *Store) recover() (err error) {
+	// Pebble reports some failures to open only to its logger.
+	if err := s.failure(); err != nil {
+		return err
+	}
 	if err := s.checkIdentity(); err != nil {
 		return err
 	}
@@ -164,11 +168,11 @@ func (s *Store) checkIdentity() error {
 	case first == nil:
 		return s.label(key)
 	case !bytes.Equal(first, key) || len(identity) < 4:
-		return errors.New("the database is not a Tessel store")
+		return fmt.Errorf("%w: the database is not a Tessel store", ErrForeign)
 	case binary.BigEndian.Uint32(identity) != format:
-		return fmt.Errorf("the store has format %d, and this version reads only format %d", binary.BigEndian.Uint32(identity), format)
+		return fmt.Errorf("%w: the store has format %d, and this version reads only format %d", ErrForeign, binary.BigEndian.Uint32(identity), format)
 	case string(identity[4:]) != s.config.Site:
-		return fmt.Errorf("the store belongs to site %q, not %q", identity[4:], s.config.Site)
+		return fmt.Errorf("%w: the store belongs to site %q, not %q", ErrForeign, identity[4:], s.config.Site)
 	}
 	return nil
 }

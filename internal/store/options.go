@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -48,6 +49,27 @@ func (s *Store) options() *pebble.Options {
 	return options
 }
 
+// openDatabase gives up on a Pebble that could not write its manifest, which would try for ever.
+func (s *Store) openDatabase(options *pebble.Options) (*pebble.DB, error) {
+	var db *pebble.DB
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		db, err = pebble.Open(s.config.Dir, options)
+		opened <- err
+	}()
+	for {
+		select {
+		case err := <-opened:
+			return db, err
+		case <-time.After(stuckWait):
+			if err := s.failure(); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrStuck, err)
+			}
+		}
+	}
+}
+
 // pebbleLog keeps Pebble from printing, and from ending the process.
 type pebbleLog struct{ store *Store }
 
@@ -59,4 +81,13 @@ func (l pebbleLog) Errorf(format string, args ...any) {
 	l.store.config.Log.Error("pebble", "message", fmt.Sprintf(format, args...))
 }
 
-func (l pebbleLog) Fatalf(format string, args ...any) { _ = l.store.fail(fmt.Errorf(format, args...)) }
+// Fatalf keeps the cause, which tells a full disk from a damaged store.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	err := fmt.Errorf(format, args...)
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok {
+			err = fmt.Errorf("pebble: %w", cause)
+		}
+	}
+	_ = l.store.fail(err)
+}

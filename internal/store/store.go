@@ -28,6 +28,9 @@ import (
 // ErrClosed is the error of a store that was closed, or of a shard that was dropped.
 var ErrClosed = errors.New("store: closed")
 
+// ErrStuck says that Open or Close gave up. Only the end of the process frees the store.
+var ErrStuck = errors.New("store: left open, since a write is stuck")
+
 const (
 	recentBytes = 112 << 20
 	cacheBytes  = 80 << 20
@@ -98,7 +101,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	s.ended, s.end = context.WithCancelCause(context.Background())
 	options := s.options()
 	var err error
-	if s.db, err = pebble.Open(config.Dir, options); err != nil {
+	if s.db, err = s.openDatabase(options); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", config.Dir, err)
 	}
 	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
@@ -183,7 +186,7 @@ func (s *Store) Close() error {
 	}
 	s.end(ErrClosed)
 	if !s.awaitUsers() {
-		return fmt.Errorf("store: left open, since a write is stuck: %w", context.Cause(s.ended))
+		return fmt.Errorf("%w: %w", ErrStuck, context.Cause(s.ended))
 	}
 	for _, opened := range s.shards {
 		err = errors.Join(err, opened.state.Load().tape.Release())

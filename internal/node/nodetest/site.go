@@ -36,7 +36,7 @@ type Site struct {
 	Disks map[string]*vfs.MemFS
 
 	Founders []node.Member
-	Running  map[string]*node.Node
+	Running  map[string]*node.Process
 }
 
 // NewNetwork returns a network with the latency of one building.
@@ -46,7 +46,7 @@ func NewNetwork(seed uint64) *fault.MemNetwork {
 
 // NewSite describes a site whose servers are NAME1, NAME2 and so on. None runs yet.
 func NewSite(t *testing.T, net *fault.MemNetwork, name string, founders int) *Site {
-	s := &Site{T: t, Name: name, Net: net, Disks: map[string]*vfs.MemFS{}, Running: map[string]*node.Node{}}
+	s := &Site{T: t, Name: name, Net: net, Disks: map[string]*vfs.MemFS{}, Running: map[string]*node.Process{}}
 	for i := range founders {
 		s.Founders = append(s.Founders, node.Member{Name: s.Server(i + 1), Address: s.Server(i+1) + ":1"})
 	}
@@ -79,7 +79,7 @@ func (s *Site) Start(names ...string) {
 }
 
 // TryStart starts a server that the site does not keep track of.
-func (s *Site) TryStart(name string) (*node.Node, error) {
+func (s *Site) TryStart(name string) (*node.Process, error) {
 	if s.Disks[name] == nil {
 		s.Disks[name] = vfs.NewCrashableMem()
 	}

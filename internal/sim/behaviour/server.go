@@ -8,7 +8,7 @@ import (
 
 // Server is a node with the product's default settings, which hosts the kind.
 type Server struct {
-	*node.Node
+	*node.Process
 	system *outside.Client
 }
 
@@ -41,5 +41,5 @@ func StartServer(cfg node.Config, plan *scenario.Plan, outsideAddress string) (*
 // Close stops the node. To the rest of its site it is a crash.
 func (s *Server) Close() error {
 	defer s.system.Close()
-	return s.Node.Close()
+	return s.Process.Close()
 }

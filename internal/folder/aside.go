@@ -1,0 +1,41 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+// asidePrefix starts the name of a folder of damaged data, here and among the Raft logs.
+const asidePrefix = "damaged-"
+
+// SetAside moves a damaged file or folder out of use, if it exists. All that
+// one lifetime sets aside goes in one folder, which nothing ever deletes.
+func (f *Folder) SetAside(name string) error {
+	if _, err := f.fs.Stat(f.Path(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	aside := f.Path(f.aside)
+	if err := makeDir(f.fs, aside); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(f.Path(name), f.fs.PathJoin(aside, name)); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(f.fs, aside), syncDir(f.fs, f.dir))
+}
+
+// Aside lists the folders of damaged data in a subfolder, or with "" at the top.
+func (f *Folder) Aside(under string) (paths []string, _ error) {
+	names, err := f.fs.List(f.Path(under))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, asidePrefix) {
+			paths = append(paths, f.fs.PathJoin(f.Path(under), name))
+		}
+	}
+	return paths, nil
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/disk"
+	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/wal"
+)
+
+// restartEvery spaces a server's lifetimes, and its attempts to start on a full disk.
+const restartEvery = time.Second
+
+// Process is a running server or worker. A server that meets trouble which a
+// restart mends begins a new lifetime by itself; to the site that is a crash.
+type Process struct {
+	cfg Config
+	// life is nil between lifetimes.
+	life   atomic.Pointer[Node]
+	tasks  *wait.Group
+	failed chan error
+	close  func() error
+}
+
+// Start starts a process. It waits neither for the rest of the site nor for room on a full disk.
+func Start(cfg Config) (*Process, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	p := &Process{cfg: cfg, tasks: wait.NewGroup(), failed: make(chan error, 1)}
+	if err := p.begin(); err != nil {
+		return nil, err
+	}
+	p.close = sync.OnceValue(func() error {
+		p.tasks.Stop()
+		if life := p.life.Load(); life != nil {
+			// What a full disk kept the store from writing is in the log.
+			if err := life.Close(); !disk.NoRoom(err) {
+				return err
+			}
+		}
+		return nil
+	})
+	p.tasks.Go(func(ctx context.Context) {
+		if err := p.supervise(ctx); err != nil {
+			p.failed <- err
+		}
+	})
+	return p, nil
+}
+
+// Failed delivers the error after which the process cannot go on, such as a lost disk.
+func (p *Process) Failed() <-chan error { return p.failed }
+
+// Leave hands the process's subjects and shards to others, so that a Close
+// afterwards disturbs nothing. It gives up when ctx ends.
+func (p *Process) Leave(ctx context.Context) error {
+	if life := p.life.Load(); life != nil {
+		return life.Leave(ctx)
+	}
+	return nil
+}
+
+// Close stops the process at once. To the rest of the site it is a crash.
+func (p *Process) Close() error { return p.close() }
+
+// begin starts a lifetime, unless there is no room for one.
+func (p *Process) begin() error {
+	life, err := begin(p.cfg)
+	if disk.NoRoom(err) && !errors.Is(err, store.ErrStuck) {
+		p.cfg.Log.Error("waiting for room on the disk", "error", err)
+		return nil
+	}
+	p.cfg.damage = nil
+	p.life.Store(life)
+	return err
+}
+
+func (p *Process) supervise(ctx context.Context) error {
+	for {
+		rested := time.After(restartEvery)
+		if life := p.life.Load(); life != nil {
+			select {
+			case <-ctx.Done():
+				return nil
+			case cause := <-life.failed:
+				if err := p.end(life, cause); err != nil {
+					return err
+				}
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-rested:
+		}
+		if err := p.begin(); err != nil {
+			return err
+		}
+	}
+}
+
+func restartMends(cause error) bool {
+	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || disk.NoRoom(cause)
+}
+
+// end closes a failed lifetime, or says why no other can follow it.
+func (p *Process) end(life *Node, cause error) error {
+	if !restartMends(cause) {
+		return cause
+	}
+	p.cfg.Log.Error("this server restarts itself", "reason", cause)
+	if p.life.Store(nil); storeIsDamaged(cause) {
+		p.cfg.damage = cause
+	}
+	if err := life.Close(); errors.Is(err, store.ErrStuck) {
+		return err
+	} else if err != nil {
+		p.cfg.Log.Warn("stopping for the restart", "error", err)
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/control"
+	"github.com/tessel-freight/tessel/internal/disk"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// watchDisk has the site told how this server's disk stands.
+func (n *Node) watchDisk(files *disk.FS) {
+	n.onStop(disk.Watch(disk.Config{
+		FS: files, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Log: n.cfg.Log,
+		Changed: func(health disk.Health) {
+			n.groups.health.Store(&health)
+			n.roster.Announce(func(p *pb.Presence) { p.DiskFull, p.FlushLagMs = health.Full, uint32(health.Lag.Milliseconds()) })
+		},
+	}).Close)
+}
+
+func (n *Node) otherLags() (lags []time.Duration) {
+	for name, member := range n.roster.View().Heard {
+		if name != n.cfg.Name && member.Class == tesselv1.HostClass_SERVER {
+			lags = append(lags, time.Duration(member.FlushLagMs)*time.Millisecond)
+		}
+	}
+	return lags
+}
+
+func (g *groups) flushWait() time.Duration {
+	if engine := g.engine.Load(); engine != nil {
+		return engine.FlushWait()
+	}
+	return 0
+}
+
+func (g *groups) full(group consensus.GroupID) bool {
+	return g.health.Load().Full && !g.isControl(uint32(group))
+}
+
+// room knows which shards cannot save because disks are full.
+type room struct {
+	// refusals is nil while every shard has room.
+	refusals atomic.Pointer[map[uint32]*tesselv1.Refusal]
+}
+
+func (r *room) refusal(shard uint32) *tesselv1.Refusal {
+	if refusals := r.refusals.Load(); refusals != nil {
+		return (*refusals)[shard]
+	}
+	return nil
+}
+
+func (r *room) lacking(shard uint32) bool { return r.refusal(shard) != nil }
+
+func (n *Node) followRoom(ctx context.Context) {
+	for {
+		// A new map is announced, so it changes the view too.
+		view, changed := n.roster.Watch()
+		m, refusals := n.maps.Map(), map[uint32]*tesselv1.Refusal{}
+		for shard := range uint32(n.cfg.Shards) {
+			if full := control.LacksRoom(m, view, shard); full != "" {
+				refusals[shard] = refusal.New(refusal.DiskFull, "shard %d cannot save, since %s", shard, full)
+			}
+		}
+		n.setRefusals(refusals)
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (n *Node) setRefusals(refusals map[uint32]*tesselv1.Refusal) {
+	next := &refusals
+	if len(refusals) == 0 {
+		next = nil
+	}
+	if paused := n.room.refusals.Swap(next); paused != nil {
+		for shard := range *paused {
+			if group := n.groups.Raft(shard); group != nil {
+				group.Notify()
+			}
+		}
+	}
+}
+
+func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	if b.node.room.refusals.Load() != nil {
+		if refused := b.node.room.refusal(subject.Shard(req.Subject, b.node.cfg.Shards)); refused != nil {
+			done(refusal.Receipt(refused))
+			return
+		}
+	}
+	b.Dispatcher.Send(req, done)
+}
+
+func (b backend) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
+	if refused := b.node.room.refusal(shard); refused != nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil
+	}
+	return b.Router.Command(ctx, shard, c)
+}
