@@ -103,11 +103,18 @@ func (a *author) meddle(kind MischiefKind, at, lasts time.Duration) {
 	a.day.Mischief = append(a.day.Mischief, Mischief{Kind: kind, At: at, For: min(lasts, a.duration-at), Dice: a.Uint64()})
 }
 
+// strike adds one fault of some kind to the day.
+type strike func(at, lasts time.Duration)
+
 // faults come in clusters, so that one strikes while the last is being dealt
 // with. Each day leaves some kinds out, which lets the others go deeper.
 func (a *author) faults() {
-	var kinds []func(at, lasts time.Duration)
+	var kinds []strike
 	all := a.faultKinds()
+	if len(a.servers) > placement.Copies*len(a.sites) && a.oneIn(2) {
+		// A change of members is over in moments, and would seldom meet a fault by chance.
+		kinds = append(kinds, a.mischief(Ambush), a.mischief(Ambush), a.mischief(Ambush), a.mischief(Dither))
+	}
 	for range a.between(2, len(all)) {
 		kinds = append(kinds, pick(a.dice, all...))
 	}
@@ -127,15 +134,12 @@ func (a *author) lasting() time.Duration {
 	return a.upTo(pick(a.dice, 50*time.Millisecond, 500*time.Millisecond, 2*time.Second, 5*time.Second))
 }
 
-func (a *author) faultKinds() []func(at, lasts time.Duration) {
-	plain := func(verb scenario.Verb, rest func() string) func(at, lasts time.Duration) {
+func (a *author) faultKinds() []strike {
+	plain := func(verb scenario.Verb, rest func() string) strike {
 		return func(at, lasts time.Duration) { a.line("  - {at: %v, for: %v, %s: %s}", at, lasts, verb, rest()) }
 	}
-	meddle := func(kind MischiefKind) func(at, lasts time.Duration) {
-		return func(at, lasts time.Duration) { a.meddle(kind, at, lasts) }
-	}
 	host := func() string { return pick(a.dice, a.hosts...) }
-	return []func(at, lasts time.Duration){
+	return []strike{
 		func(at, lasts time.Duration) { a.kill(at, lasts, a.victims()) },
 		func(at, lasts time.Duration) { a.kill(at, lasts, pick(a.dice, a.victims(), pick(a.dice, a.sites...))) },
 		plain(scenario.Pause, a.victims),
@@ -147,8 +151,13 @@ func (a *author) faultKinds() []func(at, lasts time.Duration) {
 		}),
 		plain(scenario.Drain, func() string { return pick(a.dice, a.servers...) }),
 		plain(scenario.Takeover, func() string { return pick(a.dice, "hot", "few") }),
-		meddle(OneWayCut), meddle(SlowLink), meddle(Move), meddle(Restart), meddle(Ambush), meddle(Ambush), meddle(Damage), meddle(Overrule), meddle(Dither),
+		a.mischief(OneWayCut), a.mischief(SlowLink), a.mischief(Move), a.mischief(Restart),
+		a.mischief(Ambush), a.mischief(Damage), a.mischief(Overrule), a.mischief(Dither),
 	}
+}
+
+func (a *author) mischief(kind MischiefKind) strike {
+	return func(at, lasts time.Duration) { a.meddle(kind, at, lasts) }
 }
 
 // victims names one process, two, or those that run the hot subjects.

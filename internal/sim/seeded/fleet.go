@@ -29,14 +29,18 @@ type fleet struct {
 	network  *fault.MemNetwork
 	machines []*machine
 	sites    []*site
-	// spoke offers each process as it logs a line, to whoever is listening just then.
-	spoke chan *machine
+	// spoke has a channel for each topic of log lines. It offers each process as
+	// it logs one, to whoever is listening just then.
+	spoke [topics]chan *machine
 	// lives counts the processes that have not wound down.
 	lives sync.WaitGroup
 }
 
 func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
-	f := &fleet{day: day, plan: plan, log: log, spoke: make(chan *machine), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	f := &fleet{day: day, plan: plan, log: log, network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	for topic := range f.spoke {
+		f.spoke[topic] = make(chan *machine)
+	}
 	timeline.SetDistances(plan, &f.network.Cuts)
 	var peers []string
 	for number := range uint32(plan.Servers) {

@@ -27,7 +27,7 @@ const (
 	// Restart has a process hand its work over, and then restarts it, ready or not.
 	Restart MischiefKind = "restart"
 	// Ambush waits until some process logs a line, as in an election or a change
-	// of members, and then restarts that process or another, on any disk.
+	// of members, and then cuts that process off, or restarts it or others on any disk.
 	Ambush MischiefKind = "ambush"
 	// Damage restarts a server with a damaged log or site map, or without its store.
 	Damage MischiefKind = "damage"
@@ -77,11 +77,7 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 	say := func(args ...any) { m.log.Info(string(mischief.Kind), append(args, "for", mischief.For)...) }
 	switch mischief.Kind {
 	case OneWayCut:
-		link := pick(d, [2]string{from, to}, [2]string{from, fault.Anyone}, [2]string{fault.Anyone, to})
-		say("from", link[0], "to", link[1])
-		m.network.Cut(link[0], link[1])
-		<-ctx.Done()
-		m.network.Heal(link[0], link[1])
+		m.cutOneWay(day, d, one, other, mischief.For)
 	case SlowLink:
 		other, delay := pick(d, one.site.machines...), d.upTo(400*time.Millisecond)
 		say("from", from, "to", other.cfg.Name, "by", delay)
@@ -94,16 +90,16 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 			to = other.site.name + "." + to
 		}
 		say("subject", m.cluster.IDs[subject], "to", to)
-		m.move(ctx, subject, to)
+		m.move(ctx, m.callersOf(one), subject, to)
 		wait.Sleep(day, mischief.For)
 		if d.oneIn(2) {
-			m.move(day, subject, "")
+			m.move(day, m.callersOf(one), subject, "")
 		}
 	case Restart:
 		say("server", from)
 		one.restart(ctx)
 	case Ambush:
-		m.ambush(day, d)
+		m.ambush(day, d, mischief.For)
 	case Damage:
 		say("server", from)
 		one.reboot(diskDamaged)
@@ -122,6 +118,17 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 	}
 }
 
+func (m *meddler) cutOneWay(ctx context.Context, d dice, victim, other *machine, lasts time.Duration) {
+	from, to := victim.cfg.Name, pick(d, other.cfg.Name, fault.Anyone, fault.Anyone)
+	if d.oneIn(2) {
+		from, to = to, from
+	}
+	m.log.Info(string(OneWayCut), "from", from, "to", to, "for", lasts)
+	m.network.Cut(from, to)
+	wait.Sleep(ctx, lasts)
+	m.network.Heal(from, to)
+}
+
 func (m *meddler) callersOf(server *machine) *reach.Site {
 	return m.cluster.Sites[slices.Index(m.sites, server.site)]
 }
@@ -132,19 +139,24 @@ func (m *meddler) join() {
 	}
 }
 
-func (m *meddler) ambush(ctx context.Context, d dice) {
+func (m *meddler) ambush(ctx context.Context, d dice, lasts time.Duration) {
 	var speaker *machine
-	for range d.between(1, 12) {
+	topic := m.spoke[d.IntN(topics)]
+	for range d.between(1, 3) {
 		select {
 		case <-ctx.Done():
 			return
-		case speaker = <-m.spoke:
+		case speaker = <-topic:
 		}
 	}
 	time.Sleep(pick(d, 0, m.day.Flush, m.day.Flush+m.day.Latency, 4*m.day.Flush))
 	all := speaker.site.machines
 	victims := pick(d, []*machine{speaker}, []*machine{speaker}, []*machine{pick(d, all...)}, []*machine{speaker, pick(d, all...)}, all)
 	m.log.Info(string(Ambush), "speaker", speaker.cfg.Name)
+	if d.oneIn(3) {
+		m.cutOneWay(ctx, d, speaker, pick(d, all...), lasts)
+		return
+	}
 	for _, victim := range victims {
 		victim.reboot(pick(d, disks...))
 	}
@@ -170,6 +182,6 @@ func (m *meddler) overrule(ctx context.Context, d dice) {
 }
 
 // move asks once. Amid faults a refusal is a right answer.
-func (m *meddler) move(ctx context.Context, subject uint32, to string) {
-	_, _ = m.cluster.Home(subject).Client.Admin().MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: m.cluster.IDs[subject], To: to, By: operator})
+func (m *meddler) move(ctx context.Context, via *reach.Site, subject uint32, to string) {
+	_, _ = via.Client.Admin().MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: m.cluster.IDs[subject], To: to, By: operator})
 }
