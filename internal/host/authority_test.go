@@ -57,6 +57,27 @@ func TestAFencedHostNeverTakesASubjectBackByItself(t *testing.T) {
 	}
 }
 
+func TestAWakeFindsOutAnIdleIncarnationThatWasOusted(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{Note: "1"})
+		s.takeOver(box)
+
+		// Another host leaves a commitment waiting, and nothing in the inbox.
+		b := s.start("b")
+		s.crane.ends(kind.NotSent)
+		id := b.save(box, lift).Commitments[0]
+		synctest.Wait()
+		s.chosen.Store(a)
+		s.takeOver(box)
+		require.Empty(t, s.describe(box).Inbox)
+
+		s.crane.ends(kind.Done)
+		pass(10 * time.Second)
+		requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1)
+	})
+}
+
 func TestOnlyOneOfTwoHostsBegins(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a, b := s.start("a"), s.start("b")

@@ -48,7 +48,11 @@ func (a *incarnation) readInbox() {
 	wakes, ask := a.wakes, &pb.ReadInbox{Subject: a.id, After: a.inboxRead}
 	a.read(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: ask}}, func(answer *pb.Answer) {
 		a.reading = false
-		a.stock(answer.GetInbox(), wakes)
+		if a.epoch != 0 && a.epoch <= answer.GetInbox().GetEndedEpoch() {
+			a.fence()
+		} else {
+			a.stock(answer.GetInbox(), wakes)
+		}
 	})
 }
 

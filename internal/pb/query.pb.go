@@ -928,9 +928,12 @@ func (x *ReadInbox) GetAfter() uint64 {
 }
 
 type Inbox struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*tesselv1.InboxItem  `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*tesselv1.InboxItem  `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// In answer to ReadInbox: the latest epoch that has ended. A host that was
+	// ousted while it had nothing to write has no other way to find out.
+	EndedEpoch    uint64 `protobuf:"varint,3,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +980,13 @@ func (x *Inbox) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Inbox) GetEndedEpoch() uint64 {
+	if x != nil {
+		return x.EndedEpoch
+	}
+	return 0
 }
 
 // ListHeld pages through the subjects that a run holds.
@@ -1505,10 +1515,12 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"renewed_ms\x18\x03 \x01(\x04R\trenewedMs\";\n" +
 	"\tReadInbox\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"G\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"h\n" +
 	"\x05Inbox\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"2\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
+	"\vended_epoch\x18\x03 \x01(\x04R\n" +
+	"endedEpoch\"2\n" +
 	"\bListHeld\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"j\n" +

@@ -532,6 +532,7 @@ func (m *Inbox) CloneVT() *Inbox {
 	}
 	r := new(Inbox)
 	r.More = m.More
+	r.EndedEpoch = m.EndedEpoch
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*tesselv1.InboxItem, len(rhs))
 		for k, v := range rhs {
@@ -2011,6 +2012,11 @@ func (m *Inbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.More {
 		i--
 		if m.More {
@@ -3140,6 +3146,9 @@ func (m *Inbox) SizeVT() (n int) {
 	}
 	if m.More {
 		n += 2
+	}
+	if m.EndedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5684,6 +5693,25 @@ func (m *Inbox) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedEpoch", wireType)
+			}
+			m.EndedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9103,6 +9131,25 @@ func (m *Inbox) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedEpoch", wireType)
+			}
+			m.EndedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -154,5 +154,9 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 }
 
 func (v *view) readInbox(h *head, q *pb.ReadInbox) *pb.Answer {
-	return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: v.inbox(h, q.After, pageOf(0))}}
+	inbox := v.inbox(h, q.After, pageOf(0))
+	if inbox.EndedEpoch = h.Epoch; v.authority(h.SubjectRow).Holder != nil {
+		inbox.EndedEpoch--
+	}
+	return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: inbox}}
 }
