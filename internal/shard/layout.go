@@ -52,6 +52,10 @@ func Scanned(key []byte) bool {
 	}
 }
 
+// SubjectOf names the subject whose own row has this key, if it is one. Such a row is
+// never deleted, reads the same empty as absent, and is wanted together with the journal's head.
+func SubjectOf(key []byte) (subject []byte, ok bool) { return key[1:], table(key[0]) == subjectTable }
+
 // rowKey is a key, or the start of one. Like append, its methods may reuse its memory.
 type rowKey []byte
 

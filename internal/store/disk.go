@@ -15,8 +15,8 @@ import (
 // disk reads a shard as of one checkpoint, for one goroutine. The checkpoint is
 // whichever is the newest when it is pinned or first read.
 type disk struct {
-	db   *pebble.DB
-	tape *tape.Tape
+	store *Store
+	tape  *tape.Tape
 	// points serves lookups. Each scan has a clone, since its visitor may read too.
 	points *pebble.Iterator
 	key    []byte
@@ -31,7 +31,7 @@ type disk struct {
 
 func (d *disk) pin() (err error) {
 	if d.points == nil {
-		d.points, err = d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		d.points, err = d.store.db.NewIter(&pebble.IterOptions{UseL6Filters: d.store.small.Load()})
 	}
 	return err
 }
@@ -95,6 +95,13 @@ func (d *disk) Passed() int { return d.passed }
 func (d *disk) rowKey(dst, key []byte) []byte { return append(rowArea.of(dst, d.tape.Shard), key...) }
 
 func (d *disk) Get(key []byte) ([]byte, bool, error) {
+	if subject, ok := shard.SubjectOf(key); ok {
+		h, err := d.readHead(string(subject))
+		if err != nil {
+			return nil, false, err
+		}
+		return h.row, len(h.row) > 0, nil
+	}
 	d.key = d.rowKey(d.key[:0], key)
 	value, found, err := d.find(d.key)
 	return bytes.Clone(value), found, err
@@ -117,7 +124,7 @@ func (d *disk) readHead(subject string) (*head, error) {
 	if err := h.decode(value); err != nil {
 		return nil, err
 	}
-	d.subject, d.head = subject, h
+	d.subject, d.head, h.row = subject, h, bytes.Clone(h.row)
 	return h, nil
 }
 

@@ -88,7 +88,10 @@ func (d *draft) ingest(replaced pebble.KeyRange) (err error) {
 		err = s.db.Ingest(context.Background(), d.paths)
 	}
 	// Pebble reports some failures only to its logger.
-	return errors.Join(err, d.store.failure())
+	if err = errors.Join(err, d.store.failure()); err == nil {
+		d.store.measure()
+	}
+	return err
 }
 
 func (d *draft) abandon() error {

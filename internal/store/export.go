@@ -32,7 +32,7 @@ func (s *Shard) Export() (Mark, io.ReadCloser, error) {
 		if err := s.flush(); err != nil {
 			return err
 		}
-		saved, d = s.saved, &disk{db: s.store.db, tape: s.state.Load().tape}
+		saved, d = s.saved, &disk{store: s.store, tape: s.state.Load().tape}
 		return d.hold()
 	}); err != nil {
 		s.store.leave()

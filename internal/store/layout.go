@@ -25,7 +25,7 @@ const (
 type area byte
 
 const (
-	headArea    area = 'h' // subject → the last hash, and the open stretch
+	headArea    area = 'h' // subject → the last hash, the subject's row, and the open stretch
 	stretchArea area = 'i' // subject, 0, last position → a full stretch
 	rowArea     area = 'r' // the state machine's key → its value
 	markArea    area = 's' // → the checkpoint

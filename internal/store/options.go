@@ -17,6 +17,12 @@ const (
 	syncBytes = 256 << 10
 )
 
+// smallBytes is the size up to which the filters of the last level fit in the block
+// cache. One that is not there is read whole, which costs far more than it saves.
+const smallBytes = 10 * blockCacheBytes
+
+func (s *Store) measure() { s.small.Store(s.db.Metrics().Total().TablesSize < smallBytes) }
+
 func (s *Store) options() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 s.config.FS,
@@ -41,7 +47,7 @@ func (s *Store) options() *pebble.Options {
 	options.TargetFileSizes[0] = 2 << 20
 	for i := range options.Levels {
 		options.Levels[i].BlockSize = 4 << 10
-		options.Levels[i].IndexBlockSize = 64 << 10
+		options.Levels[i].IndexBlockSize = 16 << 10
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

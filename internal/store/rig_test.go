@@ -105,11 +105,12 @@ func (r *rig) content() []string {
 func (r *rig) rowKeys() (keys []string) {
 	require.NoError(r, r.Flush())
 	r.scanKeys(rowArea.of(nil, r.id), (rowArea+1).of(nil, r.id), func(key []byte) { keys = append(keys, string(key[areaPrefixBytes:])) })
+	r.scanKeys(headArea.of(nil, r.id), (headArea+1).of(nil, r.id), func(key []byte) { keys = append(keys, "s"+string(key[areaPrefixBytes:])) })
 	return keys
 }
 
 func (r *rig) scanKeys(from, to []byte, visit func(key []byte)) {
-	d := &disk{db: r.store.db}
+	d := &disk{store: r.store}
 	require.NoError(r, d.scan(from, to, func(key, _ []byte) bool {
 		visit(key)
 		return true

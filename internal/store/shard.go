@@ -70,7 +70,7 @@ func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 
 // start makes the shard what the disk holds.
 func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
-	d := &disk{db: s.store.db, tape: t}
+	d := &disk{store: s.store, tape: t}
 	machine, err := shard.Open(d)
 	if err = errors.Join(err, d.close()); err != nil {
 		return err
@@ -139,7 +139,7 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 	defer s.writing.Unlock()
 	err = s.unlessGone(func() error {
 		next := *s.state.Load()
-		d, active := &disk{db: s.store.db, tape: next.tape}, next.active.Table
+		d, active := &disk{store: s.store, tape: next.tape}, next.active.Table
 		cacheBytes := s.store.bounds.cache / max(1, s.store.count.Load())
 		result, err := s.machine.Apply(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(cacheBytes))
 		if err = errors.Join(err, d.close()); err != nil {

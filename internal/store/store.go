@@ -57,7 +57,9 @@ type Store struct {
 
 	db           *pebble.DB
 	tableOptions sstable.WriterOptions
-	tapes        tape.Folder
+	// small says that the database is within smallBytes.
+	small atomic.Bool
+	tapes tape.Folder
 	// serial numbers drafts and the editions of tapes.
 	serial atomic.Uint64
 
@@ -108,6 +110,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", config.Dir, err), s.db.Close())
 	}
+	s.measure()
 	for range checkpointers {
 		s.users.Go(s.checkpointWhenCrowded)
 	}

@@ -124,9 +124,11 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 		readers.Go(func() {
 			for !stop.Load() {
 				least := r.Mark().Index * stepsPerBatch
-				head := r.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, FromHead: true})).GetJournal().Head
+				after := least - min(least, 100)
+				page := r.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, After: after, Limit: 200})).GetJournal()
+				head := page.GetHead()
 				authority, err := r.Authority(job)
-				if head%stepsPerBatch != 0 || head < least || err != nil || head > 0 && authority.Holder.GetId() != 1 {
+				if head%stepsPerBatch != 0 || len(page.GetEntries()) != int(min(200, head-after)) || head < least || err != nil || head > 0 && authority.Holder.GetId() != 1 {
 					t.Errorf("read position %d, at least %d expected; authority %v, %v", head, least, authority, err)
 					return
 				}

@@ -70,25 +70,31 @@ func (s *stretch) decode(value []byte) error {
 	return nil
 }
 
-// head is the end of a subject's journal on disk. It is zero if there is none.
+// head is the end of a subject's journal on disk, and its row, so that one lookup finds both.
 type head struct {
 	hash chain.Hash
+	row  []byte
 	stretch
 }
 
-func (h *head) encode(dst []byte) []byte { return h.stretch.encode(append(dst, h.hash[:]...)) }
+func (h *head) encode(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, h.hash[:]...), uint64(len(h.row)))
+	return h.stretch.encode(append(dst, h.row...))
+}
 
-// decode takes nil for a subject without a head.
+// decode takes nil for a subject without a head. The row points into value.
 func (h *head) decode(value []byte) error {
 	if value == nil {
-		h.hash, h.after, h.last, h.count = chain.Hash{}, 0, 0, 0
+		h.hash, h.row, h.after, h.last, h.count = chain.Hash{}, nil, 0, 0, 0
 		return nil
 	}
-	if len(value) < hashBytes {
+	var row [1][]byte
+	rest, err := cutFields(value[min(hashBytes, len(value)):], row[:])
+	if err != nil {
 		return errBadStretch
 	}
-	h.hash = chain.Hash(value)
-	return h.stretch.decode(value[hashBytes:])
+	h.hash, h.row = chain.Hash(value), row[0]
+	return h.stretch.decode(rest)
 }
 
 func stretchKey[S string | []byte](id uint32, subject S, last uint64) []byte {

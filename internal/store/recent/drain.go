@@ -16,26 +16,27 @@ import (
 const ahead = 8
 
 // sorted returns the newest record of each key, by key.
-func (t *Table) sorted(in *index) []record {
-	records := make([]record, 0, in.Len())
+func (t *Table) sorted(in *index) []keyed {
+	list := make([]keyed, 0, in.Len())
 	for _, at := range in.From(fingerprint.Print{}) {
-		records = append(records, t.blocks.at(*at))
+		list = append(list, keyed{at: *at})
 	}
 	// Keys are far apart in the blocks, so they are sorted as a copy.
-	type keyed struct{ start, end, record uint32 }
-	keys, order := make([]byte, 0, 32*len(records)), make([]keyed, len(records))
-	for i, r := range records {
-		records[min(i+ahead, len(records)-1)].expect(2 * lineBytes)
-		start := len(keys)
-		keys = append(keys, r.key()...)
-		order[i] = keyed{uint32(start), uint32(len(keys)), uint32(i)}
+	keys := make([]byte, 0, 32*len(list))
+	for i := range list {
+		t.blocks.at(list[min(i+ahead, len(list)-1)].at).expect(2 * lineBytes)
+		list[i].start = uint32(len(keys))
+		keys = append(keys, t.blocks.at(list[i].at).key()...)
+		list[i].end = uint32(len(keys))
 	}
-	slices.SortFunc(order, func(a, b keyed) int { return bytes.Compare(keys[a.start:a.end], keys[b.start:b.end]) })
-	sorted := make([]record, len(records))
-	for i, k := range order {
-		sorted[i] = records[k.record]
-	}
-	return sorted
+	slices.SortFunc(list, func(a, b keyed) int { return bytes.Compare(keys[a.start:a.end], keys[b.start:b.end]) })
+	return list
+}
+
+// keyed is a record, and where a copy of its key is.
+type keyed struct {
+	at         ref
+	start, end uint32
 }
 
 const (
@@ -55,12 +56,12 @@ func (t *Table) Journals() iter.Seq2[[]byte, []shard.Link] {
 		var links []shard.Link
 		for newest := range slices.Chunk(t.sorted(&t.links), abreast) {
 			t.trace(chains[:len(newest)], newest)
-			for i, last := range newest {
+			for _, chain := range chains[:len(newest)] {
 				links = links[:0]
-				for _, r := range slices.Backward(chains[i]) {
+				for _, r := range slices.Backward(chain) {
 					links = append(links, r.link())
 				}
-				if !yield(last.key(), links) {
+				if !yield(chain[0].key(), links) {
 					return
 				}
 			}
@@ -69,8 +70,9 @@ func (t *Table) Journals() iter.Seq2[[]byte, []shard.Link] {
 }
 
 // trace fills each chain with the records of one key, from its newest back.
-func (t *Table) trace(chains [][]record, newest []record) {
-	for i, r := range newest {
+func (t *Table) trace(chains [][]record, newest []keyed) {
+	for i, k := range newest {
+		r := t.blocks.at(k.at)
 		r.expect(typicalBytes)
 		chains[i] = append(chains[i][:0], r)
 	}
@@ -92,17 +94,19 @@ type Row struct {
 	Deleted    bool
 }
 
-// Rows yields the rows that were written and not discarded, in order.
-func (t *Table) Rows() iter.Seq[Row] {
-	return func(yield func(Row) bool) {
-		for _, r := range t.sorted(&t.rows) {
-			key := r.key()
-			holds := func(s Span) bool { return bytes.Compare(s.From, key) <= 0 && bytes.Compare(key, s.To) < 0 }
-			if !slices.ContainsFunc(t.discarded, holds) && !yield(Row{key, r.value(), r.deleted()}) {
-				return
-			}
+// Rows returns the rows that were written and not discarded, in order.
+func (t *Table) Rows() []Row {
+	list := t.sorted(&t.rows)
+	rows := make([]Row, 0, len(list))
+	for i, k := range list {
+		t.blocks.at(list[min(i+ahead, len(list)-1)].at).expect(2 * lineBytes)
+		r := t.blocks.at(k.at)
+		holds := func(s Span) bool { return bytes.Compare(s.From, r.key()) <= 0 && bytes.Compare(r.key(), s.To) < 0 }
+		if !slices.ContainsFunc(t.discarded, holds) {
+			rows = append(rows, Row{r.key(), r.value(), r.deleted()})
 		}
 	}
+	return rows
 }
 
 // Discarded returns the spans that were discarded, in order and apart.
