@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	etcdLanes = 16
-	etcdBatch = 500
+	etcdLanes = 4
+	etcdBatch = 2000
 	etcdPage  = 5000
 )
 

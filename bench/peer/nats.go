@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	natsStreams = 3
+	natsStreams = 6
 	natsBatch   = 500
 	natsConfig  = `server_name: %s
 listen: %q
@@ -41,7 +41,7 @@ type jetStream struct {
 	newest []uint64
 }
 
-// StartNATS starts three servers, each of which leads a stream.
+// StartNATS starts three servers, which lead equal numbers of streams.
 func StartNATS(ctx context.Context, setup Setup) (bench.System, error) {
 	j := &jetStream{newest: make([]uint64, setup.Subjects)}
 	return j.open(ctx, setup, j)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	postgresLanes   = 8
+	postgresLanes   = 16
 	postgresBatch   = 500
 	uniqueViolation = "23505"
 
