@@ -18,3 +18,6 @@ func (e *Entry) Receipt() *Receipt {
 func (s CommitmentState) Settled() bool {
 	return s == CommitmentState_FULFILLED || s == CommitmentState_CANCELLED
 }
+
+// IsTractor reports whether a host, which may be nil, is a tractor.
+func (h *Host) IsTractor() bool { return h.GetClass() == HostClass_TRACTOR }

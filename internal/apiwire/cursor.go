@@ -24,5 +24,10 @@ func Advance(read *tesselv1.ReadJournalRequest, page *tesselv1.JournalPage) (*te
 		}
 		next.After, next.AfterHash = next.After+1, linked.Hash
 	}
+	if last := len(page.Provisional) - 1; last >= 0 {
+		next.ProvisionalAfter, next.ProvisionalHash = page.Provisional[last].Entry.GetPosition(), page.Provisional[last].Hash
+	} else if page.Withdrawn || next.ProvisionalAfter <= next.After {
+		next.ProvisionalAfter, next.ProvisionalHash = 0, nil
+	}
 	return next, nil
 }

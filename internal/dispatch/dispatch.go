@@ -32,6 +32,7 @@ type Leader interface {
 	// Authority returns nil if this process does not lead the shard.
 	Authority(shard uint32, subject string) (*pb.Authority, error)
 	Submit(shard uint32, command []byte, done func(*pb.Result)) bool
+	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
 }
 
 // Commander changes any shard; see package route.
@@ -46,6 +47,7 @@ type Config struct {
 	Roster *roster.Roster
 	Host   Host
 	Leader Leader
+	Fleet  Fleet
 	Shards Commander
 	Clock  env.Clock
 }
@@ -82,12 +84,14 @@ func (d *Dispatcher) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt
 
 // Wake has a subject with work pending run somewhere, if this process leads its shard.
 func (d *Dispatcher) Wake(id string) {
-	switch host, refused := d.place(id); {
+	switch at, refused := d.place(id); {
 	case refused != nil:
-	case host == d.Roster.Name():
+	case at.tractor:
+		d.Fleet.Wake(id)
+	case at.host == d.Roster.Name():
 		d.Host.Wake(id)
 	default:
-		d.Mesh.Send(host, roster.WakeChannel, []byte(id))
+		d.Mesh.Send(at.host, roster.WakeChannel, []byte(id))
 	}
 }
 
@@ -125,13 +129,15 @@ func (d *Dispatcher) arrive(req *tesselv1.SendRequest, placed bool, done func(*t
 		if d.Host.Offer(req, done) {
 			return ""
 		}
-		host, refused := d.place(req.Subject)
-		if refused != nil {
+		switch at, refused := d.place(req.Subject); {
+		case refused != nil:
 			done(refusal.Receipt(refused))
 			return ""
-		}
-		if host != d.Roster.Name() {
-			return host
+		case at.tractor:
+			d.sendToTractor(req, at, done)
+			return ""
+		case at.host != d.Roster.Name():
+			return at.host
 		}
 	}
 	d.Host.Handle(req, done)

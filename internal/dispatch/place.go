@@ -7,43 +7,57 @@ import (
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
+// spot is where a subject runs.
+type spot struct {
+	host string
+	// A tractor is not in the mesh, and may be known to be silent.
+	tractor, silent bool
+}
+
 // place is the leader's answer to where a subject runs. A wrong answer costs
 // an attempt: the shard lets only one host write.
-func (d *Dispatcher) place(id string) (host string, _ *tesselv1.Refusal) {
+func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 	shard := subject.Shard(id, len(d.desks))
 	authority, err := d.Leader.Authority(shard, id)
 	if err != nil {
-		return "", refusal.New(refusal.Unavailable, "%v", err)
+		return spot{}, refusal.New(refusal.Unavailable, "%v", err)
 	}
 	if authority == nil {
-		return "", refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
+		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
 	}
 	view := d.Roster.View()
 	if holder := authority.Holder.GetHost(); holder != nil {
-		if !view.Hears(holder) {
-			return "", refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)
+		if holder.IsTractor() {
+			return spot{host: holder.Name, tractor: true, silent: d.Fleet.Silent(holder)}, nil
 		}
-		return holder.Name, nil
+		if !view.Hears(holder) {
+			return spot{}, refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)
+		}
+		return spot{host: holder.Name}, nil
 	}
 	parsed, err := subject.Parse(id)
 	if err != nil {
-		return "", refusal.New(refusal.Invalid, "%v", err)
+		return spot{}, refusal.New(refusal.Invalid, "%v", err)
 	}
 	if pin := authority.PinnedTo; pin != "" {
 		if view.Takes(pin, parsed.Kind) {
-			return pin, nil
+			return spot{host: pin}, nil
+		}
+		if d.Fleet.Linked(id, pin) {
+			return spot{host: pin, tractor: true}, nil
 		}
 		// The receiving end of a move is gone, so any host may have the subject.
 		unpin := &pb.Takeover{Subject: id, Epoch: authority.Epoch, IfAwaiting: pin, Reason: pin + " cannot take it"}
 		d.Leader.Submit(shard, pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}}), func(*pb.Result) {})
-		return "", refusal.New(refusal.Moving, "%s", unpin.Reason)
+		return spot{}, refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}
 	// Running on the leader saves each step a hop.
 	if view.Takes(d.Roster.Name(), parsed.Kind) {
-		return d.Roster.Name(), nil
+		return spot{host: d.Roster.Name()}, nil
 	}
-	if host = view.Choose(id, parsed.Kind, ""); host == "" {
-		return "", refusal.New(refusal.NoHost, "no running host has the kind %q", parsed.Kind)
+	host := view.Choose(id, parsed.Kind, "")
+	if host == "" {
+		return spot{}, refusal.New(refusal.NoHost, "no running host has the kind %q", parsed.Kind)
 	}
-	return host, nil
+	return spot{host: host}, nil
 }

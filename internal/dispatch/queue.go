@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // queueTime is how long a request waits to be saved in an inbox.
@@ -31,20 +33,29 @@ func (d *desk) giveUp(j *journey) {
 func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, queueTime)
 	defer cancel()
-	post := &pb.Post{Subject: j.req.Subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
-		Id:      &tesselv1.RequestID{Name: j.req.RequestId, Sequence: j.req.Sequence},
-		Command: j.req.Command,
-		Data:    j.req.Data,
-		Expires: timestamppb.New(d.Clock.Now().Add(time.Duration(j.req.QueueSeconds) * time.Second)),
+	receipt := d.post(ctx, j.req)
+	if receipt.Position == 0 && receipt.Refusal != nil {
+		return j.failure(receipt.Refusal)
+	}
+	return receipt
+}
+
+// post puts a request in its subject's inbox, unless its id is known.
+func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
+	post := &pb.Post{Subject: req.Subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
+		Id:      &tesselv1.RequestID{Name: req.RequestId, Sequence: req.Sequence},
+		Command: req.Command,
+		Data:    req.Data,
+		Expires: timestamppb.New(d.Clock.Now().Add(cmp.Or(time.Duration(req.QueueSeconds)*time.Second, unaskedQueueTime))),
 	}}}}
-	result, err := d.Shards.Command(ctx, d.shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
+	result, err := d.Shards.Command(ctx, subject.Shard(req.Subject, len(d.desks)), &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {
 	case err != nil:
-		return j.failure(refusal.From(err))
+		return refusal.Receipt(refusal.From(err))
 	case result.Receipt != nil:
 		return result.Receipt
 	default:
-		return j.failure(result.Refusal)
+		return refusal.Receipt(result.Refusal)
 	}
 }
 

@@ -16,6 +16,16 @@ type admin struct {
 	*service
 }
 
+func (a admin) site(name string) (*Site, *tesselv1.Refusal) { return operable(a.service.site(name)) }
+func (a admin) siteOf(id string) (*Site, *tesselv1.Refusal) { return operable(a.service.siteOf(id)) }
+
+func operable(at *Site, refused *tesselv1.Refusal) (*Site, *tesselv1.Refusal) {
+	if refused == nil && at.Operator == nil {
+		return nil, refusal.New(refusal.Forbidden, "a tractor does not serve the operator's API; ask a server")
+	}
+	return at, refused
+}
+
 // GetSite says how a site is.
 func (a admin) GetSite(ctx context.Context, req *tesselv1.GetSiteRequest) (*tesselv1.SiteStatus, error) {
 	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
@@ -78,7 +88,11 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 	if to == now.PinnedTo && (to == holder || to == "" && !req.ToAnyServer) && !pending {
 		return now, nil
 	}
-	if err := checkHost(at, to, req.Subject, req.ToAnyServer); err != nil {
+	if tractor := now.Tractor; to != "" && to == tractor.GetName() {
+		if tractor.Server == "" {
+			return nil, refusal.New(refusal.Offline, "the tractor %s is offline", to)
+		}
+	} else if err := checkHost(at, to, req.Subject, req.ToAnyServer); err != nil {
 		return nil, err
 	}
 	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: to, Reason: "moved by " + cmp.Or(req.By, "an operator")}}

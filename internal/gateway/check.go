@@ -15,6 +15,14 @@ import (
 
 func firstRefusal(checks ...*tesselv1.Refusal) *tesselv1.Refusal { return cmp.Or(checks...) }
 
+// CheckSend checks a request that does not come through a gateway.
+func CheckSend(req *tesselv1.SendRequest) *tesselv1.Refusal {
+	if _, err := subject.Parse(req.GetSubject()); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return checkSend(req)
+}
+
 // checkSend checks all but the subject.
 func checkSend(req *tesselv1.SendRequest) *tesselv1.Refusal {
 	const maxQueueSeconds = uint32(limits.QueueTime / time.Second)
@@ -70,6 +78,9 @@ func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
 func checkCursor(req *tesselv1.ReadJournalRequest) *tesselv1.Refusal {
 	if n := len(req.AfterHash); n != 0 && n != sha256.Size {
 		return refusal.New(refusal.Invalid, "after_hash has %d bytes; a hash has %d", n, sha256.Size)
+	}
+	if req.ProvisionalAfter != 0 && len(req.ProvisionalHash) != sha256.Size {
+		return refusal.New(refusal.Invalid, "provisional_after needs the %d bytes of provisional_hash", sha256.Size)
 	}
 	return nil
 }

@@ -57,6 +57,8 @@ type Config struct {
 	Operator Operator
 	// Visit finds another site, or returns nil for one that is not known. It may be nil.
 	Visit func(site string) *Site
+	// Uplink serves tractors. It may be nil.
+	Uplink pb.UplinkServer
 	// Listener is closed by Close.
 	Listener net.Listener
 	Env      env.Env
@@ -94,6 +96,9 @@ func Start(config Config) (*Gateway, error) {
 	var ctx context.Context
 	ctx, g.stop = context.WithCancel(context.Background())
 	g.grpc = newGRPCServer(subjects, &g.calls)
+	if config.Uplink != nil {
+		pb.RegisterUplinkServer(g.grpc, config.Uplink)
+	}
 	g.http = newHTTPServer(ctx, routes, &g.calls, log)
 	g.running.Go(func() { g.splitter.run(ctx) })
 	// Both serve until Close, since their listeners have no other way to fail.

@@ -39,6 +39,16 @@ func (s *service) Describe(ctx context.Context, req *tesselv1.DescribeRequest) (
 	return answer.GetDescription(), err
 }
 
+// ListRejected lists the steps that a tractor recorded and the shard rejected.
+func (s *service) ListRejected(ctx context.Context, req *tesselv1.ListRejectedRequest) (*tesselv1.RejectedPage, error) {
+	at, err := s.shardOf(req.Subject)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Rejected{Rejected: req}})
+	return answer.GetRejected(), err
+}
+
 // ReadJournal reads one page.
 func (s *service) ReadJournal(ctx context.Context, req *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
 	at, err := s.shardOf(req.Subject, checkCursor(req))

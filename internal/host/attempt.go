@@ -24,6 +24,11 @@ type attempt struct {
 	// leaseFrom is when the host asked for the release.
 	leaseFrom time.Duration
 
+	// With a provisional cluster, wanted ends when the attempt is withdrawn, even while it is being tried.
+	wanted context.Context
+	unwant context.CancelFunc
+	tries  int
+
 	// These belong to the subject's turn.
 	saved  bool
 	report *tesselv1.Report
@@ -44,6 +49,9 @@ func (a *incarnation) perform(at *attempt) {
 // awaitLease returns true while the run's lease on the subject holds.
 func (a *incarnation) awaitLease(at *attempt) bool {
 	h, release := a.table.host, at.commitment.Release
+	if h.provisional != nil {
+		return a.awaitStart(at)
+	}
 	lease := time.Duration(h.self.LeaseMs) * time.Millisecond
 	for from, tries := at.leaseFrom, 0; h.ctx.Err() == nil && !at.claimed.Load(); tries++ {
 		if a.table.run.Load() != release.Run {

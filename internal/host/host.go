@@ -70,11 +70,13 @@ type Stats struct {
 type Host struct {
 	self    *tesselv1.Host
 	cluster Cluster
-	clock   env.Clock
-	log     *slog.Logger
-	memory  Memory
-	kinds   map[string]*hostedKind
-	tables  []*table
+	// provisional is nil unless the cluster is one.
+	provisional Provisional
+	clock       env.Clock
+	log         *slog.Logger
+	memory      Memory
+	kinds       map[string]*hostedKind
+	tables      []*table
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -102,6 +104,7 @@ func New(config Config) *Host {
 			Idle:     cmp.Or(config.Memory.Idle, 10*time.Minute),
 		},
 	}
+	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.turns = newPool(maxTurns, &h.goroutines)
 	h.spareWork.New = func() any { return new(work) }

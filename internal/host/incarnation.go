@@ -210,6 +210,9 @@ func (a *incarnation) loseIfFenced() {
 func (a *incarnation) lose() {
 	a.fence()
 	a.run, a.epoch, a.invited, a.fenced = 0, 0, 0, false
+	if a.table.host.provisional != nil {
+		a.saved = 0 // What was accepted may since have been rejected.
+	}
 	a.loader, a.woken, a.wakesRead = loader{}, false, a.wakes
 	a.refusals, a.retries, a.findings = nil, nil, nil
 	a.stopAlarm()

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -19,6 +20,9 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if action == nil || a.quiet() || a.delayed(c.Id) {
 		return false
 	}
+	if p := a.table.host.provisional; p != nil && !p.MayRelease() {
+		return false
+	}
 	if a.slotsHeld >= subjectActions {
 		a.throttled = true
 		return false
@@ -32,7 +36,11 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 
 func (a *incarnation) noteReleases(f *flight) {
 	for _, c := range f.Released {
-		f.releases = append(f.releases, &attempt{commitment: c, action: a.kind.actions[c.Promise.Action]})
+		at := &attempt{commitment: c, action: a.kind.actions[c.Promise.Action], unwant: func() {}}
+		if h := a.table.host; h.provisional != nil {
+			at.wanted, at.unwant = context.WithCancel(h.ctx)
+		}
+		f.releases = append(f.releases, at)
 	}
 	a.attempts = append(a.attempts, f.releases...)
 }
@@ -99,6 +107,7 @@ func (a *incarnation) launch() {
 
 // withdraw makes sure that an attempt never starts, unless it already has.
 func (a *incarnation) withdraw(at *attempt) {
+	at.unwant()
 	if !at.claimed.Swap(true) && at.saved {
 		a.ready = without(a.ready, at)
 		a.record(at, kind.Result{Ending: kind.NotSent})
@@ -113,6 +122,9 @@ func (a *incarnation) withdrawAll() {
 
 // end takes the result of an action that was started.
 func (a *incarnation) end(at *attempt, result kind.Result) {
+	if result.Ending == kind.NotSent && a.keepRelease(at) {
+		return
+	}
 	if c := at.commitment; result.Ending == kind.NotSent && c.Release.Epoch == a.epoch {
 		if a.delay(c.Id) == 1 {
 			a.table.host.log.Warn("an action was not sent, and will be tried again", "subject", a.id, "commitment", c.Id, "reason", result.Reason)
@@ -134,6 +146,7 @@ func (a *incarnation) record(at *attempt, result kind.Result) {
 }
 
 func (a *incarnation) drop(at *attempt) {
+	at.unwant()
 	a.attempts = without(a.attempts, at)
 	a.slotsHeld--
 	at.action.starts.give(1)

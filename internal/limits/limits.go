@@ -39,6 +39,13 @@ const (
 	OutboxBytes = 64 << 20
 )
 
+// The request ids that travel with a tractor's subject.
+const (
+	TractorRequestMemory = 15 * time.Minute
+	// TractorRequestBytes counts the ids with their replies.
+	TractorRequestBytes = 16 << 20
+)
+
 // Spans.
 const (
 	// RequestMemory is the least time for which a shard remembers a request id.

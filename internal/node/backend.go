@@ -37,6 +37,10 @@ func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteSt
 	}
 	view, missing := b.node.roster.CallRoll(ctx)
 	status := control.Status(m, view, missing)
+	status.Tractors = b.node.fleet.List()
+	if outage := b.node.fleet.Outage(); outage != "" {
+		status.Problems = append(status.Problems, outage)
+	}
 	status.OtherSites = slices.Sorted(maps.Keys(b.node.cfg.Others))
 	return status
 }

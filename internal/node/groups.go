@@ -58,7 +58,7 @@ func (g *groups) open() error {
 	}
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
-		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: cfg.Env.Clock, Log: cfg.Log,
 		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking,
 	}
 	return g.reportSetAside()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/dispatch"
+	"github.com/tessel-freight/tessel/internal/fleet"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/host"
@@ -41,6 +42,7 @@ type Node struct {
 
 	mesh       *mesh.Mesh
 	roster     *roster.Roster
+	fleet      *fleet.Fleet
 	maps       *sitemap.Keeper
 	groups     *groups
 	upkeep     *upkeep.Keeper
@@ -155,6 +157,7 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 		return err
 	}
 	n.onStop(n.maps.Close)
+	n.fleet = fleet.New(n.mesh, n.roster, cfg.Env.Clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	n.host = host.New(host.Config{
@@ -162,7 +165,7 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Shards: n.router, Clock: cfg.Env.Clock,
+		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: cfg.Env.Clock,
 	})
 	n.onStop(n.router.Close)
 	n.onStop(n.host.Close)

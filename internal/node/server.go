@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/relay"
 )
 
 func (n *Node) startServer() error {
@@ -51,11 +52,13 @@ func (n *Node) startServer() error {
 	n.groups.attach(files, data, state)
 	n.onClose(n.groups.close)
 	n.watchDisk(files)
+	tractors := relay.New(relay.Config{Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: cfg.Env.Clock})
+	n.onStop(tractors.Close)
 	n.run(n.groups)
 	n.onStop(files.SetPatient())
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
-		Listener: api, Env: cfg.Env, Log: cfg.Log,
+		Uplink: tractors, Listener: api, Env: cfg.Env, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

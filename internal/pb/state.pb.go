@@ -52,10 +52,11 @@ type SubjectRow struct {
 	TimerBytes     int64  `protobuf:"varint,17,opt,name=timer_bytes,json=timerBytes,proto3" json:"timer_bytes,omitempty"`
 	OutboxItems    int64  `protobuf:"varint,18,opt,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
 	OutboxBytes    int64  `protobuf:"varint,19,opt,name=outbox_bytes,json=outboxBytes,proto3" json:"outbox_bytes,omitempty"`
-	LastPin        string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
-	RejectedSteps  uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While there is no pin: the last one that there was.
+	LastPin       string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	RejectedSteps uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {

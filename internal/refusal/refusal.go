@@ -43,7 +43,8 @@ const (
 	InboxFull   Code = "inbox_full"
 	Unavailable Code = "unavailable"
 	// DiskFull means that too few of the shard's replicas have room.
-	DiskFull Code = "disk_full"
+	DiskFull  Code = "disk_full"
+	SpoolFull Code = "spool_full"
 	// Stopped means that the subject's journal holds an event that its code cannot apply.
 	Stopped Code = "subject_stopped"
 )
@@ -57,6 +58,7 @@ var retryAfter = map[Code]time.Duration{
 	NoHost:      time.Second,
 	Overloaded:  50 * time.Millisecond,
 	InboxFull:   time.Second,
+	SpoolFull:   time.Second,
 	Unavailable: 100 * time.Millisecond,
 	DiskFull:    time.Second,
 	Stopped:     10 * time.Second,

@@ -27,7 +27,7 @@ func (r *Replica) fenceSilentRuns(ctx context.Context, _ *tenure) {
 		view, changed := r.Roster.Watch()
 		now, stillUnheard := r.Clock.Uptime(), map[uint64]time.Duration{}
 		for _, run := range r.state.Runs() {
-			if view.Hears(run.Host) {
+			if run.Host.IsTractor() || view.Hears(run.Host) {
 				continue
 			}
 			since, known := unheardSince[run.Id]
@@ -37,7 +37,7 @@ func (r *Replica) fenceSilentRuns(ctx context.Context, _ *tenure) {
 			stillUnheard[run.Id] = since
 			if fence := r.judge(view, run, now-since); fence != nil {
 				r.Log.Debug("fencing a run", "shard", r.shard, "reason", fence.Reason)
-				r.submit(pb.Encode(&pb.Command{Command: &pb.Command_Fence{Fence: fence}}), func(*pb.Result) {})
+				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: fence}})
 			}
 		}
 		unheardSince = stillUnheard

@@ -80,7 +80,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	}
 	return pb.Encode(&pb.Batch{
 		Format:     batchFormat,
-		ClockMs:    t.clockAtStart + uint64((r.Clock.Uptime() - t.uptimeAtStart).Milliseconds()),
+		ClockMs:    t.clock(r.Clock.Uptime()),
 		WallUnixMs: r.Clock.Now().UnixMilli(),
 		Commands:   p.commands,
 	}), p

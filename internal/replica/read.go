@@ -14,9 +14,12 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	if t == nil || !q.Relaxed && r.group.Barrier(ctx) != nil {
 		return nil
 	}
+	if q.GetOutcome() != nil && q.WaitMs > 0 {
+		return r.awaitOutcome(ctx, t, q)
+	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
-		return r.state.Query(q)
+		return r.withHearsay(r.state.Query(q))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()

@@ -50,6 +50,11 @@ type tenure struct {
 	tick atomic.Bool
 }
 
+// clock reads the shard's clock, in milliseconds.
+func (t *tenure) clock(uptime time.Duration) uint64 {
+	return t.clockAtStart + uint64((uptime - t.uptimeAtStart).Milliseconds())
+}
+
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
 	return &Replica{Config: cfg, shard: shard, state: state, tasks: wait.NewGroup(), elected: wait.NewBell(), ready: wait.NewBell()}
 }
@@ -79,7 +84,7 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.fireTimers, r.wakePending, r.carryParcels} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.wakePending, r.carryParcels} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/fleet"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/store"
@@ -21,6 +22,7 @@ type Config struct {
 	Engine *consensus.Engine
 	Store  *store.Store
 	Roster *roster.Roster
+	Fleet  *fleet.Fleet
 	Clock  env.Clock
 	Log    *slog.Logger
 	// Wake finds a host for a subject that has work pending. It must not block for long.

@@ -12,6 +12,9 @@ const (
 	// WakeChannel carries a subject's id.
 	WakeChannel
 	MapChannel
+	TractorLinksChannel
+	// TractorWakeChannel carries a subject's id, to the server that has its tractor's link.
+	TractorWakeChannel
 	// These two carry a nonce, there and back.
 	RollCallChannel
 	PresentChannel

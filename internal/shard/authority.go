@@ -35,7 +35,7 @@ func (m *Machine) CachedAuthority(subject string) *pb.Authority {
 }
 
 func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
-	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo}
+	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo, LastPin: cmp.Or(row.PinnedTo, row.LastPin)}
 	switch run := v.run(row.Run); {
 	case run == nil, run.Rebooted:
 	case run.Ended:
@@ -96,10 +96,8 @@ func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 // reboots reports whether an entry begins a later run of the tractor that holds its subject.
 func reboots(holder *pb.Run, entry *tesselv1.Entry) bool {
 	host := entry.Begin.Host
-	return isTractor(holder.Host) && isTractor(host) && holder.Host.Name == host.Name && holder.Id != entry.Run
+	return holder.Host.IsTractor() && host.IsTractor() && holder.Host.Name == host.Name && holder.Id != entry.Run
 }
-
-func isTractor(host *tesselv1.Host) bool { return host.GetClass() == tesselv1.HostClass_TRACTOR }
 
 func sameHost(a, b *tesselv1.Host) bool {
 	return a.Name == b.Name && a.Class == b.Class && a.Boot == b.Boot && a.LeaseMs == b.LeaseMs
@@ -108,7 +106,7 @@ func sameHost(a, b *tesselv1.Host) bool {
 // oustedTractor names the tractor that a fence or takeover has ended, or would
 // end. Only a tractor begins an epoch unasked, so only it has to be kept out.
 func (v *view) oustedTractor(h *head) string {
-	if run := v.run(h.Run); isTractor(run.GetHost()) && !run.Rebooted {
+	if run := v.run(h.Run); run.GetHost().IsTractor() && !run.Rebooted {
 		return run.Host.Name
 	}
 	return h.Ouster.GetTractor()
@@ -117,16 +115,26 @@ func (v *view) oustedTractor(h *head) string {
 func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	now := m.authority(h.SubjectRow)
 	if now.Holder != nil {
-		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: true, Rebooted: true}, "the tractor started again")
+		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
 	m.register(entry.Run, entry.Begin.Host)
-	h.Epoch, h.Run, h.PinnedTo, h.Ouster = entry.Epoch, entry.Run, now.PinnedTo, nil
+	h.Epoch, h.Run, h.Ouster = entry.Epoch, entry.Run, nil
+	h.pin(now.PinnedTo)
 	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
 }
 
+// pin remembers a pin that ends, since that says whether a tractor is due the subject back.
+func (h *head) pin(to string) {
+	if h.LastPin = cmp.Or(h.PinnedTo, h.LastPin); to != "" {
+		h.LastPin = ""
+	}
+	h.PinnedTo = to
+}
+
 func (m *Machine) vacate(h *head, pinTo string) {
-	h.Run, h.PinnedTo = 0, strings.Clone(pinTo)
-	if h.pending() {
+	h.Run = 0
+	h.pin(strings.Clone(pinTo))
+	if h.pending() || pinTo != "" {
 		m.stir(h.subject)
 	}
 }
@@ -141,12 +149,10 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 		return refuse(refused)
 	case c.Subject == "" && m.run(c.Run).GetEnded():
 		return m.deny(&head{SubjectRow: new(pb.SubjectRow)}, c.Run, "")
-	case c.Subject == "":
-		return nil
+	case c.Subject != "" && !m.holds(m.head(c.Subject), c.Run):
+		return m.deny(m.head(c.Subject), c.Run, "run %x does not hold %s", c.Run, c.Subject)
 	}
-	if h := m.head(c.Subject); !m.holds(h, c.Run) {
-		return m.deny(h, c.Run, "run %x does not hold %s", c.Run, c.Subject)
-	}
+	m.renew(c.Run)
 	return nil
 }
 

@@ -22,6 +22,8 @@ const (
 	pendingTable  table = 'p' // subject → the run in its SubjectRow
 	snapshotTable table = 'z' // subject, position → Snapshot
 
+	rejectedTable table = 'j' // subject, epoch, position, start of the hash → RejectedStep
+
 	commitmentTable table = 'c' // subject, id → CommitmentRow
 	openedTable     table = 'o' // subject, ordinal → id
 	unsettledTable  table = 'u' // subject, ordinal → id

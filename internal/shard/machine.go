@@ -116,6 +116,8 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 	switch c := command.Command.(type) {
 	case *pb.Command_Step:
 		return m.step(c.Step)
+	case *pb.Command_Upload:
+		return m.upload(c.Upload)
 	case *pb.Command_Snapshot:
 		return refuse(m.saveSnapshot(c.Snapshot))
 	case *pb.Command_Post:

@@ -43,6 +43,12 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return ask(v, q.Load, v.load)
 	case *pb.Query_Inbox:
 		return ask(v, q.Inbox, v.readInbox)
+	case *pb.Query_Rejected:
+		return ask(v, q.Rejected, v.listRejected)
+	case *pb.Query_Standing:
+		return ask(v, q.Standing, v.standing)
+	case *pb.Query_Base:
+		return ask(v, q.Base, v.base)
 	case *pb.Query_Commitments:
 		return v.listCommitments(q.Commitments)
 	case *pb.Query_Held:
@@ -68,7 +74,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d := &tesselv1.Description{
 		Subject: h.subject, Epoch: now.Epoch, Holder: now.Holder.GetHost(), Run: now.Holder.GetId(), PinnedTo: now.PinnedTo,
 		Position: h.position, Hash: h.hash[:], Recent: v.recent(h),
-		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems),
+		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps,
 	}
 	share := page{items: describedItems, bytes: limits.PageBytes / 4}
 	d.Inbox = v.inbox(h, 0, share).Items

@@ -136,6 +136,10 @@ func (m *Machine) draftRequest(d *draft) *pb.Result {
 		return nil
 	}
 	d.request = m.remember(d.head, handled.Id)
+	if position := d.request.row.GetPosition(); position != 0 && d.taken.GetRequest() != nil && handled.Refusal == nil && !d.byTractor {
+		// It ran on a tractor while a copy waited in the inbox, which must now leave without running.
+		return refuse(wrongState("the request was answered at position %d", position))
+	}
 	if !d.request.any() || d.taken.GetRequest() != nil || d.byTractor {
 		return nil
 	}

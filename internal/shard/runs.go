@@ -25,7 +25,7 @@ func (m *Machine) loadRuns() {
 func (m *Machine) listRuns() {
 	m.runs = make([]*pb.Run, 0, len(m.live))
 	for _, id := range slices.Sorted(maps.Keys(m.live)) {
-		m.runs = append(m.runs, &pb.Run{Id: id, Host: m.live[id].Host})
+		m.runs = append(m.runs, &pb.Run{Id: id, Host: m.live[id].Host, RenewedMs: m.live[id].RenewedMs})
 	}
 }
 
@@ -50,6 +50,9 @@ func (m *Machine) register(id uint64, host *tesselv1.Host) {
 	}
 	run := &pb.RunRow{Host: host.CloneVT()}
 	run.Host.Name = strings.Clone(host.Name)
+	if host.IsTractor() {
+		run.RenewedMs = m.clock
+	}
 	m.live[id] = run
 	m.write(liveRunTable.key().number(id), run)
 	m.listRuns()
@@ -72,6 +75,7 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 // endRun leaves the rows of the run's subjects alone: a subject whose run has
 // ended reads as vacant, so the cost does not depend on how many it held.
 func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
+	run.RenewedMs = m.live[id].GetRenewedMs()
 	m.write(endedRunTable.key().number(id), run)
 	if m.live[id] == nil {
 		return
@@ -118,9 +122,7 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 	}
 	m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
 	if !stopped {
-		lease := uint64(run.Host.GetLeaseMs())
-		drift := (lease + 99) / 100
-		h.Barriers = append(h.Barriers, &pb.Barrier{Run: id, UntilMs: m.clock + lease + drift})
+		h.Barriers = append(h.Barriers, &pb.Barrier{Run: id, UntilMs: LeaseEnd(run.Host, m.leaseStart(run))})
 	}
 }
 

@@ -49,9 +49,9 @@ func (m *Machine) step(step *pb.Step) *pb.Result {
 	if link.Position != h.position+1 || previous != h.hash {
 		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
 	}
-	d := draft{head: h, entry: entry, live: m.live, byTractor: isTractor(m.live[entry.Run].GetHost())}
+	d := draft{head: h, entry: entry, live: m.live, byTractor: m.live[entry.Run].GetHost().IsTractor()}
 	if entry.Begin != nil {
-		d.byTractor = isTractor(entry.Begin.Host)
+		d.byTractor = entry.Begin.Host.IsTractor()
 		if m.live[h.Run] != nil {
 			d.rebooted = h.Run
 		}

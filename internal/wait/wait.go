@@ -76,13 +76,15 @@ func NewGroup() *Group {
 // Context ends when the group is stopped.
 func (g *Group) Context() context.Context { return g.ctx }
 
-// Go starts f, unless the group has been stopped.
-func (g *Group) Go(f func(context.Context)) {
+// Go starts f, unless the group has been stopped, and reports whether it did.
+func (g *Group) Go(f func(context.Context)) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.ctx.Err() == nil {
-		g.wg.Go(func() { f(g.ctx) })
+	if g.ctx.Err() != nil {
+		return false
 	}
+	g.wg.Go(func() { f(g.ctx) })
+	return true
 }
 
 // Stop ends the group's context and waits for its goroutines.

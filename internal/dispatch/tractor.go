@@ -1,0 +1,65 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+const (
+	// tractorWait is how long a request waits for a tractor to take it, before its answer is "queued".
+	tractorWait = 500 * time.Millisecond
+	// unaskedQueueTime is how long it may then stay in the inbox, if its caller did not say.
+	unaskedQueueTime = time.Minute
+)
+
+// Fleet knows the site's tractors; see package fleet.
+type Fleet interface {
+	Linked(subject, name string) bool
+	Silent(*tesselv1.Host) bool
+	Wake(subject string)
+}
+
+// sendToTractor passes a request through the inbox, so that it has a definite
+// answer even if the link dies under it.
+func (d *Dispatcher) sendToTractor(req *tesselv1.SendRequest, at spot, done func(*tesselv1.Receipt)) {
+	d.tasks.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, queueTime)
+		defer cancel()
+		if at.silent && req.QueueSeconds == 0 {
+			done(d.refuseOffline(ctx, req, at.host))
+			return
+		}
+		receipt := d.post(ctx, req)
+		if receipt.Status == tesselv1.Status_QUEUED && !at.silent {
+			if outcome := d.outcome(ctx, req, tractorWait); outcome != nil {
+				receipt = outcome
+			}
+		}
+		done(receipt)
+	})
+}
+
+// refuseOffline still gives a retry its first result.
+func (d *Dispatcher) refuseOffline(ctx context.Context, req *tesselv1.SendRequest, tractor string) *tesselv1.Receipt {
+	if outcome := d.outcome(ctx, req, 0); outcome != nil {
+		return outcome
+	}
+	return refusal.Receipt(refusal.New(refusal.Offline, "%s is on the tractor %s, which is offline; set queue_seconds to queue the request", req.Subject, tractor))
+}
+
+// outcome returns nil unless the shard knows this very request.
+func (d *Dispatcher) outcome(ctx context.Context, req *tesselv1.SendRequest, wait time.Duration) *tesselv1.Receipt {
+	ask := &tesselv1.GetOutcomeRequest{Subject: req.Subject, RequestId: req.RequestId, Sequence: req.Sequence}
+	query := &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}, Relaxed: true, WaitMs: uint32(wait.Milliseconds())}
+	outcome := d.Leader.Query(ctx, subject.Shard(req.Subject, len(d.desks)), query).GetOutcome()
+	if outcome.GetDigest() != chain.Digest(req.Subject, req.Command, req.Data) {
+		return nil
+	}
+	return outcome.GetReceipt()
+}

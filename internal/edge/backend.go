@@ -1,0 +1,101 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/uplink"
+)
+
+// describedItems ends the lists of a provisional description.
+const describedItems = 100
+
+// backend is a tractor as its gateway needs it. What the tractor cannot answer goes to the site.
+type backend struct{ *Tractor }
+
+func (b backend) Routes() *tesselv1.Routes { return b.routes }
+
+func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	b.route(&trip{req: req, first: done})
+}
+
+func (b backend) Command(ctx context.Context, _ uint32, c *pb.Command) (*pb.Result, error) {
+	session := b.uplink.Current()
+	if session == nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: uplink.Offline()}, nil
+	}
+	return session.Command(ctx, c)
+}
+
+func (b backend) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
+	switch {
+	case q.Subject() == "":
+		return nil, refusal.New(refusal.Invalid, "a tractor answers for one subject at a time; ask a server about the whole site")
+	case q.Subject() != b.cfg.Subject:
+	case q.GetJournal() != nil:
+		page, err := b.readJournal(ctx, q.GetJournal(), time.Duration(q.WaitMs)*time.Millisecond)
+		return &pb.Answer{Answer: &pb.Answer_Journal{Journal: page}}, err
+	case q.GetOutcome() != nil:
+		return b.outcome(ctx, q)
+	case q.GetDescribe().GetProvisional():
+		if d := b.ledger.describe(); d != nil {
+			return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}, nil
+		}
+	}
+	return b.askOnce(ctx, q)
+}
+
+func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	if session := t.uplink.Current(); session != nil {
+		return session.Query(ctx, q)
+	}
+	return nil, uplink.Offline()
+}
+
+func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	own := &pb.Outcome{Receipt: b.ledger.receipt(q.GetOutcome())}
+	if own.Receipt == nil || own.Receipt.Status == tesselv1.Status_REJECTED {
+		// A rejected request may have been sent again, elsewhere.
+		if answer, err := b.askOnce(ctx, q); own.Receipt == nil || answer.GetOutcome().GetReceipt() != nil {
+			return answer, err
+		}
+	}
+	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: own}}, nil
+}
+
+// receipt says how a request that the tractor remembers stands, or returns nil.
+func (l *ledger) receipt(ask *tesselv1.GetOutcomeRequest) *tesselv1.Receipt {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch known := l.requests.get(ask.RequestId, ask.Sequence); {
+	case known == nil || known.Id.Sequence != ask.Sequence:
+		return nil
+	case known.Receipt.Status == tesselv1.Status_REJECTED:
+		return known.Receipt
+	case known.Receipt.Position <= l.saved:
+		return saved(known.Receipt)
+	case known.Receipt.Position <= l.flushed:
+		return provisional(known.Receipt, l.run)
+	}
+	return nil
+}
+
+// describe returns nil unless the tractor holds its subject.
+func (l *ledger) describe() *tesselv1.Description {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.holds() {
+		return nil
+	}
+	image, stock := l.mirror.Export()
+	return &tesselv1.Description{
+		Subject: l.Subject, Epoch: image.Authority.Epoch, Holder: l.self, Run: l.run, Position: image.Position, Hash: image.Hash,
+		Owes: front(image.Commitments), OwesCount: uint32(len(image.Commitments)), Timers: front(image.Timers),
+		Inbox: front(stock.Items), InboxCount: uint32(len(stock.Items)), ProvisionalCount: l.backlogSteps(),
+	}
+}
+
+func front[T any](list []T) []T { return list[:min(len(list), describedItems)] }

@@ -1,0 +1,273 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/spool"
+	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	checkpointFile   = "checkpoint"
+	checkpointFormat = 1
+	// A checkpoint is due once the spool has grown or synced by this much, and by the size of the last one.
+	checkpointBytes = 1 << 20
+	// frameBytes ends a frame, since an upload is made of whole frames.
+	frameBytes = uplink.CreditBytes
+	// markBytes is about how much of the spool is read in vain to find an entry.
+	markBytes = 8 << 10
+)
+
+// flusher is the ledger's work with its disk.
+type flusher struct {
+	unflushed []*frame
+	// end is the spool's, once all that is written is flushed.
+	end uint64
+	// flushed is the position of the chain's newest entry that is on the disk.
+	flushed uint64
+	// noted is the offset up to which the spool says that it is synced.
+	noted uint64
+	// The last checkpoint's offsets and size.
+	checkpointEnd, checkpointSynced, checkpointSize uint64
+	// marks find the chain's entries in the spool.
+	marks []mark
+}
+
+// frame is a group of records that are flushed together.
+type frame struct {
+	data []byte
+	span
+	then []func(*pb.Result)
+}
+
+// span is what a frame does to the chain.
+type span struct {
+	// resets says that the chain before it has ended. first and last are positions after that, or 0.
+	resets      bool
+	first, last uint64
+}
+
+func (s *span) add(record *pb.SpoolRecord) {
+	if step := record.GetStep(); step != nil {
+		s.first, s.last = cmp.Or(s.first, step.Position), step.Position
+	} else if base := record.GetBase(); base != nil {
+		*s = span{resets: true, last: base.Image.GetPosition()}
+	} else if loss := record.GetLoss(); loss != nil {
+		*s = span{resets: true, last: loss.Saved}
+	}
+}
+
+// mark says at which offset a frame starts, and with which entry.
+type mark struct{ position, offset uint64 }
+
+func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal func(error)) (*ledger, error) {
+	l := &ledger{
+		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
+		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(),
+	}
+	if err := l.recover(); errors.Is(err, spool.ErrDamaged) || errors.Is(err, folder.ErrDamaged) {
+		return nil, fmt.Errorf("%w; to go on without what is not yet synced, move %s aside", err, cfg.DataDir)
+	} else if err != nil {
+		return nil, err
+	}
+	if l.mirror != nil && l.mirror.Holder() != 0 {
+		image, _ := l.mirror.Export()
+		if err := l.begin(image.Authority.Holder); err != nil {
+			return nil, errors.Join(err, l.spool.Close())
+		}
+	}
+	if err := l.flush(); err != nil {
+		return nil, errors.Join(err, l.spool.Close())
+	}
+	l.tasks.Go(func(ctx context.Context) {
+		if err := l.keepFlushing(ctx); err != nil {
+			fatal(fmt.Errorf("writing the spool: %w", err))
+		}
+	})
+	return l, nil
+}
+
+func (l *ledger) recover() (err error) {
+	checkpoint := new(pb.Checkpoint)
+	switch err := l.data.Load(checkpointFile, checkpoint); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case checkpoint.Format != checkpointFormat:
+		return fmt.Errorf("%s has format %d, and this version reads format %d", l.data.Path(checkpointFile), checkpoint.Format, checkpointFormat)
+	default:
+		l.restore(checkpoint)
+	}
+	l.spool, err = spool.Open(l.Env.FS, l.DataDir, l.synced, checkpoint.Offset, func(f spool.Frame) error {
+		// What is kept must not pin the whole segment, so this copies.
+		var spooled pb.Spooled
+		if err := spooled.UnmarshalVT(f.Data); err != nil {
+			return fmt.Errorf("%w: %w", spool.ErrDamaged, err)
+		}
+		var s span
+		for _, record := range spooled.Records {
+			if s.add(record); f.Offset >= checkpoint.Offset {
+				if err := l.replay(record); err != nil {
+					return err
+				}
+			}
+		}
+		l.noteFlushed(s, f.Offset)
+		return nil
+	})
+	if err == nil {
+		_, l.end = l.spool.Span()
+		l.flushed, l.noted = l.saved+l.backlogSteps(), l.synced
+	}
+	return err
+}
+
+func (l *ledger) restore(c *pb.Checkpoint) {
+	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
+	if l.mirror != nil {
+		l.mirror.Stock(c.Stock)
+	}
+	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
+	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
+	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
+}
+
+// write queues a record for the spool. then, which may be nil, is told once it is flushed.
+func (l *ledger) write(record *pb.SpoolRecord, then func(*pb.Result)) {
+	// Encoded messages that are joined decode as one, with all their records.
+	data := pb.Encode(&pb.Spooled{Records: []*pb.SpoolRecord{record}})
+	if last := len(l.unflushed) - 1; last < 0 || len(l.unflushed[last].data) >= frameBytes {
+		l.unflushed = append(l.unflushed, &frame{data: data})
+		l.end += spool.Size(len(data))
+	} else {
+		l.unflushed[last].data = append(l.unflushed[last].data, data...)
+		l.end += uint64(len(data))
+	}
+	f := l.unflushed[len(l.unflushed)-1]
+	if f.add(record); then != nil {
+		f.then = append(f.then, then)
+	}
+	l.flushDue.Ring()
+}
+
+// noteProgress writes how far the upload has come. Losing that costs only a repeat.
+func (l *ledger) noteProgress() {
+	l.noted = l.synced
+	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Progress{Progress: &pb.Progress{Offset: l.synced, Saved: l.saved}}}, nil)
+}
+
+func (l *ledger) keepFlushing(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-l.flushDue:
+		}
+		if err := l.flush(); err != nil {
+			return err
+		}
+	}
+}
+
+var accepted = new(pb.Result)
+
+func (l *ledger) flush() error {
+	frames, checkpoint := l.takeUnflushed()
+	for _, f := range frames {
+		written, err := l.spool.Append(f.data)
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.noteFlushed(f.span, written.Offset)
+		l.mu.Unlock()
+		l.uploadDue.Ring()
+		l.changed.Fire()
+		for _, then := range f.then {
+			then(accepted)
+		}
+	}
+	if checkpoint == nil {
+		return nil
+	}
+	if err := l.data.Save(checkpointFile, checkpoint); err != nil {
+		return err
+	}
+	err := l.spool.Trim(checkpoint.Progress.Offset)
+	start, _ := l.spool.Span()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.marks = slices.DeleteFunc(slices.Clone(l.marks), func(m mark) bool { return m.offset < start })
+	return err
+}
+
+// takeUnflushed also makes a checkpoint, if one is due, which is valid once the frames are flushed.
+func (l *ledger) takeUnflushed() (frames []*frame, checkpoint *pb.Checkpoint) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unflushed) > 0 && l.noted != l.synced {
+		l.noteProgress()
+	}
+	frames, l.unflushed = l.unflushed, nil
+	select {
+	case <-l.flushDue:
+	default:
+	}
+	if l.checkpointDue() {
+		checkpoint = l.checkpoint()
+		l.checkpointEnd, l.checkpointSynced, l.checkpointSize = l.end, l.synced, uint64(checkpoint.SizeVT())
+	}
+	return frames, checkpoint
+}
+
+func (l *ledger) checkpointDue() bool {
+	return max(l.end-l.checkpointEnd, l.synced-l.checkpointSynced) >= max(checkpointBytes, l.checkpointSize)
+}
+
+func (l *ledger) checkpoint() *pb.Checkpoint {
+	c := &pb.Checkpoint{
+		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
+		Base: &pb.Base{Requests: l.requests.list(l.Env.Clock.Uptime())}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+	}
+	if l.mirror == nil {
+		return c
+	}
+	image, stock := l.mirror.Export()
+	// A copy sheds the settled commitments.
+	l.mirror = shard.NewMirror(l.Subject, image)
+	l.mirror.Stock(stock)
+	image.Snapshot = l.snapshot
+	for _, raw := range l.tail {
+		image.Tail = append(image.Tail, &tesselv1.JournalEntry{Raw: raw})
+	}
+	c.Base.Image, c.Stock = image, stock
+	return c
+}
+
+func (l *ledger) noteFlushed(s span, offset uint64) {
+	if s.resets {
+		l.marks = nil
+	}
+	if s.resets || s.last != 0 {
+		l.flushed = s.last
+	}
+	if last := len(l.marks) - 1; s.first != 0 && (last < 0 || offset-l.marks[last].offset >= markBytes) {
+		l.marks = append(l.marks, mark{s.first, offset})
+	}
+}
+
+func (l *ledger) close() error {
+	l.tasks.Stop()
+	l.setOnline(false)
+	return l.spool.Close()
+}

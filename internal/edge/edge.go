@@ -1,0 +1,233 @@
+// Package edge runs a tractor: a host for one subject, which records on its own
+// disk first and so works on without a network.
+//
+// The host library sees a cluster that accepts a step once it has passed the
+// shard's own checks and is flushed to the spool. An uploader then has the real
+// shard save or reject it, and a steward sees to the lease, the inbox and
+// taking the subject up.
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Defaults and bounds of a Config.
+const (
+	DefaultLease      = 30 * time.Minute
+	MinLease          = 10 * time.Second
+	MaxLease          = 24 * time.Hour
+	DefaultSpoolBytes = 256 << 20
+	MinSpoolBytes     = 64 << 10
+)
+
+// Config describes a tractor.
+type Config struct {
+	// Name is the host's, and Subject the id of the one subject that it carries.
+	Name, Subject string
+	// Servers are the API addresses of the site's servers.
+	Servers []string
+	DataDir string
+	// APIListen is where on-board software finds the API. Empty serves none.
+	APIListen string
+	Kinds     []kind.Hosted
+	// Lease is for how long the tractor may start released actions, and keeps its
+	// subject, without reaching the site. Zero means DefaultLease.
+	Lease time.Duration
+	// SpoolBytes bounds what is recorded and not yet synced. Zero means DefaultSpoolBytes.
+	SpoolBytes int64
+	Env        env.Env
+	Log        *slog.Logger
+}
+
+// complete fills in the defaults, checks the result and parses the subject.
+func (c *Config) complete() (subject.ID, error) {
+	c.Lease, c.SpoolBytes = cmp.Or(c.Lease, DefaultLease), cmp.Or(c.SpoolBytes, DefaultSpoolBytes)
+	c.Log = cmp.Or(c.Log, slog.Default())
+	id, err := subject.Parse(c.Subject)
+	switch err = errors.Join(err, subject.CheckLabel("name", c.Name)); {
+	case err != nil:
+	case len(c.Servers) == 0 || c.DataDir == "":
+		err = errors.New("a tractor needs a data folder and the address of at least one server")
+	case !slices.ContainsFunc(c.Kinds, func(k kind.Hosted) bool { return k.Kind.Name() == id.Kind }):
+		err = fmt.Errorf("this tractor has no code for the kind %q of its subject", id.Kind)
+	case c.Lease < MinLease || c.Lease > MaxLease:
+		err = fmt.Errorf("a lease lasts from %v to %v, not %v", MinLease, MaxLease, c.Lease)
+	case c.SpoolBytes < MinSpoolBytes:
+		err = fmt.Errorf("a spool holds at least %d bytes, not %d", MinSpoolBytes, c.SpoolBytes)
+	}
+	return id, err
+}
+
+// Tractor is a running tractor host. It is safe for concurrent use.
+type Tractor struct {
+	cfg    Config
+	self   *tesselv1.Host
+	routes *tesselv1.Routes
+	data   *folder.Folder
+	ledger *ledger
+	host   *host.Host
+	uplink *uplink.Client
+	lanes  lane.Pool
+	tasks  *wait.Group
+	// forwards holds a token for each request that is on its way to the site.
+	forwards chan struct{}
+
+	failed chan error
+	// closers run in reverse.
+	closers []func() error
+	close   func() error
+}
+
+// Start starts a tractor from its disk. It does not wait for the network.
+func Start(cfg Config) (*Tractor, error) {
+	id, err := cfg.complete()
+	if err != nil {
+		return nil, err
+	}
+	t := &Tractor{
+		cfg: cfg, tasks: wait.NewGroup(), failed: make(chan error, 1), forwards: make(chan struct{}, maxForwards),
+		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds())},
+		routes: &tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}},
+	}
+	t.close = sync.OnceValue(func() (err error) {
+		for _, closer := range slices.Backward(t.closers) {
+			err = errors.Join(err, closer())
+		}
+		return err
+	})
+	if err := t.start(id.Site); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+func (t *Tractor) start(site string) (err error) {
+	cfg := &t.cfg
+	owner := folder.Owner{Site: site, Name: cfg.Name, Layout: "the tractor of " + cfg.Subject}
+	if t.data, err = folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, owner, t.self.Boot); err != nil {
+		return err
+	}
+	t.closers = append(t.closers, t.data.Close)
+	if t.ledger, err = openLedger(cfg, t.self, t.data, t.fail); err != nil {
+		return err
+	}
+	t.closers = append(t.closers, t.ledger.close)
+	t.uplink = uplink.Start(uplink.Config{
+		Servers: cfg.Servers, Net: cfg.Env.Net, Log: cfg.Log,
+		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring,
+	})
+	t.host = host.New(host.Config{
+		Self: t.self, Shards: 1, Kinds: cfg.Kinds, Cluster: onBoard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
+	})
+	t.closers = append(t.closers, func() error {
+		t.tasks.Stop()
+		t.uplink.Close()
+		t.host.Close()
+		return nil
+	})
+	t.tasks.Go(t.sync)
+	if cfg.APIListen == "" {
+		return nil
+	}
+	return t.serve(site)
+}
+
+func (t *Tractor) serve(site string) error {
+	listener, err := t.cfg.Env.Net.Listen(t.cfg.APIListen)
+	if err != nil {
+		return fmt.Errorf("listening for the API: %w", err)
+	}
+	api, err := gateway.Start(gateway.Config{Site: site, Shards: 1, Backend: backend{t}, Listener: listener, Env: t.cfg.Env, Log: t.cfg.Log})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	t.closers = append(t.closers, api.Close)
+	return nil
+}
+
+// sync runs an uploader and a steward for as long as each session lasts.
+func (t *Tractor) sync(ctx context.Context) {
+	st := &steward{Tractor: t, tidyDue: true}
+	for session := t.uplink.Await(ctx); session != nil; session = t.uplink.Await(ctx) {
+		ctx, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(session.Context(), cancel)
+		t.ledger.setOnline(true)
+		var both sync.WaitGroup
+		both.Go(func() { st.run(ctx, session) })
+		if err := (&uploader{Tractor: t, session: session}).run(ctx); err != nil {
+			t.fail(err)
+			<-ctx.Done()
+		}
+		both.Wait()
+		t.ledger.setOnline(false)
+		stop()
+	}
+}
+
+// endRun gives up the run of a chain that was lost.
+func (t *Tractor) endRun() { t.ledger.setRun(t.host.EndRun(t.cfg.Subject)) }
+
+func (t *Tractor) fail(err error) {
+	select {
+	case t.failed <- err:
+	default:
+	}
+}
+
+// Failed delivers the error after which the tractor cannot go on, such as a lost disk.
+func (t *Tractor) Failed() <-chan error { return t.failed }
+
+// Close stops the tractor as a crash would. It keeps its subject.
+func (t *Tractor) Close() error { return t.close() }
+
+// Status is how a tractor stands, as far as it knows.
+type Status struct {
+	// Holds says that it runs its subject, and Online that it has a link.
+	Holds, Online bool
+	// Position is that of its newest entry, and Saved that of the newest one that is saved.
+	Position, Saved uint64
+	// Backlog counts the entries that await a verdict, and BacklogBytes all that is left to sync.
+	Backlog      uint64
+	BacklogBytes int64
+}
+
+// Status says how the tractor stands.
+func (t *Tractor) Status() Status {
+	l := t.ledger
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return Status{
+		Holds: l.holds(), Online: l.online, Position: l.flushed, Saved: l.saved,
+		Backlog: l.backlogSteps(), BacklogBytes: int64(l.backlog()),
+	}
+}
+
+func (t *Tractor) standing() *pb.TractorLink {
+	l := t.ledger
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &pb.TractorLink{
+		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs,
+		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(),
+	}
+}

@@ -1,0 +1,233 @@
+package edge
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/spool"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// inTouchBytes is the backlog up to which a new step will be saved soon.
+const inTouchBytes = 256 << 10
+
+// ledger is all that a tractor knows of its subject. What must survive a reboot
+// changes only by a record that goes to the spool, and is rebuilt from those.
+type ledger struct {
+	*Config
+	self  *tesselv1.Host
+	data  *folder.Folder
+	spool *spool.Spool
+	tasks *wait.Group
+	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.
+	changed                         wait.Signal
+	flushDue, uploadDue, stewardDue wait.Bell
+
+	mu sync.Mutex
+	durable
+	flusher
+	answers
+
+	// run is the host's. It is 0 from a loss until the host has given the old one up.
+	run uint64
+	// begunAt is the position at which run last began an epoch.
+	begunAt                uint64
+	online                 bool
+	leaseUntil, quietUntil time.Duration
+	// releaseWanted says that a commitment waits for the tractor to be in touch.
+	releaseWanted bool
+	// inboxBehind says that the shard's inbox has more than was stocked.
+	inboxBehind bool
+}
+
+// durable is what the spool's records add up to.
+type durable struct {
+	// mirror is nil if the tractor has no chain: it is new, or its steps were rejected.
+	mirror *shard.Mirror
+	// head is the position of the newest entry, even if the chain was lost since.
+	head uint64
+	// tail holds the encoded entries after the snapshot.
+	snapshot *tesselv1.Snapshot
+	tail     [][]byte
+	requests requestMemory
+	stocked  uint64
+	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
+	claimedAt uint64
+	ousted    bool
+	// Everything before the offset synced has its verdict, and the entries up to saved are saved.
+	synced, saved uint64
+}
+
+// claims reports whether this run has begun an epoch, and has not handed over.
+func (l *ledger) claims() bool { return l.mirror != nil && l.run != 0 && l.mirror.Holder() == l.run }
+
+func (l *ledger) holds() bool { return l.claims() && l.saved >= l.claimedAt }
+
+// confirmed reports whether the shard has saved the start of this run's epoch.
+func (l *ledger) confirmed() bool { return l.claims() && l.saved >= l.begunAt }
+
+func (l *ledger) backlog() uint64 { return l.end - l.synced }
+
+func (l *ledger) backlogSteps() uint64 {
+	if l.mirror == nil {
+		return 0
+	}
+	return l.head - l.saved
+}
+
+func (l *ledger) inTouch() bool { return l.online && l.backlog() <= inTouchBytes }
+
+// idle reports whether nothing of an earlier chain is left to do, so that a new one may begin.
+func (l *ledger) idle() bool { return !l.claims() && l.run != 0 && l.backlog() == 0 && l.onHost == 0 }
+
+// mayStart reports whether the run may start an action whose release is saved.
+func (l *ledger) mayStart() bool {
+	now := l.Env.Clock.Uptime()
+	return l.confirmed() && now < l.leaseUntil && now >= l.quietUntil
+}
+
+// vouchesFor reports whether a lifetime of this tractor starts nothing under any run but the present one.
+func (l *ledger) vouchesFor(host *tesselv1.Host) bool {
+	return host.Boot == l.self.Boot || slices.Contains(l.data.StoppedBoots, host.Boot)
+}
+
+// replay applies a record from the spool.
+func (l *ledger) replay(record *pb.SpoolRecord) error {
+	switch r := record.Record.(type) {
+	case *pb.SpoolRecord_Step:
+		entry := new(tesselv1.Entry)
+		if err := entry.UnmarshalVTUnsafe(r.Step.Entry); err != nil || l.mirror == nil {
+			return fmt.Errorf("%w: entry %d cannot be used", spool.ErrDamaged, r.Step.Position)
+		}
+		if denied := l.applyStep(r.Step, entry); denied != nil {
+			return fmt.Errorf("%w: entry %d: %w", spool.ErrDamaged, r.Step.Position, denied.Refusal)
+		}
+	case *pb.SpoolRecord_Snapshot:
+		l.snapshot, l.tail = r.Snapshot, nil
+	case *pb.SpoolRecord_Stock:
+		l.applyStock(r.Stock)
+	case *pb.SpoolRecord_Base:
+		l.applyBase(r.Base)
+	case *pb.SpoolRecord_Loss:
+		l.applyLoss(r.Loss)
+	case *pb.SpoolRecord_Progress:
+		l.synced, l.saved = r.Progress.Offset, r.Progress.Saved
+	case *pb.SpoolRecord_Report:
+	default:
+		return fmt.Errorf("the spool in %s has a kind of record that this version does not know", l.DataDir)
+	}
+	return nil
+}
+
+func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied *pb.Result) {
+	if denied := l.mirror.Step(&pb.Step{Subject: l.Subject, PreviousHash: step.PreviousHash, Entry: step.Entry}, entry); denied != nil {
+		return denied
+	}
+	l.head, l.tail = step.Position, append(l.tail, step.Entry)
+	if entry.Request.GetId() != nil {
+		remembered := shard.Remember(entry)
+		remembered.Receipt.ProvisionalRun = entry.Run
+		l.requests.add(remembered, l.Env.Clock.Uptime())
+	}
+	return nil
+}
+
+// applyStock cuts the stock down to what the mirror took.
+func (l *ledger) applyStock(stock *pb.Stock) {
+	if stock.Items = stock.Items[:l.mirror.Stock(stock)]; len(stock.Items) > 0 {
+		l.stocked = stock.Items[len(stock.Items)-1].Sequence
+	}
+}
+
+// applyBase takes a base whose tail is whole, and encoded.
+func (l *ledger) applyBase(base *pb.Base) {
+	now := l.Env.Clock.Uptime()
+	for _, remembered := range base.Requests {
+		l.requests.add(remembered, now)
+	}
+	image := base.Image
+	if image == nil {
+		return
+	}
+	l.mirror, l.snapshot, l.tail = shard.NewMirror(l.Subject, image), image.Snapshot, nil
+	for _, entry := range image.Tail {
+		l.tail = append(l.tail, entry.Raw)
+	}
+	l.head, l.saved, l.claimedAt = image.Position, image.Position, image.Position+1
+	l.stocked, l.ousted = 0, false
+}
+
+func (l *ledger) applyLoss(loss *pb.Loss) {
+	l.mirror, l.snapshot, l.tail = nil, nil, nil
+	l.saved, l.ousted = loss.Saved, loss.Ousted
+	l.requests.reject(loss.Saved)
+}
+
+// begin appends the entry that starts this run's epoch. The host never writes
+// one itself, so that no request rides on an entry that may well be denied.
+func (l *ledger) begin(earlier *pb.Run) error {
+	position, hash := l.mirror.Head()
+	entry := &tesselv1.Entry{
+		Position: position + 1, Epoch: l.mirror.Epoch() + 1, Run: l.run, Time: timestamppb.New(l.Env.Clock.Now()),
+		Begin: &tesselv1.Begin{Host: l.self, Unvouched: earlier != nil && !l.vouchesFor(earlier.Host)},
+	}
+	step := &pb.SpooledStep{Position: entry.Position, PreviousHash: hash[:], Entry: pb.Encode(entry)}
+	if denied := l.applyStep(step, entry); denied != nil {
+		return fmt.Errorf("beginning epoch %d: %w", entry.Epoch, denied.Refusal)
+	}
+	l.begunAt, l.leaseUntil, l.quietUntil = entry.Position, 0, 0
+	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Step{Step: step}}, nil)
+	return nil
+}
+
+// adopt starts a new chain from what the shard has.
+func (l *ledger) adopt(base *pb.Base) error {
+	l.mu.Lock()
+	defer l.unlock()
+	l.applyBase(base)
+	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Base{Base: base}}, nil)
+	return l.begin(base.Image.Authority.GetHolder())
+}
+
+// lose ends the chain. The caller must then end the host's run.
+func (l *ledger) lose(ousted bool) {
+	loss := &pb.Loss{Saved: l.saved, Ousted: ousted}
+	l.applyLoss(loss)
+	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Loss{Loss: loss}}, nil)
+	l.run = 0
+	l.passVerdicts()
+	l.changed.Fire()
+}
+
+func (l *ledger) setRun(run uint64) {
+	l.mu.Lock()
+	defer l.unlock()
+	l.run = run
+	l.stewardDue.Ring()
+}
+
+func (l *ledger) setOnline(online bool) {
+	l.mu.Lock()
+	defer l.unlock()
+	if l.online = online; !online {
+		l.stopHoping(time.Time{})
+	}
+	l.changed.Fire()
+}
+
+// takeReleaseWish reports whether a commitment that had to wait can now be released.
+func (l *ledger) takeReleaseWish() bool {
+	if !l.releaseWanted || !l.inTouch() || !l.mayStart() {
+		return false
+	}
+	l.releaseWanted = false
+	return true
+}

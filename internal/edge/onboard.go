@@ -1,0 +1,213 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// retryPause spaces the attempts of what must wait for the site.
+const retryPause = 100 * time.Millisecond
+
+// onBoard is the cluster as a tractor's host sees it: a host.Provisional.
+type onBoard struct {
+	*ledger
+	uplink *uplink.Client
+}
+
+// Submit accepts a command once it is flushed to the spool.
+func (b onBoard) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
+	b.mu.Lock()
+	record, denied := b.admit(c)
+	if denied == nil {
+		b.write(record, done)
+	}
+	b.mu.Unlock()
+	if denied != nil {
+		done(denied)
+	}
+}
+
+func deny(verdict pb.Verdict, code refusal.Code, format string, args ...any) *pb.Result {
+	return &pb.Result{Verdict: verdict, Refusal: refusal.New(code, format, args...)}
+}
+
+func (l *ledger) admit(c *pb.Command) (_ *pb.SpoolRecord, denied *pb.Result) {
+	switch {
+	case c.GetPost().GetItem().GetReport() != nil:
+		return &pb.SpoolRecord{Record: &pb.SpoolRecord_Report{Report: c.GetPost().Item.GetReport()}}, nil
+	case !l.holds():
+		return nil, deny(pb.Verdict_FENCED, refusal.Fenced, "%s does not hold %s", l.Name, l.Subject)
+	case c.GetStep() != nil:
+		return l.admitStep(c.GetStep())
+	}
+	snapshot := c.GetSnapshot().GetSnapshot()
+	if _, hash := l.mirror.Head(); !bytes.Equal(snapshot.GetHash(), hash[:]) {
+		return nil, deny(pb.Verdict_REFUSED, refusal.WrongState, "only a snapshot of the newest entry is kept")
+	}
+	l.snapshot, l.tail = snapshot, nil
+	return &pb.SpoolRecord{Record: &pb.SpoolRecord_Snapshot{Snapshot: snapshot}}, nil
+}
+
+func (l *ledger) admitStep(submitted *pb.Step) (_ *pb.SpoolRecord, denied *pb.Result) {
+	entry := new(tesselv1.Entry)
+	if err := entry.UnmarshalVTUnsafe(submitted.Entry); err != nil || entry.Begin != nil {
+		return nil, deny(pb.Verdict_FENCED, refusal.Fenced, "a tractor's host only goes on with an epoch that has begun")
+	}
+	step := &pb.SpooledStep{Position: entry.Position, PreviousHash: submitted.PreviousHash, Entry: submitted.Entry}
+	if denied = l.checkRepeat(entry); denied == nil {
+		denied = l.applyStep(step, entry)
+	}
+	if l.inboxBehind && l.mirror.InboxEmpty() {
+		l.stewardDue.Ring()
+	}
+	return &pb.SpoolRecord{Record: &pb.SpoolRecord_Step{Step: step}}, denied
+}
+
+// checkRepeat does what the shard leaves to a tractor: it lets no request run twice.
+func (l *ledger) checkRepeat(entry *tesselv1.Entry) *pb.Result {
+	id := entry.Request.GetId()
+	if id == nil {
+		return nil
+	}
+	switch known := l.requests.outcome(id.Name, id.Sequence); {
+	case known == nil:
+		return nil
+	case entry.Takes == 0:
+		receipt := repeat(known, entry.Request.Digest)
+		return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Receipt: receipt, Refusal: receipt.Refusal}
+	case known.Superseded || entry.Request.Refusal != nil:
+		return nil
+	default:
+		// The host then takes it out of the inbox without running it.
+		return deny(pb.Verdict_REFUSED, refusal.WrongState, "the request was answered at position %d", known.Receipt.Position)
+	}
+}
+
+// repeat answers a request whose id is known.
+func repeat(known *pb.Outcome, digest uint64) *tesselv1.Receipt {
+	switch {
+	case known.Superseded:
+		return refusal.Receipt(refusal.New(refusal.Superseded, "the request's lane has gone on to a later request"))
+	case known.Digest != digest:
+		return refusal.Receipt(refusal.New(refusal.IDConflict, "the request's id was used for another request"))
+	}
+	return known.Receipt
+}
+
+// Query answers from the tractor's own copy. Only a restore that passes over the newest snapshot needs the site.
+func (b onBoard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
+	var older *tesselv1.Snapshot
+	if q.GetLoad().GetSnapshotBefore() != 0 {
+		answer, err := b.askSite(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		older = answer.GetImage().GetSnapshot()
+	}
+	for {
+		answer, err := b.answerHost(q, older)
+		if answer != nil || err != nil {
+			return answer, err
+		}
+		if answer, err = b.askSite(ctx, q); err != nil || len(answer.GetJournal().GetEntries()) > 0 {
+			return answer, err
+		}
+		wait.Sleep(ctx, retryPause)
+	}
+}
+
+func (b onBoard) askSite(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	for session := b.uplink.Await(ctx); session != nil; session = b.uplink.Await(ctx) {
+		if answer, err := session.Query(ctx, q); err == nil || !refusal.From(err).Retryable() {
+			return answer, err
+		}
+		wait.Sleep(ctx, retryPause)
+	}
+	return nil, uplink.Offline()
+}
+
+// answerHost returns nothing for entries that only the site has.
+func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch ask := q.GetOutcome(); {
+	case ask != nil:
+		return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: l.requests.outcome(ask.RequestId, ask.Sequence)}}, nil
+	case !l.holds():
+		// The host gives up a subject that some other run holds.
+		return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Position: l.head, Authority: &pb.Authority{Holder: new(pb.Run)}}}}, nil
+	case q.GetLoad() != nil:
+		image := l.image()
+		if q.GetLoad().SnapshotBefore != 0 {
+			image.Snapshot, image.Tail = older, nil
+		}
+		return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}, nil
+	case q.GetInbox() != nil:
+		return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: l.mirror.Inbox(q.GetInbox().After)}}, nil
+	case q.GetCommitment() != nil:
+		return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: l.mirror.Commitment(q.GetCommitment().Id)}}, nil
+	case q.GetJournal() == nil:
+		return nil, refusal.New(refusal.Invalid, "a tractor's host cannot ask that")
+	case q.GetJournal().After >= l.snapshot.GetPosition():
+		return &pb.Answer{Answer: &pb.Answer_Journal{Journal: &tesselv1.JournalPage{Entries: l.tailAfter(q.GetJournal().After)}}}, nil
+	}
+	return nil, nil
+}
+
+func (l *ledger) image() *pb.Image {
+	image, stock := l.mirror.Export()
+	image.Snapshot, image.Tail, image.Inbox = l.snapshot, l.tailAfter(l.snapshot.GetPosition()), &pb.Inbox{Items: stock.Items}
+	image.QuietMs = uint64(max(l.quietUntil-l.Env.Clock.Uptime(), 0).Milliseconds())
+	return image
+}
+
+// tailAfter returns the entries after a position that is not before the snapshot, without their hashes.
+func (l *ledger) tailAfter(position uint64) (entries []*tesselv1.JournalEntry) {
+	for _, raw := range l.tail[min(position-l.snapshot.GetPosition(), uint64(len(l.tail))):] {
+		entry := new(tesselv1.Entry)
+		_ = entry.UnmarshalVT(raw) // It was decoded when it was checked.
+		entries = append(entries, &tesselv1.JournalEntry{Entry: entry})
+	}
+	return entries
+}
+
+// MayRelease implements host.Provisional.
+func (b onBoard) MayRelease() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	may := b.inTouch() && b.mayStart()
+	b.releaseWanted = b.releaseWanted || !may
+	return may
+}
+
+// AwaitStart implements host.Provisional.
+func (b onBoard) AwaitStart(ctx context.Context, release *tesselv1.Release) bool {
+	return b.await(ctx, func() bool {
+		return b.mayStart() && release.Run == b.run && release.Position > b.begunAt && release.Position <= b.saved
+	})
+}
+
+// await returns true once ready does, which runs under the lock, and false if ctx ends first.
+func (l *ledger) await(ctx context.Context, ready func() bool) bool {
+	for ctx.Err() == nil {
+		changed := l.changed.Next()
+		l.mu.Lock()
+		ok := ready()
+		l.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

@@ -1,0 +1,130 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// requestOverhead is about what a remembered request costs beyond its id and receipt.
+const requestOverhead = 64
+
+// requestMemory holds the request ids of the last minutes, by the tractor's running
+// time, so neither a jump of the clock nor a night switched off shortens them.
+// Like a shard, it keeps only the newest request of a lane.
+type requestMemory struct {
+	// Rows are encoded, since most are never read again.
+	rows    map[requestKey]requestRow
+	bytes   int
+	sweptAt time.Duration
+}
+
+// requestKey is a request's name, after a byte that says whether that is a lane's.
+type requestKey string
+
+type requestRow struct {
+	encoded string
+	at      time.Duration
+}
+
+func keyOf(name string, sequence uint64) requestKey {
+	if sequence > 0 {
+		return requestKey("l" + name)
+	}
+	return requestKey("c" + name)
+}
+
+func (row requestRow) decode(key requestKey) *pb.Remembered {
+	remembered := new(pb.Remembered)
+	_ = remembered.UnmarshalVT([]byte(row.encoded)) // put encoded it.
+	remembered.Id.Name = string(key[1:])
+	return remembered
+}
+
+// get returns the newest request under an id's name, or nil.
+func (m *requestMemory) get(name string, sequence uint64) *pb.Remembered {
+	key := keyOf(name, sequence)
+	if row, found := m.rows[key]; found {
+		return row.decode(key)
+	}
+	return nil
+}
+
+// outcome is what a shard would say of an id. A rejected request counts as unknown.
+func (m *requestMemory) outcome(name string, sequence uint64) *pb.Outcome {
+	switch known := m.get(name, sequence); {
+	case known == nil || known.Receipt.Status == tesselv1.Status_REJECTED || known.Id.Sequence < sequence:
+		return nil
+	case known.Id.Sequence > sequence:
+		return &pb.Outcome{Superseded: true}
+	default:
+		return &pb.Outcome{Receipt: known.Receipt, Digest: known.Digest}
+	}
+}
+
+// add lets the first result of a request stand.
+func (m *requestMemory) add(r *pb.Remembered, now time.Duration) {
+	if m.outcome(r.Id.Name, r.Id.Sequence) == nil {
+		m.put(keyOf(r.Id.Name, r.Id.Sequence), r, now-time.Duration(r.AgeSeconds)*time.Second)
+	}
+	m.sweep(now, time.Minute)
+}
+
+func (m *requestMemory) put(key requestKey, r *pb.Remembered, at time.Duration) {
+	if m.rows == nil {
+		m.rows = map[requestKey]requestRow{}
+	}
+	m.remove(key)
+	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt})), at}
+	m.rows[key] = row
+	m.bytes += len(key) + len(row.encoded) + requestOverhead
+}
+
+func (m *requestMemory) remove(key requestKey) {
+	if row, found := m.rows[key]; found {
+		delete(m.rows, key)
+		m.bytes -= len(key) + len(row.encoded) + requestOverhead
+	}
+}
+
+// sweep forgets what is old enough, unless it did so within the last pause.
+func (m *requestMemory) sweep(now, pause time.Duration) {
+	if now-m.sweptAt < pause {
+		return
+	}
+	m.sweptAt = now
+	for key, row := range m.rows {
+		if now-row.at > limits.TractorRequestMemory {
+			m.remove(key)
+		}
+	}
+}
+
+func (m *requestMemory) full(now time.Duration) bool {
+	if m.bytes >= limits.TractorRequestBytes {
+		m.sweep(now, time.Second)
+	}
+	return m.bytes >= limits.TractorRequestBytes
+}
+
+// reject marks the requests that were answered after a position.
+func (m *requestMemory) reject(after uint64) {
+	for key, row := range m.rows {
+		if r := row.decode(key); r.Receipt.Position > after && r.Receipt.ProvisionalRun != 0 {
+			r.Receipt = rejected(r.Receipt)
+			m.put(key, r, row.at)
+		}
+	}
+}
+
+func (m *requestMemory) list(now time.Duration) []*pb.Remembered {
+	list := make([]*pb.Remembered, 0, len(m.rows))
+	for key, row := range m.rows {
+		r := row.decode(key)
+		r.AgeSeconds = uint32((now - row.at) / time.Second)
+		list = append(list, r)
+	}
+	return list
+}

@@ -1,0 +1,175 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// A request that finds the subject leaving or arriving is routed again, this often and this far apart.
+	maxReroutes  = 20
+	reroutePause = 10 * time.Millisecond
+	// maxForwards bounds the requests that wait for the site, or to be routed again.
+	maxForwards = 4096
+	forwardTime = 10 * time.Second
+)
+
+// Send runs a request and returns its first answer. If that is a refusal, it is also the error.
+func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	answers := make(chan *tesselv1.Receipt, 1)
+	t.check(&trip{req: req, first: func(receipt *tesselv1.Receipt) { answers <- receipt }})
+	select {
+	case receipt := <-answers:
+		return withError(receipt)
+	case <-ctx.Done():
+		return withError(refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run")))
+	}
+}
+
+func withError(receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
+	if receipt.Refusal != nil {
+		return receipt, receipt.Refusal
+	}
+	return receipt, nil
+}
+
+// Track runs a request without blocking. done gets its first answer and, if that
+// has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block.
+func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	t.check(&trip{req: req, first: done, verdict: done})
+}
+
+// Await returns what became of a provisional receipt, even one from before a
+// reboot: the receipt as saved, or one that is REJECTED. It waits for a link.
+func (t *Tractor) Await(ctx context.Context, receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
+	if receipt.GetProvisionalRun() == 0 {
+		return receipt, nil
+	}
+	l := t.ledger
+	if !l.await(ctx, func() bool { return l.saved >= receipt.Position || l.backlogSteps() == 0 }) {
+		return nil, ctx.Err()
+	}
+	ask := &tesselv1.ReadJournalRequest{Subject: t.cfg.Subject, After: receipt.Position - 1, Limit: 1}
+	answer, err := onBoard{l, t.uplink}.askSite(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
+	if err != nil && !refusal.Is(err, refusal.WrongCursor) {
+		return nil, err
+	}
+	if entries := answer.GetJournal().GetEntries(); len(entries) > 0 && entries[0].Entry.Run == receipt.ProvisionalRun {
+		return saved(receipt), nil
+	}
+	return rejected(receipt), nil
+}
+
+// trip is a request on its way.
+type trip struct {
+	req            *tesselv1.SendRequest
+	first, verdict func(*tesselv1.Receipt)
+	reroutes       int
+}
+
+func (r *trip) refuse(why *tesselv1.Refusal) { r.first(refusal.Receipt(why)) }
+
+func (t *Tractor) check(r *trip) {
+	if refused := gateway.CheckSend(r.req); refused != nil {
+		r.refuse(refused)
+		return
+	}
+	t.route(r)
+}
+
+// route runs a request here if the tractor holds its subject, and otherwise forwards it.
+func (t *Tractor) route(r *trip) {
+	l, req := t.ledger, r.req
+	l.mu.Lock()
+	var known *pb.Outcome
+	ours := req.Subject == t.cfg.Subject
+	if ours && req.RequestId != "" {
+		known = l.requests.outcome(req.RequestId, req.Sequence)
+	}
+	switch {
+	case known != nil && known.Receipt.GetPosition() <= max(l.flushed, l.saved):
+		receipt := repeat(known, chain.Digest(req.Subject, req.Command, req.Data))
+		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
+	case !ours || !l.holds():
+		defer t.aside(r, t.forward)
+	case l.spoolFull():
+		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, and records no more until they are", l.backlog()))
+	case req.RequestId != "" && l.requests.full(t.cfg.Env.Clock.Uptime()):
+		defer r.refuse(refusal.New(refusal.Overloaded, "this tractor remembers as many request ids as it can"))
+	default:
+		l.onHost++
+		defer t.host.Handle(req, func(receipt *tesselv1.Receipt) { t.handled(r, receipt) })
+	}
+	l.unlock()
+}
+
+func (l *ledger) spoolFull() bool { return l.backlog() >= uint64(l.SpoolBytes) }
+
+func (t *Tractor) handled(r *trip, receipt *tesselv1.Receipt) {
+	l := t.ledger
+	l.mu.Lock()
+	defer l.unlock()
+	if l.onHost--; l.idle() {
+		l.stewardDue.Ring()
+	}
+	// While the tractor runs, a step that its own check denied has definitely not run.
+	moving := refusal.Is(receipt.Refusal, refusal.Moving) || receipt.Status == tesselv1.Status_UNKNOWN
+	if receipt.Position == 0 && moving && r.reroutes < maxReroutes && t.tasks.Context().Err() == nil {
+		r.reroutes++
+		l.due = append(l.due, func() { t.aside(r, t.reroute) })
+		return
+	}
+	l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
+}
+
+// aside goes on with a request in a goroutine of its own.
+func (t *Tractor) aside(r *trip, work func(context.Context, *trip)) {
+	select {
+	case t.forwards <- struct{}{}:
+	default:
+		r.refuse(refusal.New(refusal.Overloaded, "too many requests wait for this tractor's link"))
+		return
+	}
+	started := t.tasks.Go(func(ctx context.Context) {
+		defer func() { <-t.forwards }()
+		work(ctx, r)
+	})
+	if !started {
+		r.refuse(refusal.New(refusal.Unavailable, "this tractor is shutting down"))
+	}
+}
+
+func (t *Tractor) reroute(ctx context.Context, r *trip) {
+	wait.Sleep(ctx, reroutePause)
+	t.route(r)
+}
+
+func (t *Tractor) forward(ctx context.Context, r *trip) {
+	session := t.uplink.Current()
+	if session == nil {
+		r.refuse(refusal.New(refusal.Offline, "%v, and does not hold %s", uplink.Offline().Reason, r.req.Subject))
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTime)
+	defer cancel()
+	if r.req.RequestId != "" {
+		r.first(session.Send(ctx, r.req))
+		return
+	}
+	id, req := t.lanes.Take(), r.req.CloneVT()
+	req.RequestId, req.Sequence = id.Name, id.Sequence
+	receipt := session.Send(ctx, req)
+	if !t.lanes.Finish(id, receipt) {
+		receipt = lane.Stamp(receipt, id.Name, id.Sequence)
+	}
+	r.first(receipt)
+}

@@ -1,0 +1,264 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// renewals is how often a lease is renewed in its own length.
+	renewals = 30
+	// quietPoll is how often to ask whether an earlier run's lease must still be waited for.
+	quietPoll = 2 * time.Second
+	// twinPoll is how often to look whether another run of this tractor has fallen
+	// silent. One that is still heard after twinAfter is no earlier run, but a twin.
+	twinPoll  = 250 * time.Millisecond
+	twinAfter = 10 * time.Second
+)
+
+// steward does all of a tractor's business with its shard but the upload.
+type steward struct {
+	*Tractor
+	session *uplink.Session
+	// tidyDue says that the shard may be waiting for a run that has stopped. tidyRun is the run as of the last look.
+	tidyDue bool
+	tidyRun uint64
+	// twinSince is when another run of this tractor was first found to hold the subject.
+	twinSince, adoptedAt time.Time
+}
+
+// glance is the ledger at one moment.
+type glance struct {
+	confirmed, idle, ousted      bool
+	run, begunAt, saved, stocked uint64
+	leaseLeft                    time.Duration
+}
+
+func (l *ledger) glance() glance {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return glance{l.confirmed(), l.idle(), l.ousted, l.run, l.begunAt, l.saved, l.stocked, l.leaseUntil - l.Env.Clock.Uptime()}
+}
+
+func (s *steward) run(ctx context.Context, session *uplink.Session) {
+	s.session, s.twinSince = session, time.Time{}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.ledger.stewardDue:
+		case <-timer.C:
+		}
+		var err error
+		pause := s.cfg.Lease / renewals
+		if now := s.ledger.glance(); now.confirmed {
+			pause, err = s.keep(ctx, now)
+		} else if now.idle {
+			pause, err = s.seek(ctx, now)
+		}
+		if err != nil {
+			s.cfg.Log.Debug("asking the subject's shard", "error", err)
+			pause = retryPause
+		}
+		timer.Reset(pause)
+	}
+}
+
+// keep renews the lease and fetches the inbox. It returns when to come again, unless woken.
+func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
+	every := s.cfg.Lease / renewals
+	pause := now.leaseLeft - (s.cfg.Lease - every)
+	if pause <= 0 {
+		if err := s.renew(ctx, now); err != nil {
+			return 0, err
+		}
+		pause = every
+	}
+	standing, err := s.look(ctx, now)
+	switch {
+	case err != nil:
+		return 0, err
+	case standing.Position < now.saved:
+		return 0, errors.New("the answer came from a replica that is behind")
+	case standing.Authority.GetHolder().GetId() != now.run:
+		return retryPause, s.renew(ctx, now)
+	}
+	s.ledger.stock(standing, now)
+	s.stir()
+	if standing.QuietMs > 0 {
+		pause = min(pause, quietPoll)
+	}
+	return pause, nil
+}
+
+// stir has the host see to its inbox and to commitments that wait for a release.
+func (s *steward) stir() {
+	s.ledger.mu.Lock()
+	release := s.ledger.takeReleaseWish()
+	s.ledger.mu.Unlock()
+	if s.host.Wake(s.cfg.Subject); release {
+		s.host.Resume(s.cfg.Subject)
+	}
+}
+
+// renew is the only source of a lease. It is also how an idle tractor learns that it was taken over.
+func (s *steward) renew(ctx context.Context, then glance) error {
+	l, asked := s.ledger, s.cfg.Env.Clock.Uptime()
+	result, err := s.session.Command(ctx, &pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: then.run, Subject: s.cfg.Subject}}})
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	lost := false
+	switch {
+	case !l.still(then):
+	case result.Verdict == pb.Verdict_ACCEPTED:
+		l.leaseUntil = asked + s.cfg.Lease
+		l.changed.Fire()
+	case l.head == l.saved:
+		lost = true
+		l.lose(true)
+	default:
+		// Only the upload can tell which of the steps were saved in time.
+		l.leaseUntil = 0
+	}
+	l.unlock()
+	if lost {
+		s.cfg.Log.Warn("this tractor's subject was taken over", "reason", result.Refusal)
+		s.endRun()
+	}
+	return nil
+}
+
+// still reports whether the epoch of an earlier glance goes on.
+func (l *ledger) still(then glance) bool {
+	return l.confirmed() && l.run == then.run && l.begunAt == then.begunAt
+}
+
+// stock takes a page of the inbox at a time, which bounds the tractor's copy.
+func (l *ledger) stock(standing *pb.Standing, then glance) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.still(then) {
+		return
+	}
+	l.setQuiet(standing.QuietMs)
+	l.changed.Fire()
+	stock := &pb.Stock{Items: standing.Inbox.GetItems(), Settled: standing.Settled}
+	if l.inboxBehind = len(stock.Items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
+		return
+	}
+	if l.applyStock(stock); len(stock.Items) > 0 {
+		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Stock{Stock: stock}}, nil)
+	}
+	l.inboxBehind = standing.Inbox.More || len(stock.Items) < len(standing.Inbox.Items)
+}
+
+// look asks how the tractor stands, and confirms the fence for its runs that have stopped.
+func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
+	ask := &pb.GetStanding{Subject: s.cfg.Subject, InboxAfter: now.stocked}
+	tidy := s.tidyDue || s.tidyRun != now.run
+	if tidy {
+		ask.Tractor = s.cfg.Name
+	}
+	answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: ask}, Relaxed: !tidy})
+	standing := answer.GetStanding()
+	if err != nil || standing == nil {
+		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
+	}
+	for _, run := range standing.Runs {
+		if run.Id == now.run || run.Id == standing.Authority.GetHolder().GetId() || !s.ledger.vouchesFor(run.Host) {
+			continue
+		}
+		fence := &pb.Fence{Run: run.Id, Reason: "the run of " + s.cfg.Name + " has stopped", Stopped: true}
+		if _, err := s.session.Command(ctx, &pb.Command{Command: &pb.Command_Fence{Fence: fence}}); err != nil {
+			return nil, err
+		}
+	}
+	s.tidyDue, s.tidyRun = false, now.run
+	return standing, nil
+}
+
+// seek takes the subject up if it is new, is offered, or was left by an earlier run of this tractor.
+func (s *steward) seek(ctx context.Context, now glance) (time.Duration, error) {
+	s.session.Announce()
+	standing, err := s.look(ctx, now)
+	if err != nil {
+		return 0, err
+	}
+	authority := standing.Authority
+	holder := authority.GetHolder().GetHost()
+	switch {
+	case holder == nil && (authority.GetPinnedTo() == s.cfg.Name || authority.GetEpoch() == 0 && authority.GetPinnedTo() == ""):
+	case !holder.IsTractor() || holder.Name != s.cfg.Name || now.ousted:
+		s.twinSince = time.Time{}
+		return s.cfg.Lease / renewals, nil
+	case !standing.HolderSilent && !s.ledger.vouchesFor(holder):
+		s.watchTwin()
+		return twinPoll, nil
+	}
+	s.twinSince = time.Time{}
+	return retryPause, s.takeUp(ctx, now, authority)
+}
+
+func (s *steward) watchTwin() {
+	if s.twinSince.IsZero() {
+		s.twinSince = time.Now()
+	}
+	if time.Since(s.twinSince) < twinAfter {
+		return
+	}
+	s.cfg.Log.Error("another process runs as this tractor and holds its subject, so this one stands by")
+	s.ledger.mu.Lock()
+	s.ledger.lose(true)
+	s.ledger.unlock()
+	s.endRun()
+}
+
+func (s *steward) takeUp(ctx context.Context, now glance, seen *pb.Authority) error {
+	// A claim that keeps being denied must not become a busy loop.
+	wait.Sleep(ctx, retryPause-time.Since(s.adoptedAt))
+	s.adoptedAt = time.Now()
+	answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: s.cfg.Subject, RequestsAfter: now.saved}}})
+	if err != nil {
+		return err
+	}
+	base := answer.GetBase()
+	if found := base.GetImage().GetAuthority(); found == nil || found.Epoch != seen.GetEpoch() || found.PinnedTo != seen.GetPinnedTo() {
+		return errors.New("the subject has changed hands meanwhile")
+	}
+	if err := s.completeTail(ctx, base.Image); err != nil {
+		return err
+	}
+	if err := s.ledger.adopt(base); err != nil {
+		return err
+	}
+	s.session.Announce()
+	return nil
+}
+
+// completeTail reads the rest of an image's tail, and leaves its entries encoded.
+func (s *steward) completeTail(ctx context.Context, image *pb.Image) error {
+	from := image.Snapshot.GetPosition()
+	for from+uint64(len(image.Tail)) < image.Position {
+		ask := &tesselv1.ReadJournalRequest{Subject: s.cfg.Subject, After: from + uint64(len(image.Tail))}
+		answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
+		if len(answer.GetJournal().GetEntries()) == 0 {
+			return errors.Join(err, errors.New("the shard did not give the rest of the journal"))
+		}
+		image.Tail = append(image.Tail, answer.GetJournal().Entries...)
+	}
+	image.Tail = image.Tail[:image.Position-from]
+	for i, linked := range image.Tail {
+		image.Tail[i] = &tesselv1.JournalEntry{Raw: pb.Encode(linked.Entry)}
+	}
+	return nil
+}

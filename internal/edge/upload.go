@@ -1,0 +1,187 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/uplink"
+)
+
+const (
+	// liveBytes is how much may be waiting and still go at once, without credit.
+	liveBytes = 16 << 10
+	// maxUploads is how many are under way at once.
+	maxUploads = 8
+)
+
+// uploader sends the spool to the shard during one session, from where the last one got to.
+type uploader struct {
+	*Tractor
+	session *uplink.Session
+	// next is the offset of the first frame that is not yet sent.
+	next     uint64
+	underWay []*batch
+}
+
+// batch is one upload.
+type batch struct {
+	*pb.Upload
+	// first is the position of its first entry, and end the offset after it.
+	first, end uint64
+	result     atomic.Pointer[pb.Result]
+}
+
+func (u *uploader) run(ctx context.Context) error {
+	for {
+		u.land()
+		if err := u.send(); err != nil {
+			return fmt.Errorf("reading the spool: %w", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-u.ledger.uploadDue:
+		}
+	}
+}
+
+func (u *uploader) send() error {
+	l := u.ledger
+	l.mu.Lock()
+	synced, lost := l.synced, l.mirror == nil
+	l.mu.Unlock()
+	if len(u.underWay) == 0 {
+		u.next = synced
+	}
+	_, end := l.spool.Span()
+	for u.next < end && len(u.underWay) < maxUploads {
+		onCredit := end-u.next > liveBytes
+		if onCredit && !u.session.TakeCredit() {
+			break
+		}
+		b, err := u.read(end)
+		if err != nil {
+			return err
+		}
+		// Once one entry is rejected, all that follow it are.
+		b.Anchored = len(u.underWay) == 0 || lost
+		u.next, u.underWay = b.end, append(u.underWay, b)
+		landed := func(result *pb.Result) {
+			b.result.Store(result)
+			l.uploadDue.Ring()
+		}
+		if onCredit || len(b.Entries)+len(b.Reports) > 0 || b.Snapshot != nil {
+			u.session.Upload(b.Upload, onCredit, landed)
+		} else {
+			landed(accepted)
+		}
+	}
+	u.session.WantCredit(u.next+liveBytes < end)
+	return nil
+}
+
+// read makes a batch of the next frames, up to an offset. A frame after that may be of a later chain.
+func (u *uploader) read(end uint64) (*batch, error) {
+	frames, err := u.ledger.spool.Read(u.next, int(min(uplink.CreditBytes, end-u.next)))
+	if err != nil {
+		return nil, err
+	}
+	b := &batch{Upload: &pb.Upload{Subject: u.cfg.Subject}}
+	for _, frame := range frames {
+		var spooled pb.Spooled
+		if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil {
+			return nil, err
+		}
+		for _, record := range spooled.Records {
+			b.add(record)
+		}
+		b.end = frame.End
+	}
+	return b, nil
+}
+
+func (b *batch) add(record *pb.SpoolRecord) {
+	b.Snapshot = cmp.Or(record.GetSnapshot(), b.Snapshot)
+	if report := record.GetReport(); report != nil {
+		b.Reports = append(b.Reports, report)
+	}
+	if step := record.GetStep(); step != nil {
+		if len(b.Entries) == 0 {
+			b.first, b.PreviousHash = step.Position, step.PreviousHash
+		}
+		b.Entries = append(b.Entries, step.Entry)
+	}
+}
+
+func (u *uploader) land() {
+	for len(u.underWay) > 0 {
+		b := u.underWay[0]
+		result := b.result.Load()
+		if result == nil {
+			return
+		}
+		if result.Verdict != pb.Verdict_ACCEPTED && !b.Anchored {
+			// It may have overtaken an earlier one. Sent again, it will be anchored.
+			u.underWay = nil
+			return
+		}
+		u.underWay[0], u.underWay = nil, u.underWay[1:]
+		lost, release := u.ledger.advance(b, result)
+		if lost {
+			u.cfg.Log.Warn("the site rejected this tractor's steps", "from", b.first+uint64(result.SavedEntries), "reason", result.Refusal)
+			u.endRun()
+		}
+		if release {
+			u.host.Resume(u.cfg.Subject)
+		}
+	}
+}
+
+// advance takes the verdict on a batch. It says whether that ends the chain, and whether releases may go on.
+func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
+	l.mu.Lock()
+	defer l.unlock()
+	held, confirmed := l.holds(), l.confirmed()
+	if l.mirror != nil && len(b.Entries) > 0 {
+		count := uint64(len(b.Entries))
+		if lost = result.Verdict != pb.Verdict_ACCEPTED; lost {
+			count = uint64(result.SavedEntries)
+		}
+		l.saved = max(l.saved, b.first+count-1)
+		if result.QuietMs > 0 {
+			l.setQuiet(result.QuietMs)
+		}
+		if lost {
+			l.lose(ousts(b.Entries[count], result))
+		}
+	}
+	l.synced = b.end
+	if !held && l.holds() {
+		// After a reboot with no link, only this says that the subject is the tractor's.
+		l.noteProgress()
+	}
+	if !confirmed && l.confirmed() || l.idle() {
+		l.stewardDue.Ring()
+	}
+	if l.checkpointDue() {
+		l.flushDue.Ring()
+	}
+	l.passVerdicts()
+	l.changed.Fire()
+	return lost, l.takeReleaseWish()
+}
+
+// ousts tells a run that was fenced from a chain that is merely broken: an old disk's first new entry begins an epoch.
+func ousts(denied []byte, result *pb.Result) bool {
+	var entry tesselv1.Entry
+	return entry.UnmarshalVTUnsafe(denied) == nil && entry.Begin == nil && result.Verdict != pb.Verdict_BROKEN_CHAIN
+}
+
+func (l *ledger) setQuiet(ms uint64) {
+	l.quietUntil = l.Env.Clock.Uptime() + time.Duration(ms)*time.Millisecond
+}

@@ -1,0 +1,62 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Provisional is a Cluster that accepts a step once it is on the host's own
+// disk. Such an answer neither saves a release nor grants a lease, so the host
+// asks these questions as well.
+type Provisional interface {
+	Cluster
+	// MayRelease reports whether a release would be saved soon. One that waited
+	// offline would fall in doubt at a reboot, without ever having started.
+	MayRelease() bool
+	// AwaitStart returns true once the shard has saved a release and the run's
+	// lease holds. It returns false only when ctx ends.
+	AwaitStart(ctx context.Context, release *tesselv1.Release) bool
+}
+
+// keptReleaseBackoff spaces the tries of an action whose release is kept.
+var keptReleaseBackoff = backoff{100 * time.Millisecond, time.Second}
+
+// Resume makes a subject look again for commitments to release.
+func (h *Host) Resume(subject string) {
+	_ = h.table(subject).visit(subject, func(a *incarnation) { a.choresDue, a.woken = true, true })
+}
+
+// EndRun gives up the run that has a subject's shard, as if the shard had
+// fenced it, and returns the next. Once it returns, the old run starts nothing.
+func (h *Host) EndRun(subject string) (next uint64) {
+	t := h.table(subject)
+	t.endRun(t.run.Load())
+	done := make(chan struct{})
+	if t.visit(subject, func(*incarnation) { close(done) }) == nil {
+		await(h.ctx, done)
+	}
+	return t.run.Load()
+}
+
+// awaitStart is awaitLease for a provisional cluster.
+func (a *incarnation) awaitStart(at *attempt) bool {
+	if at.tries > 0 {
+		await(at.wanted, time.After(keptReleaseBackoff.after(at.tries)))
+	}
+	return a.table.host.provisional.AwaitStart(at.wanted, at.commitment.Release)
+}
+
+// keepRelease tries an action that was not sent again under the same release,
+// since a host that is offline could not get another. So a performer can put an
+// action off until its time has come.
+func (a *incarnation) keepRelease(at *attempt) bool {
+	if at.wanted == nil || at.wanted.Err() != nil {
+		return false
+	}
+	at.tries++
+	at.claimed.Store(false)
+	a.ready = append(a.ready, at)
+	return true
+}

@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// queryTime outlasts an election, and a follower's wait for an entry.
+const queryTime = 5 * time.Second
+
+// caller is the tractor that a call came from.
+type caller struct {
+	subject  string
+	shard    uint32
+	onCredit bool
+}
+
+// serve starts a call. An error ends the link.
+func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
+	switch call := call.Call.(type) {
+	case *pb.Call_Command:
+		return l.command(call.Command, from, answer)
+	case *pb.Call_Query:
+		l.tasks.Go(func(context.Context) { answer(&pb.Down{Answer: l.query(call.Query)}) })
+	case *pb.Call_Send:
+		reply := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
+		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
+			reply(refusal.Receipt(refused))
+		} else if call.Send.RequestId == "" {
+			reply(refusal.Receipt(refusal.New(refusal.Invalid, "a forwarded request needs an id")))
+		} else {
+			l.Site.Send(call.Send, reply)
+		}
+	default:
+		return refusal.New(refusal.Invalid, "the call is empty or of an unknown kind")
+	}
+	return nil
+}
+
+func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error {
+	to := from.shard
+	switch c := c.GetCommand().(type) {
+	case *pb.Command_Upload:
+		if c.Upload.GetSubject() != from.subject {
+			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
+		}
+	case *pb.Command_Post:
+		var refused *tesselv1.Refusal
+		if to, refused = l.shardOf(c.Post.GetSubject()); refused != nil {
+			answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
+			return nil
+		}
+	case *pb.Command_Confirm, *pb.Command_Fence:
+	default:
+		return refusal.New(refusal.Forbidden, "a tractor may not send that command")
+	}
+	charged := from.onCredit && l.budget.spend(l)
+	began := time.Now()
+	l.Site.Submit(to, c, func(result *pb.Result) {
+		l.budget.measure(time.Since(began))
+		answer(&pb.Down{Result: result})
+		if charged {
+			l.budget.repay(l)
+		}
+	})
+	return nil
+}
+
+func (l *link) query(q *pb.Query) *pb.Answer {
+	to, refused := l.shardOf(q.Subject())
+	if refused != nil {
+		return shard.Refused(refused)
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
+	defer cancel()
+	answer, err := l.Site.Query(ctx, to, q)
+	if err != nil {
+		return shard.Refused(refusal.From(err))
+	}
+	return answer
+}

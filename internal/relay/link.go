@@ -1,0 +1,205 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// maxUnsent ends a link whose tractor has stopped reading.
+const maxUnsent = 4 * uplink.MaxCalls
+
+// link is one stream from one tractor.
+type link struct {
+	*Relay
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	ready wait.Bell
+	// subject is guarded by Relay.mu, and account by the budget's lock.
+	subject string
+	account
+	// reported is the attachment that the fleet last heard of. It belongs to the relay's reporter.
+	reported uint64
+
+	mu               sync.Mutex
+	tractor          *pb.TractorLink
+	shard            uint32
+	heardAt, usedAt  time.Duration
+	calls, callBytes int
+	// spoke says that something was sent since the last beat, or a call began.
+	spoke  bool
+	unsent []*pb.Down
+}
+
+func (l *link) receive(stream pb.Uplink_LinkServer) error {
+	var joiner uplink.Joiner
+	for {
+		up, err := stream.Recv()
+		if err != nil {
+			return refusal.New(refusal.Unavailable, "the link broke: %v", err)
+		}
+		if up.Tag == 0 {
+			err = l.heartbeat(up)
+		} else {
+			err = l.piece(&joiner, up)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) heartbeat(up *pb.Up) error {
+	l.mu.Lock()
+	l.heardAt = l.Clock.Uptime()
+	earlier := l.tractor
+	l.mu.Unlock()
+	if up.Link != nil {
+		if err := l.use(earlier, up.Link); err != nil {
+			return err
+		}
+	}
+	l.budget.want(l, up.WantsCredit)
+	l.send(new(pb.Down))
+	return nil
+}
+
+func (l *link) use(earlier, tractor *pb.TractorLink) error {
+	shard, refused := l.shardOf(tractor.Subject)
+	if err := subject.CheckLabel("tractor", tractor.Name); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	switch {
+	case refused != nil:
+		return refused
+	case earlier == nil:
+		l.index(l, tractor.Subject)
+	case earlier.Subject != tractor.Subject:
+		return refusal.New(refusal.Invalid, "a link serves one subject")
+	}
+	l.mu.Lock()
+	l.tractor, l.shard, l.usedAt = tractor, shard, l.heardAt
+	l.mu.Unlock()
+	if earlier == nil || earlier.Attachment != tractor.Attachment || earlier.Holds != tractor.Holds {
+		l.attached.Ring()
+	}
+	return nil
+}
+
+func (l *link) shardOf(id string) (uint32, *tesselv1.Refusal) {
+	view := l.Roster.View()
+	parsed, err := subject.Parse(id)
+	switch {
+	case err != nil:
+		return 0, refusal.New(refusal.Invalid, "%v", err)
+	case parsed.Site != view.Routes.Site:
+		return 0, refusal.New(refusal.UnknownSite, "%s is not of this server's site, %s", id, view.Routes.Site)
+	}
+	return subject.Shard(id, view.Shards()), nil
+}
+
+func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
+	call, size, err := joiner.Add(up)
+	if err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	if call == nil {
+		// A large call on a slow link must not look like silence.
+		l.send(new(pb.Down))
+		return nil
+	}
+	l.mu.Lock()
+	l.spoke = l.spoke || l.calls == 0
+	l.calls, l.callBytes = l.calls+1, l.callBytes+size
+	tractor, shard, full := l.tractor, l.shard, l.calls > uplink.MaxCalls || l.callBytes > 2*uplink.MaxCallBytes
+	l.mu.Unlock()
+	switch {
+	case tractor == nil:
+		return refusal.New(refusal.Invalid, "a tractor must say who it is before it calls")
+	case full:
+		return refusal.New(refusal.Overloaded, "the link has too many calls open")
+	}
+	tag := up.Tag
+	answer := func(down *pb.Down) {
+		l.mu.Lock()
+		l.calls, l.callBytes = l.calls-1, l.callBytes-size
+		l.mu.Unlock()
+		down.Tag = tag
+		l.send(down)
+	}
+	return l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer)
+}
+
+// send never blocks.
+func (l *link) send(down *pb.Down) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unsent) >= maxUnsent {
+		l.end(refusal.New(refusal.Overloaded, "the tractor does not read its link"))
+		return
+	}
+	l.unsent, l.spoke = append(l.unsent, down), true
+	l.ready.Ring()
+}
+
+func (l *link) transmit(stream pb.Uplink_LinkServer) error {
+	var batch []*pb.Down
+	for {
+		select {
+		case <-l.ctx.Done():
+			return l.ctx.Err()
+		case <-l.ready:
+		}
+		l.mu.Lock()
+		batch, l.unsent = l.unsent, batch[:0]
+		l.mu.Unlock()
+		for _, down := range batch {
+			if err := stream.Send(down); err != nil {
+				return err
+			}
+		}
+		clear(batch)
+	}
+}
+
+// standing returns nil unless the tractor uses this link.
+func (l *link) standing(now time.Duration) *pb.TractorLink {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.tractor == nil || now-l.usedAt > unusedAfter {
+		return nil
+	}
+	standing := l.tractor.CloneVT()
+	standing.UnheardMs = uint32(max(now-l.usedAt, 0).Milliseconds())
+	return standing
+}
+
+// beat is given the time at which each shard last had a leader.
+func (l *link) beat(now time.Duration, ledAt []time.Duration) {
+	l.mu.Lock()
+	owed, dead, used := l.calls > 0 && !l.spoke, now-l.heardAt > deadAfter, l.tractor != nil && now-l.usedAt <= unusedAfter
+	stranded := used && now-ledAt[l.shard] > strandedAfter
+	l.spoke = false
+	l.mu.Unlock()
+	switch {
+	case dead:
+		l.end(errors.New("the tractor fell silent"))
+	case stranded:
+		l.end(refusal.New(refusal.Unavailable, "this server cannot reach the leader of the subject's shard"))
+	case !used:
+		l.budget.want(l, false)
+	case owed:
+		l.send(new(pb.Down))
+		l.mu.Lock()
+		l.spoke = false
+		l.mu.Unlock()
+	}
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const tractorRecheck = 500 * time.Millisecond
+
+// watchTractors ends the runs of tractors that have been away for a whole
+// lease, and gives subjects back to those that have returned.
+func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
+	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
+	for wait.Sleep(ctx, tractorRecheck) {
+		now := t.clock(r.Clock.Uptime())
+		for _, run := range r.state.Runs() {
+			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
+				r.Log.Warn("a tractor's lease has lapsed", "tractor", run.Host.Name)
+				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run.Id, Reason: "the lease of " + run.Host.Name + " lapsed"}}})
+			}
+		}
+		for _, link := range r.Fleet.Links(ours) {
+			if authority, err := r.state.Authority(link.Subject); err == nil {
+				r.tend(link, authority)
+			}
+		}
+	}
+}
+
+func (r *Replica) propose(c *pb.Command) { r.submit(pb.Encode(c), func(*pb.Result) {}) }
+
+func (r *Replica) tend(link *pb.TractorLink, now *pb.Authority) {
+	holder := now.Holder.GetHost()
+	switch {
+	case link.Holds && holder.GetBoot() != link.Boot, !link.Holds && holder == nil && now.PinnedTo == link.Name:
+		r.Fleet.Wake(link.Subject)
+	case link.Holds, link.BacklogBytes > 0, holder.IsTractor(), now.Epoch == 0, now.PinnedTo != "":
+	case now.LastPin == "" || now.LastPin == link.Name:
+		// No operator has put the subject on a server since the tractor last had it.
+		r.giveBack(link, now)
+	}
+}
+
+func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
+	id, _ := subject.Parse(link.Subject)
+	if now.Holder == nil && r.Roster.View().Choose(link.Subject, id.Kind, "") == "" {
+		// No host could hand it over. The reason tells this takeover from a repeat of an earlier one.
+		reason := fmt.Sprintf("%s is back, on link %x-%d", link.Name, link.Boot, link.Attachment)
+		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, To: link.Name, Reason: reason}}})
+		return
+	}
+	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: link.Name, Reason: link.Name + " is linked"}}
+	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: wish}}
+	r.propose(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: link.Subject, Item: item}}})
+}
+
+// withHearsay adds to an answer what only the fleet knows.
+func (r *Replica) withHearsay(answer *pb.Answer) *pb.Answer {
+	if d := answer.GetDescription(); d != nil {
+		d.Tractor = r.Fleet.Of(d.Subject, d.Holder)
+	}
+	if holder := answer.GetStanding().GetAuthority().GetHolder().GetHost(); holder.IsTractor() {
+		answer.GetStanding().HolderSilent = r.Fleet.Silent(holder)
+	}
+	return answer
+}
+
+// awaitOutcome waits for a queued request to be answered, and then says how it stands.
+func (r *Replica) awaitOutcome(ctx context.Context, t *tenure, q *pb.Query) *pb.Answer {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(q.WaitMs)*time.Millisecond)
+	defer cancel()
+	for {
+		grown, leave := r.followers.join(q.GetOutcome().Subject)
+		answer := r.state.Query(q)
+		again := answer.GetOutcome().GetReceipt().GetStatus() == tesselv1.Status_QUEUED
+		if again {
+			select {
+			case <-grown:
+			case <-t.ended:
+				again = false
+			case <-ctx.Done():
+				again = false
+			}
+		}
+		if leave(); !again {
+			return answer
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// Mirror is a tractor's copy of what the shard holds for one subject. It checks
+// steps by the shard's own rules, but makes nothing up: no timer fires in it,
+// and its inbox holds only what Stock copies there. It keeps neither history
+// nor request ids, and is not safe for concurrent use.
+//
+// Its methods panic only if its own memory is inconsistent.
+type Mirror struct {
+	m *Machine
+	h *head
+}
+
+// NewMirror starts from an image, whose snapshot, tail and inbox it ignores.
+func NewMirror(subject string, image *pb.Image) *Mirror {
+	tables := new(mirrorTables)
+	m, err := Open(tables)
+	must(err)
+	m.tables, m.out = tables, tables
+	h := m.head(subject)
+	h.Epoch, h.PinnedTo = image.Authority.GetEpoch(), image.Authority.GetPinnedTo()
+	if holder := image.Authority.GetHolder(); holder != nil {
+		m.register(holder.Id, holder.Host)
+		h.Run = holder.Id
+	}
+	if image.Position > 0 {
+		h.position = image.Position
+		copy(h.hash[:], image.Hash)
+	}
+	r := &Mirror{m, h}
+	r.add(image.Commitments, image.Timers)
+	return r
+}
+
+func (r *Mirror) add(commitments []*tesselv1.Commitment, timers []*tesselv1.SetTimer) {
+	d := &draft{head: r.h}
+	ordinal := r.h.Opened
+	for _, c := range commitments {
+		if e := r.m.editCommitment(d, c.Id); e.after == nil {
+			ordinal++
+			e.after = &pb.CommitmentRow{Commitment: c, Ordinal: ordinal}
+		}
+	}
+	for _, set := range timers {
+		r.m.editTimer(d, set.Timer.Name).after = set
+	}
+	r.m.commitCommitments(d)
+	r.m.commitTimers(d)
+}
+
+// Head returns the position and hash of the last step.
+func (r *Mirror) Head() (uint64, chain.Hash) { return r.h.position, r.h.hash }
+
+// Epoch is the latest that has begun.
+func (r *Mirror) Epoch() uint64 { return r.h.Epoch }
+
+// Holder is the run that holds the subject, or 0.
+func (r *Mirror) Holder() uint64 { return r.h.Run }
+
+// InboxEmpty reports whether all that was stocked has been taken.
+func (r *Mirror) InboxEmpty() bool { return r.h.InboxItems == 0 }
+
+// Step checks and applies a step, whose decoded form is entry. A nil result means accepted.
+func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
+	if entry.Position <= r.h.position {
+		return brokenChain("entry %d of %s is written already", entry.Position, r.h.subject)
+	}
+	if entry.Begin != nil {
+		// Only the real shard ends the earlier run, and numbers the notice of that.
+		r.h.Run, r.h.PinnedTo = 0, ""
+	}
+	result := r.m.step(step)
+	r.m.applied = Applied{}
+	r.m.lanes.trim(0)
+	return result
+}
+
+// Stock copies in inbox items, which must follow those stocked before. It stops
+// at a report on a commitment that it lacks, and returns how many it took.
+func (r *Mirror) Stock(stock *pb.Stock) (taken int) {
+	r.add(stock.GetSettled(), nil)
+	for _, item := range stock.GetItems() {
+		if report := item.GetReport(); report != nil && r.m.commitment(r.h.subject, report.Commitment) == nil {
+			break
+		}
+		r.h.LastSequence = item.Sequence - 1
+		r.m.enqueue(r.h, item)
+		taken++
+	}
+	return taken
+}
+
+// Export returns what NewMirror and Stock need to make a copy. It leaves out the
+// settled commitments that nothing waits for, so a copy is smaller.
+func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
+	h, hash := r.h, r.h.hash
+	image := &pb.Image{Authority: r.m.authority(h.SubjectRow), Position: h.position, Hash: hash[:]}
+	r.m.unsettled(h, func(row *pb.CommitmentRow) bool {
+		image.Commitments = append(image.Commitments, row.Commitment)
+		return true
+	})
+	r.m.timers(h, func(set *tesselv1.SetTimer) bool {
+		image.Timers = append(image.Timers, set)
+		return true
+	})
+	stock := &pb.Stock{Items: r.Inbox(0).Items}
+	for _, item := range stock.Items {
+		if c := r.Commitment(item.GetReport().GetCommitment()); c.GetState().Settled() {
+			stock.Settled = append(stock.Settled, c)
+		}
+	}
+	return image, stock
+}
+
+// Inbox returns all the items after a sequence.
+func (r *Mirror) Inbox(after uint64) *pb.Inbox {
+	return r.m.inbox(r.h, after, page{items: unbounded, bytes: unbounded})
+}
+
+// Commitment returns nil for a commitment that the mirror lacks.
+func (r *Mirror) Commitment(id string) *tesselv1.Commitment {
+	return r.m.commitment(r.h.subject, id).GetCommitment()
+}
+
+// mirrorTables is a sorted list of rows. It drops what only a real shard acts on.
+type mirrorTables struct{ rows []mirrorRow }
+
+type mirrorRow struct{ key, value string }
+
+func (t *mirrorTables) find(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(t.rows, string(key), func(row mirrorRow, key string) int { return strings.Compare(row.key, key) })
+}
+
+func (t *mirrorTables) Get(key []byte) ([]byte, bool, error) {
+	if i, found := t.find(key); found {
+		return []byte(t.rows[i].value), true, nil
+	}
+	return nil, false, nil
+}
+
+func (t *mirrorTables) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	for i, _ := t.find(from); i < len(t.rows) && t.rows[i].key < string(to); i++ {
+		if !visit([]byte(t.rows[i].key), []byte(t.rows[i].value)) {
+			break
+		}
+	}
+	return nil
+}
+
+func (t *mirrorTables) Put(key, value []byte) {
+	switch table(key[0]) {
+	case requestTable, queueTable, parcelTable:
+		return
+	}
+	if i, found := t.find(key); found {
+		t.rows[i].value = string(value)
+	} else {
+		t.rows = slices.Insert(t.rows, i, mirrorRow{string(key), string(value)})
+	}
+}
+
+func (t *mirrorTables) Delete(key []byte) {
+	if i, found := t.find(key); found {
+		t.rows = slices.Delete(t.rows, i, i+1)
+	}
+}
+
+func (*mirrorTables) Discard(_, _ []byte) {}
+
+// The mirror never ends its one command, so its head stays in memory and the journal is never read.
+
+func (*mirrorTables) Head(string) (uint64, chain.Hash, error)     { return 0, chain.Hash{}, nil }
+func (*mirrorTables) Links(string, uint64, func(Link) bool) error { return nil }
+func (*mirrorTables) Append(string, Link)                         {}

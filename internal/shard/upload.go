@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/base64"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// upload appends a stretch of a tractor's chain, as far as the shard allows.
+// It differs from other commands in that a denied one may have changed something.
+func (m *Machine) upload(u *pb.Upload) *pb.Result {
+	if refused := checkUpload(u); refused != nil {
+		return refuse(refused)
+	}
+	var result *pb.Result
+	h, previous := m.head(u.Subject), chain.Hash{}
+	copy(previous[:], u.PreviousHash)
+	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
+	for i, entry := range u.Entries {
+		before := h.position
+		step.Entry = entry
+		answer := m.step(step)
+		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
+			answer.SavedEntries = uint32(i)
+			if !u.Anchored {
+				return answer
+			}
+			m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
+			result = answer
+			break
+		}
+		result = cmp.Or(answer, result)
+		if h.position > before {
+			previous = h.hash
+		} else {
+			previous = chain.Next(previous, entry)
+		}
+	}
+	// A snapshot of rejected steps, or a report that is no longer news, needs no answer.
+	if u.Snapshot != nil {
+		_ = m.saveSnapshot(&pb.SaveSnapshot{Subject: u.Subject, Snapshot: u.Snapshot})
+	}
+	for _, report := range u.Reports {
+		m.report(u.Subject, report)
+	}
+	return result
+}
+
+func checkUpload(u *pb.Upload) *tesselv1.Refusal {
+	if len(u.Entries) > 0 && len(u.PreviousHash) != len(chain.Hash{}) {
+		return invalid("the previous hash has %d bytes", len(u.PreviousHash))
+	}
+	return checkSubject(u.Subject)
+}
+
+func (m *Machine) report(subject string, report *tesselv1.Report) {
+	m.post(&pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}})
+}
+
+// reject keeps entries beside the journal. It ends the runs that wrote them, so
+// that no late copy of one can be accepted after all.
+func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason string) {
+	for _, raw := range entries {
+		entry := new(tesselv1.Entry)
+		if hash = chain.Next(hash, raw); entry.UnmarshalVTUnsafe(raw) != nil || checkEntry(entry) != nil {
+			continue
+		}
+		if run := m.run(entry.Run); !run.GetEnded() && (run == nil || run.Host.IsTractor()) {
+			m.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")
+		}
+		key := append(rejectedTable.of(h.subject).number(entry.Epoch).number(entry.Position), hash[:numberBytes]...)
+		if _, repeat := m.get(key); repeat || onlyBegins(entry) {
+			continue
+		}
+		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: reason})
+		h.RejectedSteps++
+		for _, change := range entry.Commitments {
+			m.salvage(h, entry, change)
+		}
+	}
+	m.save(h)
+}
+
+// onlyBegins reports whether nothing would be lost with an entry.
+func onlyBegins(e *tesselv1.Entry) bool {
+	return e.Begin != nil && e.Request == nil && e.Takes == 0 && len(e.Events)+len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+}
+
+// salvage keeps what a rejected step proves about a commitment.
+func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) {
+	row := m.commitment(h.subject, change.Id)
+	if row == nil {
+		if change.GetOpen() != nil {
+			m.cancelRejected(h, Fold(nil, h.subject, change, entry))
+		}
+		return
+	}
+	release := row.Commitment.Release
+	if release.GetRun() != entry.Run || release.Epoch != entry.Epoch {
+		return
+	}
+	report := &tesselv1.Report{Commitment: change.Id, Release: release}
+	switch settled := change.GetSettle(); {
+	case change.GetHandBack():
+		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
+	case settled.GetBasis() == tesselv1.Basis_REPORT:
+		report.Outcome = &tesselv1.Report_Settled{Settled: settled}
+	default:
+		return
+	}
+	m.report(h.subject, report)
+}
+
+// cancelRejected lists a commitment that was opened in a rejected step. It never
+// started, since no release of it was ever saved.
+func (m *Machine) cancelRejected(h *head, c *tesselv1.Commitment) {
+	c.State, c.AwaitingKey = tesselv1.CommitmentState_CANCELLED, false
+	c.Settlement = &tesselv1.Settlement{
+		State: c.State, Basis: tesselv1.Basis_UNSTARTED, Reason: "it was opened in a provisional step, which was rejected",
+	}
+	opened := &edit[pb.CommitmentRow]{name: c.Id, after: &pb.CommitmentRow{Commitment: c, Ordinal: h.Opened + 1}}
+	m.write(commitmentKey(h.subject, c.Id), opened.after)
+	m.indexCommitment(h, opened)
+	m.raiseUnsettledFloor(h)
+}
+
+func (v *view) listRejected(h *head, q *tesselv1.ListRejectedRequest) *pb.Answer {
+	prefix := rejectedTable.of(h.subject)
+	from, err := base64.RawURLEncoding.AppendDecode(slices.Clone(prefix), []byte(q.PageToken))
+	if size := len(from) - len(prefix); err != nil || size != 0 && size != 3*numberBytes {
+		return Refused(invalid("the page token is not from this list"))
+	}
+	list, room := new(tesselv1.RejectedPage), pageOf(q.Limit)
+	v.scan(from, prefix.end(), func(key, value []byte) bool {
+		if !gather(&room, &list.Steps, decode[tesselv1.RejectedStep](value)) {
+			list.NextPageToken = base64.RawURLEncoding.EncodeToString(key[len(prefix):])
+		}
+		return list.NextPageToken == ""
+	})
+	return &pb.Answer{Answer: &pb.Answer_Rejected{Rejected: list}}
+}

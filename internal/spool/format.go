@@ -1,0 +1,60 @@
+package spool
+
+import (
+	"encoding/binary"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+)
+
+const (
+	suffix = ".spool"
+	magic  = "TSPL"
+	format = 1
+
+	// A segment starts with the magic and the format.
+	segmentHeaderBytes = 8
+	// A frame starts with the length and checksum of its data, and a checksum of
+	// those and its offset, so that it is valid nowhere else.
+	frameHeaderBytes = 12
+)
+
+var order = binary.LittleEndian
+
+func segmentHeader() []byte { return order.AppendUint32([]byte(magic), format) }
+
+// Size is how much of the spool a frame with so much data takes.
+func Size(dataBytes int) uint64 { return uint64(frameHeaderBytes + dataBytes) }
+
+func headerChecksum(offset uint64, header []byte) uint32 {
+	var salted [16]byte
+	order.PutUint64(salted[:], offset)
+	copy(salted[8:], header[:8])
+	return chain.Checksum(salted[:])
+}
+
+func encodeFrame(offset uint64, data []byte) []byte {
+	frame := order.AppendUint32(make([]byte, 0, Size(len(data))), uint32(len(data)))
+	frame = order.AppendUint32(frame, chain.Checksum(data))
+	frame = order.AppendUint32(frame, headerChecksum(offset, frame))
+	return append(frame, data...)
+}
+
+// frameSize reads the header at the start of b, if it is sound.
+func frameSize(offset uint64, b []byte) (size uint64, ok bool) {
+	if len(b) < frameHeaderBytes || order.Uint32(b[8:]) != headerChecksum(offset, b) {
+		return 0, false
+	}
+	return Size(int(order.Uint32(b))), true
+}
+
+// decodeFrames returns the whole, sound frames at the start of b.
+func decodeFrames(offset uint64, b []byte) (frames []Frame) {
+	for {
+		size, ok := frameSize(offset, b)
+		if !ok || size > uint64(len(b)) || chain.Checksum(b[frameHeaderBytes:size]) != order.Uint32(b[4:]) {
+			return frames
+		}
+		frames = append(frames, Frame{b[frameHeaderBytes:size:size], offset, offset + size})
+		offset, b = offset+size, b[size:]
+	}
+}

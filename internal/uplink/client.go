@@ -1,0 +1,175 @@
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// Silence is counted in ticks, so that time for which the tractor itself was frozen does not count.
+	tick = 150 * time.Millisecond
+	// A link that owes an answer is silent after this many ticks. Each false
+	// alarm adds to that, for a while, so that a slow network still works.
+	minPatience = 3
+	maxPatience = 20
+	calmTicks   = int(5 * time.Second / tick)
+	// bytesPerTick is the slowest sending that does not look like silence.
+	bytesPerTick = 8 << 10
+	// hangUpTicks later, a silent link is dialled anew, since TCP may take minutes to notice that the network is back.
+	hangUpTicks = 10
+
+	firstRedial = 50 * time.Millisecond
+	longRedial  = 2 * time.Second
+	// steadyAfter is how long a link must last to reset the back-off.
+	steadyAfter = 5 * time.Second
+)
+
+// Config describes a tractor to its links.
+type Config struct {
+	// Servers are the API addresses of the site's servers.
+	Servers []string
+	Net     env.Network
+	Log     *slog.Logger
+	// Standing says how the tractor stands. Woken and Credited pass on a server's news. None may block.
+	Standing        func() *pb.TractorLink
+	Woken, Credited func()
+}
+
+// Client keeps links to two servers, and uses one of them at a time.
+type Client struct {
+	cfg     Config
+	tasks   *wait.Group
+	changed wait.Signal
+
+	mu          sync.Mutex
+	links       []*link
+	nextServer  int
+	session     *Session
+	attachments uint64
+	lastTag     uint64
+	patience    int
+	ticks       int
+}
+
+// Start begins to dial.
+func Start(cfg Config) *Client {
+	c := &Client{cfg: cfg, tasks: wait.NewGroup(), nextServer: rand.IntN(len(cfg.Servers)), patience: minPatience}
+	for range min(2, len(cfg.Servers)) {
+		c.tasks.Go(c.keepLinked)
+	}
+	c.tasks.Go(c.watch)
+	return c
+}
+
+// Close ends the links and their session.
+func (c *Client) Close() { c.tasks.Stop() }
+
+// Current returns nil while the tractor is offline.
+func (c *Client) Current() *Session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session
+}
+
+// Await returns the session once there is one, or nil if ctx ends first.
+func (c *Client) Await(ctx context.Context) *Session {
+	for ctx.Err() == nil {
+		changed := c.changed.Next()
+		if s := c.Current(); s != nil {
+			return s
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *Client) keepLinked(ctx context.Context) {
+	pause := firstRedial
+	for {
+		l, began := c.addLink(ctx), time.Now()
+		l.end(l.run())
+		c.dropLink(l)
+		if time.Since(began) > steadyAfter {
+			pause = firstRedial
+		}
+		if !wait.Sleep(ctx, rand.N(pause)) {
+			return
+		}
+		pause = min(2*pause, longRedial)
+	}
+}
+
+// addLink takes the next server that the other link does not have.
+func (c *Client) addLink(ctx context.Context) *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := &link{client: c, ready: wait.NewBell()}
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	for range 2 {
+		c.nextServer = (c.nextServer + 1) % len(c.cfg.Servers)
+		l.address = c.cfg.Servers[c.nextServer]
+		if !slices.ContainsFunc(c.links, func(other *link) bool { return other.address == l.address }) {
+			break
+		}
+	}
+	c.links = append(c.links, l)
+	l.send(new(pb.Up))
+	return l
+}
+
+func (c *Client) dropLink(l *link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+	l.lively = false
+	c.choose()
+}
+
+// choose keeps the session on a lively link, if there is one.
+func (c *Client) choose() {
+	if c.session != nil && c.session.link.lively {
+		return
+	}
+	if c.session != nil {
+		c.session.end()
+		c.session = nil
+	}
+	if i := slices.IndexFunc(c.links, func(l *link) bool { return l.lively && l.ctx.Err() == nil }); i >= 0 {
+		c.attachments++
+		c.session = newSession(c.links[i], c.attachments)
+		c.links[i].heartbeat()
+		c.changed.Fire()
+	}
+}
+
+func (c *Client) watch(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		c.mu.Lock()
+		if c.ticks++; c.ticks%calmTicks == 0 {
+			c.patience = max(minPatience, c.patience-1)
+		}
+		for _, l := range c.links {
+			l.tick()
+		}
+		c.choose()
+		c.mu.Unlock()
+	}
+}
