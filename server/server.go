@@ -12,7 +12,6 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/builtin"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/launch"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -42,10 +41,6 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	if err != nil {
 		return err
 	}
-	targets := map[string]builtin.Target{}
-	for name, target := range cfg.Targets {
-		targets[name] = builtin.Target(target)
-	}
 	own := node.Config{
 		DataDir: cfg.DataDir, Rack: cfg.Rack, Others: map[string]node.OtherSite{},
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise,
@@ -53,5 +48,5 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	for name, site := range cfg.Sites {
 		own.Others[name] = node.OtherSite{Servers: launch.Members(site.Servers), Contacts: launch.Members(site.Contacts), Shards: site.Shards, Host: site.Host}
 	}
-	return launch.Run(ctx, cfg.Process, own, append([]tessel.Hostable{builtin.Log(targets)}, kinds...))
+	return launch.Run(ctx, cfg.Process, own, launch.WithLog(cfg.Targets, kinds))
 }

@@ -45,8 +45,8 @@ func Main(args []string) int {
 // Run is Main on given streams.
 func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
-		demoCommand(), devCommand(), serveCommand(), configCommand(), subjectCommand(), commitmentCommand(),
-		statusCommand(), serverCommand(), benchCommand())
+		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), subjectCommand(), commitmentCommand(),
+		statusCommand(), hostCommand(), serverCommand(), benchCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetIn(in)

@@ -19,6 +19,7 @@ const moveWait = 2 * time.Second
 func moveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "move SUBJECT [HOST]", Short: "Have a subject handed over to a host and pinned there, or with no host unpin it", Args: cobra.RangeArgs(1, 2),
+		Example: "  tessel subject move yard/log/tractor-9 --any-server   # dock\n  tessel subject move yard/log/tractor-9 tractor-9      # undock",
 	}
 	anyServer := cmd.Flags().Bool("any-server", false, "pin it to whichever server suits")
 	by := byFlag(cmd)

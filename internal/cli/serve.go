@@ -11,7 +11,7 @@ import (
 
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "serve", Short: "Run one server", Args: cobra.NoArgs, Example: "  tessel serve --config tessel.yaml --name s1"}
-	source := settingsFlags(cmd)
+	source := settingsFlags(cmd, config.ServerSettings())
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
 		settings, err := config.LoadServer(source())
 		if err != nil {
@@ -30,9 +30,15 @@ func configCommand() *cobra.Command {
 
 func configVerb(name, summary string, report func(settings any) ([]byte, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
-	source := settingsFlags(cmd)
+	source := settingsFlags(cmd, config.ServerSettings())
 	forWorker := cmd.Flags().Bool("worker", false, "the settings are a worker's")
+	forTractor := cmd.Flags().Bool("tractor", false, "the settings are a tractor's")
+	cmd.MarkFlagsMutuallyExclusive("worker", "tractor")
 	load := func() (any, error) {
+		if *forTractor {
+			settings, err := config.LoadTractor(source())
+			return settings.Redacted(), err
+		}
 		if *forWorker {
 			return config.LoadWorker(source())
 		}
@@ -54,10 +60,10 @@ func configVerb(name, summary string, report func(settings any) ([]byte, error))
 }
 
 // settingsFlags adds a flag for the file and for each setting, and returns a function that reads them.
-func settingsFlags(cmd *cobra.Command) func() (string, config.Flags) {
+func settingsFlags(cmd *cobra.Command, settings []config.Setting) func() (string, config.Flags) {
 	flags := cmd.Flags()
 	path := flags.StringP("config", "c", "", "the YAML file of settings")
-	for _, s := range config.ServerSettings() {
+	for _, s := range settings {
 		help := fmt.Sprintf("%s [$%s]", s.Help, s.Variable())
 		if s.Switch {
 			flags.Bool(s.Flag(), false, help)
@@ -67,7 +73,7 @@ func settingsFlags(cmd *cobra.Command) func() (string, config.Flags) {
 	}
 	return func() (string, config.Flags) {
 		given := config.Flags{}
-		for _, s := range config.ServerSettings() {
+		for _, s := range settings {
 			if flag := flags.Lookup(s.Flag()); flag.Changed {
 				given[s.Key] = flag.Value.String()
 			}

@@ -19,7 +19,7 @@ import (
 
 func subjectCommand() *cobra.Command {
 	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
-		sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), moveCommand(), takeoverCommand())
+		sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand())
 }
 
 func sendCommand() *cobra.Command {
@@ -92,8 +92,9 @@ func outcomeCommand() *cobra.Command {
 
 func describeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT", Short: "Say who a subject is, what it did and what it owes", Args: cobra.ExactArgs(1)}
+	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: as the tractor has it, offline too")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		description, err := r.describe(ctx, args[0])
+		description, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional})
 		if err != nil {
 			return err
 		}
@@ -105,7 +106,11 @@ func journalCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "journal SUBJECT", Short: "Print a subject's journal", Args: cobra.ExactArgs(1)}
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new entries until interrupted")
 	after := cmd.Flags().Uint64("after", 0, "start after this position")
+	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: also print what is not yet saved")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if *provisional {
+			return r.readProvisional(ctx, &tesselv1.ReadJournalRequest{Subject: args[0], After: *after}, *follow)
+		}
 		read := r.Journal
 		if *follow {
 			// Following waits for ever, so first find out whether any server answers.

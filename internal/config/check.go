@@ -38,7 +38,7 @@ func (s Server) Complete() (Server, error) {
 		s.PeerListen, advertised = cmp.Or(s.PeerListen, self.Address), self.Address
 	}
 	if s.PeerListen != "" {
-		mistakes = append(mistakes, cmp.Or(s.checkListen("peer_listen", s.PeerListen), checkReachable("peer_advertise", cmp.Or(s.PeerAdvertise, advertised))))
+		mistakes = append(mistakes, cmp.Or(checkListen("peer_listen", s.PeerListen, s.InsecureNetwork), checkReachable("peer_advertise", cmp.Or(s.PeerAdvertise, advertised))))
 	} else if s.Name != "" {
 		mistakes = append(mistakes, fmt.Errorf("name %q is not among the servers; to join the site as a new server, set peer_listen", s.Name))
 	}
@@ -51,16 +51,22 @@ func (s Server) Complete() (Server, error) {
 	}
 	s.APIListen = cmp.Or(s.APIListen, DefaultAPI)
 	s.APIAdvertise = cmp.Or(s.APIAdvertise, s.APIListen)
-	mistakes = append(mistakes, cmp.Or(s.checkListen("api_listen", s.APIListen), checkReachable("api_advertise", s.APIAdvertise)))
+	mistakes = append(mistakes, cmp.Or(checkListen("api_listen", s.APIListen, s.InsecureNetwork), checkReachable("api_advertise", s.APIAdvertise)))
 
-	s.Targets = maps.Clone(s.Targets)
-	for _, name := range slices.Sorted(maps.Keys(s.Targets)) {
-		target := s.Targets[name]
+	var badTargets error
+	s.Targets, badTargets = completeTargets(s.Targets)
+	return s, errors.Join(append(mistakes, badTargets)...)
+}
+
+func completeTargets(targets map[string]Target) (_ map[string]Target, mistakes error) {
+	targets = maps.Clone(targets)
+	for _, name := range slices.Sorted(maps.Keys(targets)) {
+		target := targets[name]
 		target.Timeout = cmp.Or(target.Timeout, DefaultTimeout)
-		s.Targets[name] = target
-		mistakes = append(mistakes, target.check(name))
+		targets[name] = target
+		mistakes = errors.Join(mistakes, target.check(name))
 	}
-	return s, errors.Join(mistakes...)
+	return targets, mistakes
 }
 
 func (p Process) self() *Member {
@@ -95,9 +101,9 @@ func checkLabel(key, label string) error {
 	return subject.CheckLabel(key, label)
 }
 
-func (s Server) checkListen(key, address string) error {
+func checkListen(key, address string, insecure bool) error {
 	host, err := hostOf(key, address)
-	if err != nil || s.InsecureNetwork || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
+	if err != nil || insecure || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
 		return err
 	}
 	return fmt.Errorf("%s %q reaches beyond loopback, and Tessel neither encrypts nor authenticates its traffic: "+

@@ -1,5 +1,5 @@
-// Package config reads and checks the settings of servers and workers. A flag
-// outranks the environment, which outranks the file.
+// Package config reads and checks the settings of servers, workers and tractors. A
+// flag outranks the environment, which outranks the file.
 package config
 
 import (

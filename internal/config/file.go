@@ -22,14 +22,19 @@ func LoadServer(path string, flags Flags) (Server, error) {
 	if err := read(path, &s); err != nil {
 		return s, err
 	}
-	// A server must find the same data whichever folder it is started from.
-	if s.DataDir != "" && !filepath.IsAbs(s.DataDir) {
-		s.DataDir = filepath.Join(filepath.Dir(path), s.DataDir)
-	}
+	s.DataDir = beside(path, s.DataDir)
 	if err := override(s.settings(), flags); err != nil {
 		return s, err
 	}
 	return s.Complete()
+}
+
+// beside lets a process find the same data whichever folder it is started from.
+func beside(file, dir string) string {
+	if dir == "" || filepath.IsAbs(dir) {
+		return dir
+	}
+	return filepath.Join(filepath.Dir(file), dir)
 }
 
 // LoadWorker is LoadServer for a worker.
@@ -79,7 +84,7 @@ func explain(path string, err error) error {
 	return errors.Join(mistakes...)
 }
 
-// Format writes a Server or a Worker as a file would hold it.
+// Format writes a Server, a Worker or a Tractor as a file would hold it.
 func Format(settings any) ([]byte, error) {
 	var out bytes.Buffer
 	encoder := yaml.NewEncoder(&out)

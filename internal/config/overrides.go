@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"strconv"
 	"strings"
@@ -41,9 +42,7 @@ func (p *Process) settings() []Setting {
 			p.Shards, err = strconv.Atoi(v)
 			return err
 		}},
-		{Key: "log_level", Help: "debug, info, warn or error", set: func(v string) error {
-			return p.LogLevel.UnmarshalText([]byte(v))
-		}},
+		logLevel(&p.LogLevel),
 	}
 }
 
@@ -55,12 +54,20 @@ func (s *Server) settings() []Setting {
 		text("rack", "this server's rack", &s.Rack),
 		text("api_listen", "where to listen for clients (default "+DefaultAPI+")", &s.APIListen),
 		text("api_advertise", "the API address that clients are told", &s.APIAdvertise),
-		Setting{Key: "insecure_network", Help: "allow listening beyond loopback, unencrypted and unauthenticated", Switch: true,
-			set: func(v string) (err error) {
-				s.InsecureNetwork, err = strconv.ParseBool(v)
-				return err
-			}},
+		insecureNetwork(&s.InsecureNetwork),
 	)
+}
+
+func logLevel(field *slog.Level) Setting {
+	return Setting{Key: "log_level", Help: "debug, info, warn or error", set: func(v string) error { return field.UnmarshalText([]byte(v)) }}
+}
+
+func insecureNetwork(field *bool) Setting {
+	return Setting{Key: "insecure_network", Help: "allow listening beyond loopback, unencrypted and unauthenticated", Switch: true,
+		set: func(v string) (err error) {
+			*field, err = strconv.ParseBool(v)
+			return err
+		}}
 }
 
 func text(key, help string, field *string) Setting {

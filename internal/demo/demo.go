@@ -64,12 +64,12 @@ func Run(ctx context.Context, out io.Writer) (err error) {
 		d.say("   %s is process %d, at %s", s.Name, s.PID(), s.API)
 	}
 
-	for _, step := range []func(context.Context) error{d.assign, d.crash, d.recover, d.settle, d.retry} {
+	for _, step := range []func(context.Context) error{d.assign, d.crash, d.recover, d.settle, d.retry, d.drive} {
 		if err := errors.Join(step(ctx), d.failed); err != nil {
 			return err
 		}
 	}
-	d.step("The server died, and the commitment was kept, once. To try it yourself: tessel dev")
+	d.step("A server died and a tractor dropped off, and each commitment was kept, once. To try it yourself: tessel dev")
 	return nil
 }
 

@@ -25,19 +25,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/lane"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
-)
-
-// Defaults and bounds of a Config.
-const (
-	DefaultLease      = 30 * time.Minute
-	MinLease          = 10 * time.Second
-	MaxLease          = 24 * time.Hour
-	DefaultSpoolBytes = 256 << 20
-	MinSpoolBytes     = 64 << 10
 )
 
 // Config describes a tractor.
@@ -51,9 +43,9 @@ type Config struct {
 	APIListen string
 	Kinds     []kind.Hosted
 	// Lease is for how long the tractor may start released actions, and keeps its
-	// subject, without reaching the site. Zero means DefaultLease.
+	// subject, without reaching the site. Zero means limits.TractorLease.
 	Lease time.Duration
-	// SpoolBytes bounds what is recorded and not yet synced. Zero means DefaultSpoolBytes.
+	// SpoolBytes bounds what is recorded and not yet synced. Zero means limits.SpoolBytes.
 	SpoolBytes int64
 	Env        env.Env
 	Log        *slog.Logger
@@ -61,7 +53,7 @@ type Config struct {
 
 // complete fills in the defaults, checks the result and parses the subject.
 func (c *Config) complete() (subject.ID, error) {
-	c.Lease, c.SpoolBytes = cmp.Or(c.Lease, DefaultLease), cmp.Or(c.SpoolBytes, DefaultSpoolBytes)
+	c.Lease, c.SpoolBytes = cmp.Or(c.Lease, limits.TractorLease), cmp.Or(c.SpoolBytes, limits.SpoolBytes)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	id, err := subject.Parse(c.Subject)
 	switch err = errors.Join(err, subject.CheckLabel("name", c.Name)); {
@@ -70,10 +62,10 @@ func (c *Config) complete() (subject.ID, error) {
 		err = errors.New("a tractor needs a data folder and the address of at least one server")
 	case !slices.ContainsFunc(c.Kinds, func(k kind.Hosted) bool { return k.Kind.Name() == id.Kind }):
 		err = fmt.Errorf("this tractor has no code for the kind %q of its subject", id.Kind)
-	case c.Lease < MinLease || c.Lease > MaxLease:
-		err = fmt.Errorf("a lease lasts from %v to %v, not %v", MinLease, MaxLease, c.Lease)
-	case c.SpoolBytes < MinSpoolBytes:
-		err = fmt.Errorf("a spool holds at least %d bytes, not %d", MinSpoolBytes, c.SpoolBytes)
+	case c.Lease < limits.MinTractorLease || c.Lease > limits.MaxTractorLease:
+		err = fmt.Errorf("a lease lasts from %v to %v, not %v", limits.MinTractorLease, limits.MaxTractorLease, c.Lease)
+	case c.SpoolBytes < limits.MinSpoolBytes:
+		err = fmt.Errorf("a spool holds at least %d bytes, not %d", limits.MinSpoolBytes, c.SpoolBytes)
 	}
 	return id, err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -168,7 +168,7 @@ func TestRequestsFromTheSitePassThroughTheInbox(t *testing.T) {
 func TestAFullSpoolRefusesStepsAndLosesNone(t *testing.T) {
 	inYard(t, 5, func(t *testing.T, y *yard) {
 		tr := y.park("t1")
-		tr.spoolBytes = edge.MinSpoolBytes
+		tr.spoolBytes = limits.MinSpoolBytes
 		tr.start().awaitHolding()
 		job := tr.released("job")
 		tr.goOffline()

@@ -50,7 +50,7 @@ func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 	if err != nil || !req.Provisional {
 		return page, err
 	}
-	if page.Withdrawn, err = t.withdrawn(ctx, req, own); err != nil {
+	if page.Withdrawn, err = t.withdrawn(ctx, req, page, own); err != nil {
 		return nil, err
 	}
 	page.Provisional, err = own.provisionalPage(req, page)
@@ -58,7 +58,13 @@ func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 }
 
 // withdrawn reports whether a reader's last provisional entry is neither in the tractor's chain nor saved.
-func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalRequest, own *ownChain) (bool, error) {
+func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalRequest, page *tesselv1.JournalPage, own *ownChain) (bool, error) {
+	// The journal may show the verdict before the tractor has it.
+	for _, linked := range page.Entries {
+		if linked.Entry.Position == req.ProvisionalAfter {
+			return !bytes.Equal(linked.Hash, req.ProvisionalHash), nil
+		}
+	}
 	if req.ProvisionalAfter == 0 || own.has(req.ProvisionalAfter, req.ProvisionalHash) {
 		return false, nil
 	}

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/builtin"
 	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 )
 
@@ -24,15 +26,30 @@ func Members(listed []config.Member) (members []node.Member) {
 	return members
 }
 
+// WithLog puts the built-in kind before the application's.
+func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.Hostable {
+	targets := map[string]builtin.Target{}
+	for name, target := range listed {
+		targets[name] = builtin.Target(target)
+	}
+	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
+}
+
+// Hosted converts a list of kinds.
+func Hosted(kinds []tessel.Hostable) (hosted []kind.Hosted) {
+	for _, k := range kinds {
+		hosted = append(hosted, k.Hosted())
+	}
+	return hosted
+}
+
 // Run runs a node until it fails, or until ctx ends and it has handed over.
 // cfg holds what only a server sets.
 func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []tessel.Hostable) error {
 	cfg.Cluster, cfg.Site, cfg.Name, cfg.Shards = process.Cluster, process.Site, process.Name, process.Shards
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
-	for _, k := range kinds {
-		cfg.Kinds = append(cfg.Kinds, k.Hosted())
-	}
+	cfg.Kinds = Hosted(kinds)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go collector.Tune(ctx)

@@ -39,8 +39,15 @@ const (
 	OutboxBytes = 64 << 20
 )
 
-// The request ids that travel with a tractor's subject.
+// Tractors.
 const (
+	// TractorLease and SpoolBytes are defaults.
+	TractorLease    = 30 * time.Minute
+	MinTractorLease = 10 * time.Second
+	MaxTractorLease = 24 * time.Hour
+	SpoolBytes      = 256 << 20
+	MinSpoolBytes   = 64 << 10
+	// TractorRequestMemory is for how long request ids travel with a tractor's subject.
 	TractorRequestMemory = 15 * time.Minute
 	// TractorRequestBytes counts the ids with their replies.
 	TractorRequestBytes = 16 << 20

@@ -45,11 +45,12 @@ type Server struct {
 }
 
 // Cluster is a site's servers on loopback. The running executable must act as
-// `tessel serve` when it is given those arguments.
+// `tessel serve` or `tessel edge` when it is given those arguments.
 type Cluster struct {
 	Dir     string
 	Servers []*Server
 
+	tractors  []*Tractor
 	temporary bool
 	members   []config.Member
 	releases  []func()
@@ -201,8 +202,11 @@ func FolderBytes(dirs ...string) (total int64, err error) {
 	return total, err
 }
 
-// Close ends the servers, and removes a temporary folder.
+// Close ends the tractors and servers, and removes a temporary folder.
 func (c *Cluster) Close() error {
+	for _, t := range c.tractors {
+		t.Kill()
+	}
 	var stopping sync.WaitGroup
 	for _, s := range c.Servers {
 		if c.temporary {

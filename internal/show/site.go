@@ -30,15 +30,20 @@ func Site(status *tesselv1.SiteStatus) string {
 		}
 	}
 	s.add("set aside", aside...)
-	table := tabwriter.NewWriter(&s, 0, 0, 2, ' ', 0)
+	s.add("tractors", fleet(status.Tractors))
+	hostTable(&s, status.Hosts)
+	return s.text()
+}
+
+func hostTable(s *sheet, hosts []*tesselv1.HostStatus) {
+	table := tabwriter.NewWriter(s, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  HOST\tSTATE\tRACK\tREPLICAS\tLEADS\tAPI")
-	for _, h := range status.Hosts {
+	for _, h := range hosts {
 		if h.State != tesselv1.ServerState_REMOVED || h.Heard {
 			fmt.Fprintf(table, "  %s\t%s\t%s\t%d\t%d\t%s\n", Text(h.Name), standing(h), Text(cmp.Or(h.Rack, "-")), h.Replicas, h.Leads, Text(cmp.Or(h.ApiAddress, "-")))
 		}
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
-	return s.text()
 }
 
 // Progress shows how a server's drain or removal stands.

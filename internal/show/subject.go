@@ -29,7 +29,10 @@ func Description(d *tesselv1.Description) string {
 	s.add("subject", fmt.Sprintf("%s (shard %d)", Text(d.Subject), d.Shard))
 	s.add("held by", fmt.Sprintf("%s, in epoch %d", host(d.Holder), d.Epoch))
 	s.add("pinned to", Text(d.PinnedTo))
+	s.add("tractor", tractor(d)...)
 	s.add("head", fmt.Sprintf("position %d, hash %x", d.Position, d.Hash))
+	s.add("provisional", counted(d.ProvisionalCount, "the last %d entries"))
+	s.add("rejected", counted(d.RejectedCount, "%d steps, which tessel subject rejected lists"))
 	s.add("did", list(d.Recent, 0, func(e *tesselv1.JournalEntry) string { return Entry(e.Entry) })...)
 	if d.OwesCount == 0 {
 		s.add("owes", "nothing")

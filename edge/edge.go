@@ -1,0 +1,69 @@
+// Package edge runs a tractor: a host for one subject, which goes on working
+// when it loses the network. docs/tractors.md says what it promises.
+//
+//	cfg, err := edge.LoadConfig("tractor.yaml")
+//	if err != nil {
+//		return err
+//	}
+//	tractor, err := edge.Start(cfg, tractors)
+//	if err != nil {
+//		return err
+//	}
+//	defer tractor.Close()
+//	receipt, err := tractor.Send(ctx, request)
+package edge
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/launch"
+)
+
+type (
+	// Config holds a tractor's settings, which docs/tractors.md describes.
+	Config = config.Tractor
+	// Target is an outside system that the built-in kind may call.
+	Target = config.Target
+	// Tractor is a running tractor. Its methods Send, Track and Await take
+	// on-board requests without the network in between.
+	Tractor = edge.Tractor
+	// Status is how a tractor stands.
+	Status = edge.Status
+)
+
+// LoadConfig reads a YAML file, applies TESSEL_* environment variables and
+// checks the result. With an empty path it uses the environment alone.
+func LoadConfig(path string) (Config, error) { return config.LoadTractor(path, nil) }
+
+// Start starts a tractor from its disk, with your kinds beside the built-in
+// one. It does not wait for the network.
+func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
+	cfg, err := cfg.Complete()
+	if err != nil {
+		return nil, err
+	}
+	return edge.Start(edge.Config{
+		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen,
+		Kinds: launch.Hosted(launch.WithLog(cfg.Targets, kinds)), Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
+		Env: env.Real(), Log: cfg.Logger(),
+	})
+}
+
+// Run runs a tractor until ctx ends, and then returns nil. The tractor keeps its
+// subject. Run returns an error if the tractor cannot start or go on.
+func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
+	tractor, err := Start(cfg, kinds...)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case err = <-tractor.Failed():
+	}
+	return errors.Join(err, tractor.Close())
+}

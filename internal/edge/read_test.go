@@ -1,0 +1,118 @@
+package edge_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// reader follows a tractor's own API, and notes what it is told about each event.
+type reader struct {
+	mu   sync.Mutex
+	told []string
+}
+
+func (tr *tractor) follow() *reader {
+	r := new(reader)
+	pages := paging.Reader{API: tr.onBoard().API()}.FollowPages(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true})
+	go func() {
+		for page := range pages {
+			r.mu.Lock()
+			if page.GetWithdrawn() {
+				r.told = append(r.told, "withdrawn")
+			}
+			r.note("saved ", page.GetEntries())
+			r.note("provisional ", page.GetProvisional())
+			r.mu.Unlock()
+		}
+	}()
+	return r
+}
+
+func (r *reader) note(mark string, entries []*tesselv1.JournalEntry) {
+	for _, linked := range entries {
+		for _, event := range linked.Entry.Events {
+			r.told = append(r.told, mark+event.Type)
+		}
+	}
+}
+
+func (r *reader) expect(y *yard, want ...string) {
+	y.T.Helper()
+	time.Sleep(5 * time.Second)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	require.Equal(y.T, want, r.told)
+	r.told = nil
+}
+
+func TestProvisionalEntriesAreMarkedAndThenSavedOrWithdrawn(t *testing.T) {
+	inYard(t, 31, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "a")
+		r := tr.follow()
+		r.expect(y, "saved a")
+
+		tr.goOffline()
+		tr.record(provisional, "b")
+		tr.record(provisional, "c")
+		r.expect(y, "provisional b", "provisional c")
+		tr.reboot()
+		tr.record(provisional, "d")
+		r.expect(y, "provisional d")
+		tr.heal()
+		r.expect(y, "saved b", "saved c", "saved d")
+
+		tr.goOffline()
+		tr.record(provisional, "e")
+		r.expect(y, "provisional e")
+		tr.takeOver()
+		tr.call("f")
+		tr.heal()
+		r.expect(y, "withdrawn", "saved f")
+	})
+}
+
+func TestAnOfflineTractorAnswersOnlyWhatItCanVouchFor(t *testing.T) {
+	inYard(t, 32, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(saved, "e", 3)
+		cab := tr.onBoard()
+		api := cab.API()
+		whole, err := api.ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject})
+		require.NoError(t, err)
+		tr.goOffline()
+		receipt, err := cab.Send(y.ctx, tr.request("job", &tesselv1.Call{Target: "crane"}))
+		require.NoError(t, err)
+		require.Equal(t, provisional, receipt.Status)
+
+		soon, cancel := context.WithTimeout(y.ctx, 3*time.Second)
+		defer cancel()
+		_, err = api.ReadJournal(soon, &tesselv1.ReadJournalRequest{Subject: tr.subject})
+		require.True(t, refusal.Is(err, refusal.Offline), err)
+		page, err := api.ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, After: 2, AfterHash: whole.Entries[1].Hash})
+		require.NoError(t, err)
+		require.Equal(t, (&tesselv1.JournalPage{Head: 4, Entries: whole.Entries[2:]}).String(), page.String())
+
+		d, err := api.Describe(y.ctx, &tesselv1.DescribeRequest{Subject: tr.subject, Provisional: true})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, d.ProvisionalCount)
+		require.Equal(t, receipt.Commitments[0], d.Owes[0].Id)
+		outcome, err := api.GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: "job"})
+		require.NoError(t, err)
+		require.Equal(t, provisional, outcome.Status)
+
+		refused, err := cab.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, Command: "fly"})
+		require.True(t, refusal.Is(err, refusal.UnknownCommand), err)
+		require.NotZero(t, refused.ProvisionalRun, "a handler's refusal is marked too")
+		_, err = cab.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+		require.True(t, refusal.Is(err, refusal.Forbidden), err)
+	})
+}

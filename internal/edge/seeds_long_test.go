@@ -1,0 +1,5 @@
+//go:build long
+
+package edge_test
+
+const seeds = 600
