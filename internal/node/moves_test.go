@@ -118,6 +118,8 @@ func TestAMovePinsUntilItIsUndoneOrTheHostFails(t *testing.T) {
 
 		s.Kill(away)
 		require.Empty(t, awaitHolder(t, c, subject, home).PinnedTo)
+		// The old client may still try the dead server first, after which it can only say "unknown".
+		c = s.Client()
 		require.True(t, refusal.Is(move(away), refusal.NoHost))
 		load.Verify()
 	})
