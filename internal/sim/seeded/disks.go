@@ -6,6 +6,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +15,9 @@ import (
 
 // diskDamaged is the same disk, after harm to some of its files.
 const diskDamaged scenario.Disk = "damaged"
+
+// mostDamages is how often a server recovers from damage before it gives its disk up.
+const mostDamages = 3
 
 // disks is what a killed machine's disk is drawn from.
 var disks = []scenario.Disk{scenario.DiskSame, scenario.DiskSynced, scenario.DiskSynced, scenario.DiskOld, scenario.DiskEmpty}
@@ -25,14 +29,6 @@ var (
 	smallFiles = []string{path.Join(dataDir, "site-map"), path.Join(dataDir, "control-state")}
 )
 
-// unshared is a disk that only one process ever uses. It needs no real locks,
-// and a MemFS deadlocks if it is copied while one is being taken.
-type unshared struct{ vfs.FS }
-
-func (d unshared) Lock(name string) (io.Closer, error) {
-	return d.Create(name, vfs.WriteCategoryUnspecified)
-}
-
 // copyOf keeps what was flushed, and about this much of the other blocks and names.
 func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
 	if disk == nil {
@@ -43,37 +39,48 @@ func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
 
 // restore returns a version of the machine's disk, or a better one if the site could not bear the loss.
 func (m *machine) restore(version scenario.Disk) *vfs.MemFS {
-	if version != scenario.DiskSame && version != scenario.DiskSynced && !m.site.allowLoss(m) {
+	worn := version == diskDamaged && m.damages >= mostDamages
+	if worn || version != scenario.DiskSame && version != scenario.DiskSynced && !m.site.allowLoss(m) {
 		version = scenario.DiskSynced
 	}
 	m.log.Info("starting", "server", m.cfg.Name, "disk", version)
 	if version != diskDamaged {
 		return m.copyOf(m.disks[version], 100)
 	}
+	m.damages++
 	disk := m.copyOf(m.disks[scenario.DiskSame], 100)
 	harmed, err := damage(disk, m.dice)
 	m.log.Info("damaged", "server", m.cfg.Name, "what", harmed, "error", err) // It may not have the file yet.
+	if strings.HasPrefix(harmed, storeDir+"/") {
+		m.scarred.Store(true)
+	}
 	return m.copyOf(disk, 100)
 }
 
-// damage does harm that a server recovers from by itself. It refuses to start on a damaged store.
+// damage garbles a file, or deletes a file or a folder.
 func damage(disk vfs.FS, d dice) (harmed string, err error) {
-	files := slices.Clone(smallFiles)
-	segments, _ := disk.List(logDir)
-	slices.Sort(segments)
-	for _, segment := range segments {
-		files = append(files, path.Join(logDir, segment))
+	if harmed = pick(d, smallFiles...); !d.oneIn(4) {
+		harmed = someFile(disk, pick(d, logDir, storeDir), d)
 	}
-	if harmed = pick(d, files...); d.oneIn(2) {
+	if d.oneIn(2) {
 		return harmed, garble(disk, harmed, d)
 	}
-	harmed = pick(d, harmed, harmed, storeDir, logDir)
-	return "no " + harmed, errors.Join(disk.RemoveAll(harmed), flushDir(disk, path.Dir(harmed)))
+	harmed = pick(d, harmed, harmed, harmed, storeDir, logDir)
+	return harmed + " deleted", errors.Join(disk.RemoveAll(harmed), flushDir(disk, path.Dir(harmed)))
+}
+
+// someFile returns the name that it is given, unless that is a folder with something in it.
+func someFile(disk vfs.FS, name string, d dice) string {
+	inside, _ := disk.List(name)
+	if slices.Sort(inside); len(inside) == 0 {
+		return name
+	}
+	return someFile(disk, path.Join(name, pick(d, inside...)), d)
 }
 
 // garble flips a bit, or zeroes all that follows it.
 func garble(disk vfs.FS, name string, d dice) error {
-	if _, err := disk.Stat(name); err != nil {
+	if info, err := disk.Stat(name); err != nil || info.IsDir() {
 		return err
 	}
 	file, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)

@@ -152,7 +152,7 @@ func (a *author) faultKinds() []strike {
 		plain(scenario.Drain, func() string { return pick(a.dice, a.servers...) }),
 		plain(scenario.Takeover, func() string { return pick(a.dice, "hot", "few") }),
 		a.mischief(OneWayCut), a.mischief(SlowLink), a.mischief(Move), a.mischief(Restart),
-		a.mischief(Ambush), a.mischief(Damage), a.mischief(Overrule), a.mischief(Dither),
+		a.mischief(Ambush), a.mischief(FullDisk), a.mischief(Damage), a.mischief(Overrule), a.mischief(Dither),
 	}
 }
 

@@ -86,7 +86,7 @@ func (e *ending) compareReplicas() error {
 func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEntry) error {
 	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: storeDir, Site: e.name})
 	if err != nil {
-		return err
+		return m.unlessScarred(err)
 	}
 	defer stored.Close()
 	for _, subject := range e.subjects {
@@ -95,7 +95,10 @@ func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEnt
 		}
 		journal, err := readJournal(stored, subject)
 		if err != nil {
-			return fmt.Errorf("%s: %w", subject.Subject, err)
+			return m.unlessScarred(fmt.Errorf("%s: %w", subject.Subject, err))
+		}
+		if last := len(journal) - 1; last >= 0 && !bytes.Equal(journal[last].Hash, subject.Hash) {
+			return fmt.Errorf("entry %d of %s is not the one that its leader has", subject.Position, subject.Subject)
 		}
 		if first[subject.Subject] == nil {
 			first[subject.Subject] = journal
@@ -120,8 +123,13 @@ func readJournal(stored *store.Store, subject *tesselv1.Description) (journal []
 		}
 		journal = append(journal, answer.GetJournal().Entries...)
 	}
-	if journal = journal[:subject.Position]; len(journal) > 0 && !bytes.Equal(journal[len(journal)-1].Hash, subject.Hash) {
-		return nil, fmt.Errorf("entry %d is not the one that its leader has", subject.Position)
+	return journal[:subject.Position], nil
+}
+
+// unlessScarred excuses a store that cannot be read where it was damaged. It may never give a wrong answer.
+func (m *machine) unlessScarred(unreadable error) error {
+	if m.scarred.Load() {
+		return nil
 	}
-	return journal, nil
+	return unreadable
 }

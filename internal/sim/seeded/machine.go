@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,12 +24,16 @@ type machine struct {
 	*fleet
 	cfg  node.Config
 	site *site
+	// scarred says that its store may have damage which no one has come across yet.
+	scarred atomic.Bool
 
 	mu   sync.Mutex
 	dice dice
 	// It runs while it is installed in its site, and no fault has killed it.
 	installed, powered, paused bool
 	conditions                 timeline.Conditions
+	taken                      uint64
+	damages                    int
 	life                       *life
 	// disks has what it could start on next.
 	disks map[scenario.Disk]*vfs.MemFS
@@ -40,7 +45,7 @@ type machine struct {
 // life is one process. Once killed it winds down on a network and a disk that no one else sees.
 type life struct {
 	memory  *vfs.MemFS
-	disk    *fault.SlowDisk
+	disk    drive
 	clock   *fault.Clock
 	freezer *freezer
 	ctx     context.Context
@@ -120,14 +125,26 @@ func (m *machine) SetConditions(now timeline.Conditions) error {
 			m.life.clock.Jump(now.Skew - m.conditions.Skew)
 		}
 		m.conditions = now
-		m.slowDisk()
+		m.setDisk()
 	})
 }
 
-// slowDisk spares a process that is starting, since Pebble then flushes with a mutex held.
-func (m *machine) slowDisk() {
-	if m.life != nil && m.life.server != nil {
+// fill takes up the disk's room, or all but a little, until undo is called.
+func (m *machine) fill(free uint64) (undo func()) {
+	set := func(taken uint64) {
+		_ = m.locked(func() {
+			m.taken = taken
+			m.setDisk()
+		})
+	}
+	set(fault.SmallDiskBytes - free)
+	return func() { set(0) }
+}
+
+func (m *machine) setDisk() {
+	if m.life != nil {
 		m.life.disk.SetStall(m.day.Flush + m.conditions.Stall)
+		m.life.disk.room.SetFree(fault.SmallDiskBytes - m.taken)
 	}
 }
 
@@ -162,6 +179,7 @@ func (m *machine) crash() {
 	m.life = nil
 	l.end()
 	l.disk.SetStall(0)
+	l.disk.room.SetFree(fault.SmallDiskBytes)
 	l.freezer.set(false)
 }
 
@@ -171,13 +189,14 @@ func (m *machine) boot(disk scenario.Disk) {
 	}
 	l := &life{memory: m.restore(disk), clock: fault.NewClock(fault.NewFakeClock())}
 	l.ctx, l.end = context.WithCancel(context.Background())
-	l.disk, l.freezer = fault.NewSlowDisk(unshared{l.memory}), &freezer{clock: l.clock}
+	l.disk, l.freezer = newDrive(l.memory), &freezer{clock: l.clock}
 	l.clock.Jump(m.conditions.Skew)
 	l.freezer.set(m.paused)
 	cfg := m.cfg
 	cfg.Env = l.freezer.wrap(env.Env{Machine: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
 	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
 	m.life, m.last = l, l
+	m.setDisk()
 	m.lives.Go(func() { m.live(l, cfg) })
 }
 
@@ -185,10 +204,7 @@ func (m *machine) live(l *life, cfg node.Config) {
 	server, err := behaviour.StartServer(cfg, m.plan, outsideAddress)
 	if err == nil {
 		defer server.Close()
-		_ = m.locked(func() {
-			l.server = server
-			m.slowDisk()
-		})
+		_ = m.locked(func() { l.server = server })
 		select {
 		case <-l.ctx.Done():
 		case err = <-server.Failed():

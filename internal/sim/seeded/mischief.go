@@ -29,7 +29,9 @@ const (
 	// Ambush waits until some process logs a line, as in an election or a change
 	// of members, and then cuts that process off, or restarts it or others on any disk.
 	Ambush MischiefKind = "ambush"
-	// Damage restarts a server with a damaged log or site map, or without its store.
+	// FullDisk leaves a server little room, or none.
+	FullDisk MischiefKind = "full disk"
+	// Damage restarts a server with one of its files or folders garbled or gone.
 	Damage MischiefKind = "damage"
 	// Overrule cancels what a subject owes, or rules on what is in doubt.
 	Overrule MischiefKind = "overrule"
@@ -100,6 +102,11 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 		one.restart(ctx)
 	case Ambush:
 		m.ambush(day, d, mischief.For)
+	case FullDisk:
+		free := pick[uint64](d, 0, 1<<20)
+		say("server", from, "free", free)
+		defer one.fill(free)()
+		<-ctx.Done()
 	case Damage:
 		say("server", from)
 		one.reboot(diskDamaged)

@@ -39,7 +39,7 @@ func (s *site) watchRepairs(ctx context.Context, at *reach.Site) {
 		if !wait.Sleep(ctx, time.Second) {
 			return
 		}
-		if lost == nil {
+		if lost == nil || lost.of.scarred.Load() {
 			continue
 		}
 		if _, err := healthOf(ctx, at); err == nil {

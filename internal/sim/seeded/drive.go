@@ -1,0 +1,42 @@
+package seeded
+
+import (
+	"io"
+	"path"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// drive is one process's disk, which can be slow and can fill up. Pebble's
+// own bookkeeping is never slow: it flushes that with a mutex held, and fake
+// time stands still while any goroutine waits for a mutex.
+type drive struct {
+	*fault.SlowDisk
+	room *fault.SmallDisk
+}
+
+func newDrive(memory *vfs.MemFS) drive {
+	room := fault.NewSmallDisk(memory)
+	return drive{fault.NewSlowDisk(room), room}
+}
+
+func (d drive) at(name string) vfs.FS {
+	if name == storeDir || path.Dir(name) == storeDir && path.Ext(name) != ".sst" {
+		return d.room
+	}
+	return d.SlowDisk
+}
+
+func (d drive) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.at(name).Create(name, category)
+}
+
+func (d drive) OpenDir(name string) (vfs.File, error) { return d.at(name).OpenDir(name) }
+
+// Lock locks nothing, since no other process has this disk, and a MemFS
+// deadlocks if it is copied while a lock is being taken.
+func (d drive) Lock(name string) (io.Closer, error) {
+	return d.Create(name, vfs.WriteCategoryUnspecified)
+}
