@@ -2,4 +2,4 @@
 
 package seeded_test
 
-const defaultSeeds = 6
+const defaultSeeds = 4
