@@ -1,0 +1,57 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"slices"
+)
+
+const (
+	certificateBlock = "CERTIFICATE"
+	keyBlock         = "PRIVATE KEY"
+	revocationsBlock = "X509 CRL"
+)
+
+// parseFile reads a certificate with its key, and the authorities that follow it.
+func parseFile(file []byte) (own tls.Certificate, authorities []*x509.Certificate, err error) {
+	certificates, err := parseCertificates(file)
+	if err != nil {
+		return own, nil, err
+	}
+	own, err = tls.X509KeyPair(encode(certificateBlock, certificates[0].Raw), file)
+	own.Leaf = certificates[0]
+	return own, certificates[1:], err
+}
+
+func parseCertificates(file []byte) (certificates []*x509.Certificate, _ error) {
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == certificateBlock {
+			certificate, err := x509.ParseCertificate(block.Bytes)
+			if err != nil {
+				return nil, err
+			}
+			certificates = append(certificates, certificate)
+		}
+	}
+	if len(certificates) == 0 {
+		return nil, errors.New("it holds no certificate in PEM form")
+	}
+	return certificates, nil
+}
+
+func parseRevocations(file []byte, authorities []*x509.Certificate) (*x509.RevocationList, error) {
+	block, _ := pem.Decode(file)
+	if block == nil || block.Type != revocationsBlock {
+		return nil, errors.New("it is not a list of revocations in PEM form")
+	}
+	list, err := x509.ParseRevocationList(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(authorities, func(a *x509.Certificate) bool { return list.CheckSignatureFrom(a) == nil }) {
+		return nil, errors.New("the list of revocations is not signed by this cluster's authority")
+	}
+	return list, nil
+}
