@@ -114,6 +114,15 @@ func summarise(w io.Writer, result *check.Result, outcome runner.Outcome) {
 	if f.PeakBytes > 0 {
 		line("servers", "%v of CPU an event, peak memory %d MiB, disk flush %v", f.CPUPerEvent, f.PeakBytes>>20, f.DiskFlush)
 	}
+	if f.TractorPeakBytes > 0 {
+		line("tractors", "%d provisional events, %d rejected, longest sync %v; peak memory %.1f MiB",
+			f.ProvisionalEvents, f.RejectedEvents, f.Sync, float64(f.TractorPeakBytes)/(1<<20))
+	}
+	for _, site := range result.Bystanders {
+		if len(result.Faults) > 0 && site.Steps > 0 {
+			line(site.Site, "p99 of bystanders %v, in %s", site.P99, site.Window)
+		}
+	}
 	if outcome.FencedWrites != nil {
 		line("fenced", "%d writes of stale incarnations were refused", *outcome.FencedWrites)
 	}

@@ -36,7 +36,7 @@ func execute(ctx context.Context, args []string, out, errOut io.Writer) int {
 		Use: "tessel-sim", Short: "Run a yard through a bad day, and check that every promise held",
 		SilenceErrors: true, SilenceUsage: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(runCommand(), checkCommand(), serverCommand(), outsideCommand(), setupCommand(), loadCommand(), auditCommand(), &cobra.Command{
+	root.AddCommand(runCommand(), checkCommand(), serverCommand(), outsideCommand(), setupCommand(), loadCommand(), tractorsCommand(), auditCommand(), &cobra.Command{
 		Use: process.ChildCommand, Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return process.Serve(cmd.Context(), args[0]) },
 	})

@@ -15,19 +15,17 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
-	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 // partCommand makes a command that runs one phase against a cluster that someone else started.
 func partCommand(name, short string, phase func(context.Context, *runner.Job, *reach.Cluster) error) *cobra.Command {
 	var (
-		f         jobFlags
 		servers   []string
 		recordDir string
 	)
 	cmd := &cobra.Command{Use: name + " FILE", Short: short, Args: cobra.ExactArgs(1)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		job, err := f.job(cmd, args[0], recordDir)
+		job, err := readJob(cmd, args[0], recordDir)
 		if err != nil {
 			return err
 		}
@@ -45,7 +43,6 @@ func partCommand(name, short string, phase func(context.Context, *runner.Job, *r
 		}
 		return err
 	}
-	f.add(cmd)
 	cmd.Flags().StringSliceVar(&servers, "servers", nil, "the API `addresses` of all the scenario's servers, in order")
 	cmd.Flags().StringVar(&recordDir, "record", "", "the `folder` of the record")
 	needs(cmd, "servers", "record")
@@ -73,7 +70,7 @@ func (s *shareFlag) Set(text string) error {
 
 func setupCommand() *cobra.Command {
 	var share shareFlag
-	cmd := partCommand("setup", "Give the subjects of a running cluster their histories", func(ctx context.Context, job *runner.Job, cluster *reach.Cluster) error {
+	cmd := partCommand("setup", "Give the subjects on a running cluster's servers their histories", func(ctx context.Context, job *runner.Job, cluster *reach.Cluster) error {
 		return job.SetUp(ctx, cluster, share.Share)
 	})
 	share.add(cmd)
@@ -119,14 +116,5 @@ func (f *loadFlags) drive(ctx context.Context, job *runner.Job, cluster *reach.C
 			return err
 		}
 	}
-	return job.Drive(ctx, cluster, traffic, start)
-}
-
-func auditCommand() *cobra.Command {
-	return partCommand("audit", "Let a running cluster settle, and copy its journals and commitments into the record",
-		func(ctx context.Context, job *runner.Job, cluster *reach.Cluster) error {
-			job.Settle(ctx, cluster, cluster.Now().Add(scenario.Settling))
-			_, err := job.Audit(ctx, cluster)
-			return err
-		})
+	return job.Drive(ctx, cluster, traffic, nil, start)
 }

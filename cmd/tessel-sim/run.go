@@ -19,23 +19,13 @@ import (
 // gcPercent trades memory for fewer pauses of the load generator.
 const gcPercent = 400
 
-// jobFlags are for every command that reads a scenario.
-type jobFlags struct{ tractorsOnServers bool }
-
-func (f *jobFlags) add(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.tractorsOnServers, "tractors-on-servers", false, "run the tractors' subjects on servers, and send them their load from ordinary callers")
-}
-
-// job reads a scenario. Its progress goes to standard error.
-func (f *jobFlags) job(cmd *cobra.Command, file, recordDir string) (*runner.Job, error) {
+// readJob reads a scenario. Its progress goes to standard error.
+func readJob(cmd *cobra.Command, file, recordDir string) (*runner.Job, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}
-	job, err := runner.NewJob(filepath.Base(file), text, record.Dir(recordDir), f.tractorsOnServers)
-	if errors.Is(err, runner.ErrTractors) {
-		return nil, fmt.Errorf("%w; --tractors-on-servers sends their load to subjects on servers", err)
-	}
+	job, err := runner.NewJob(filepath.Base(file), text, record.Dir(recordDir))
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +39,7 @@ func (f *jobFlags) job(cmd *cobra.Command, file, recordDir string) (*runner.Job,
 }
 
 type runFlags struct {
-	jobFlags
+	tractorFlags
 	reportFlags
 	keep, disks string
 }
@@ -65,9 +55,9 @@ func runCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
-	f.jobFlags.add(cmd)
+	f.tractorFlags.add(cmd)
 	f.reportFlags.add(cmd)
-	cmd.Flags().StringVar(&f.keep, "keep", "", "keep the record, the servers' logs and the report in this new `folder`")
+	cmd.Flags().StringVar(&f.keep, "keep", "", "keep the record, the logs and the report in this new `folder`")
 	cmd.Flags().StringVar(&f.disks, "disks", "", "put the servers' disks under this `folder` (default: the temporary folder)")
 	return cmd
 }
@@ -79,7 +69,7 @@ func (f *runFlags) run(cmd *cobra.Command, file string) error {
 	}
 	defer os.RemoveAll(scratch)
 	kept := cmp.Or(f.keep, scratch)
-	job, err := f.job(cmd, file, filepath.Join(kept, "record"))
+	job, err := readJob(cmd, file, filepath.Join(kept, "record"))
 	if err != nil {
 		return err
 	}
@@ -87,14 +77,19 @@ func (f *runFlags) run(cmd *cobra.Command, file string) error {
 		return err
 	}
 	disks := filepath.Join(scratch, "disks")
-	fleet, err := process.NewFleet(job, disks, filepath.Join(kept, "logs"))
+	tractors, err := f.place(job.Plan, filepath.Join(kept, "record"))
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(tractors.Spools)
+	fleet, err := process.NewFleet(job, disks, filepath.Join(kept, "logs"), tractors)
 	if err != nil {
 		return err
 	}
 	before := debug.SetGCPercent(gcPercent)
 	outcome, err := runner.Run(cmd.Context(), job, fleet)
 	debug.SetGCPercent(before)
-	if err := errors.Join(err, os.RemoveAll(disks)); err != nil {
+	if err := errors.Join(err, os.RemoveAll(disks), os.RemoveAll(tractors.Spools)); err != nil {
 		return err
 	}
 	return f.judge(cmd, job.Record, outcome)

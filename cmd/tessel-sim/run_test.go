@@ -107,7 +107,6 @@ func TestWhatCannotRunIsRefused(t *testing.T) {
 	const rest = "seed: 1\nduration: 1s\nload: [{to: subjects, rate: 1}]\n"
 	for want, text := range map[string]string{
 		"line 5":                   rest + "fleet: {sites: 1, servers: 3, subjects: 1}\ncolour: red\n",
-		"--tractors-on-servers":    rest + "fleet: {sites: 1, servers: 3, subjects: 1, tractors: 1}\n",
 		"needs at least 3 servers": rest + "fleet: {sites: 1, servers: 2, subjects: 1}\n",
 	} {
 		require.Contains(t, lastLine(start(t, "run", scenarioFile(t, text)).exits(report.ExitNoRun).errOut()), want)

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 func needs(cmd *cobra.Command, flags ...string) {
@@ -23,7 +24,6 @@ func needs(cmd *cobra.Command, flags ...string) {
 }
 
 type serverFlags struct {
-	jobFlags
 	name, data, outside                 string
 	peerListen, apiListen, apiAdvertise string
 	peers                               []string
@@ -36,7 +36,6 @@ func serverCommand() *cobra.Command {
 		Use: "server FILE", Short: "Run one of a scenario's servers alone, with no faults", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.serve(cmd, args[0]) },
 	}
-	f.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "which server this is: server1, server2, ...")
 	flags.StringSliceVar(&f.peers, "peers", nil, "the peer `addresses` of all the scenario's servers, in order")
@@ -50,22 +49,30 @@ func serverCommand() *cobra.Command {
 	return cmd
 }
 
+func serverNumber(plan *scenario.Plan, name string) (uint32, error) {
+	number := slices.IndexFunc(plan.Groups["servers"].Servers, func(server uint32) bool { return plan.ServerName(server) == name })
+	if number < 0 {
+		return 0, fmt.Errorf("the scenario's servers are server1 to server%d, and not %q", plan.Servers, name)
+	}
+	return uint32(number), nil
+}
+
 func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
-	job, err := f.job(cmd, file, "")
+	job, err := readJob(cmd, file, "")
 	if err != nil {
 		return err
 	}
 	plan := job.Plan
-	number := slices.IndexFunc(plan.Groups["servers"].Servers, func(server uint32) bool { return plan.ServerName(server) == f.name })
+	number, err := serverNumber(plan, f.name)
 	switch {
-	case number < 0:
-		return fmt.Errorf("the scenario's servers are server1 to server%d, and not %q", plan.Servers, f.name)
+	case err != nil:
+		return err
 	case len(f.peers) != plan.Servers:
 		return fmt.Errorf("the scenario has %d servers, and --peers has %d", plan.Servers, len(f.peers))
 	case f.data == "":
 		return errors.New("--data is empty")
 	}
-	cfg := behaviour.ServerConfig(plan, uint32(number), f.peers)
+	cfg := behaviour.ServerConfig(plan, number, f.peers)
 	if f.founders > 0 && f.founders < len(cfg.Servers) {
 		cfg.Servers, cfg.Contacts = cfg.Servers[:f.founders], cfg.Servers[f.founders:]
 	}

@@ -134,6 +134,7 @@ func (c *checker) concludeAll() {
 			s.concludeSteps()
 			s.concludeHistory()
 			s.concludeCommitments()
+			s.concludeRejections()
 			s.concludeReaders()
 		}
 	})
@@ -169,7 +170,10 @@ func (c *checker) unsent() (count int) {
 	if c.plan == nil {
 		return 0
 	}
-	steps := c.plan.Generate(func(stream *scenario.Stream, _ uint32) bool { return !stream.Onboard })
+	// A tractor that a fault struck may have skipped some of its own.
+	steps := c.plan.Generate(func(stream *scenario.Stream, n uint32) bool {
+		return !stream.Onboard || len(c.subjects[n].faults)+len(c.subjects[n].outages) == 0
+	})
 	for planned, ok := steps.Next(); ok; planned, ok = steps.Next() {
 		if c.subjects[planned.Subject].sent(record.StepID{Subject: planned.Subject, Stream: planned.Stream, Seq: planned.Seq}) == nil {
 			count++

@@ -128,6 +128,8 @@ func (s *subject) checkListed(listed *tesselv1.Commitment) {
 	switch {
 	case m != nil:
 	case listed.State == tesselv1.CommitmentState_CANCELLED && s.openedOnBoard(listed):
+		id, _ := record.Tag(listed.Promise.GetData())
+		s.sent(id).flags |= listedCancelled
 		return
 	case listed.OpenedAt > head:
 		m = s.open(listed.Id, listed.Promise, listed.OpenedAt)

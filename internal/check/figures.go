@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 // maxIntervals bounds the timeline. Intervals are whole seconds.
@@ -22,6 +23,10 @@ func (c *checker) result() *Result {
 	group.Go(func() { r.Timeline = c.timeline() })
 	group.Go(func() { r.Faults = c.faultCosts() })
 	if c.plan != nil {
+		r.Bystanders = make([]SiteWaits, len(c.plan.Sites))
+		for i, site := range c.plan.Sites {
+			group.Go(func() { r.Bystanders[i] = c.bystandersOf(site) })
+		}
 		r.Expectations = make([]Expectation, len(c.plan.Expect))
 		for i, e := range c.plan.Expect {
 			group.Go(func() { r.Expectations[i] = c.judge(e) })
@@ -31,14 +36,34 @@ func (c *checker) result() *Result {
 	return r
 }
 
+func (c *checker) bystandersOf(site scenario.Site) SiteWaits {
+	in := &scope{checker: c, members: make([]bool, len(c.subjects)), limit: Forever}
+	in.During = scenario.Windows{{To: c.plan.Duration}}
+	if i := slices.IndexFunc(c.plan.Expect, func(e scenario.Expectation) bool { return e.Bystanders && !e.Figure.IsShare() }); i >= 0 {
+		in.During = c.plan.Expect[i].During
+	}
+	in.selectBystanders()
+	for _, other := range c.plan.Sites {
+		if other.Name != site.Name {
+			in.mark(other.AllSubjects(), false)
+		}
+	}
+	w := in.percentile(990)
+	return SiteWaits{Site: site.Name, Steps: w.samples, P99: w.span, Window: w.where}
+}
+
 func (c *checker) figures() (f Figures) {
 	var waits, lags distribution
 	var inTime int64
 	for n := range c.subjects {
 		s := &c.subjects[n]
 		f.JournalEntries += int64(s.journal.position)
-		for _, st := range s.steps() {
+		f.TractorPeakBytes = max(f.TractorPeakBytes, s.footprint)
+		for id, st := range s.steps() {
 			f.add(st)
+			if took, ok := s.syncTime(id, st); ok {
+				f.Sync = max(f.Sync, took)
+			}
 			inTime += int64(st.events) * count(st.acked <= c.Start.Add(c.Duration))
 			if wait, ok := s.wait(st); ok {
 				waits.add(wait, 1)

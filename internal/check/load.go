@@ -122,6 +122,8 @@ func (l *loader) apply(item record.Item) error {
 		return l.with(item.Subject, func(s *subject) error { s.glances = append(s.glances, *item); return nil })
 	case *record.Ousted:
 		return l.with(item.Subject, func(s *subject) error { s.ousters = append(s.ousters, *item); return nil })
+	case *record.Footprint:
+		return l.with(item.Subject, func(s *subject) error { s.footprint = max(s.footprint, item.PeakBytes); return nil })
 	case *record.Action:
 		return l.with(item.Step.Subject, func(s *subject) error { s.loadAction(*item); return nil })
 	case *record.Commitment:
@@ -142,11 +144,9 @@ func (c *checker) applyToRun(item record.Item) {
 	defer c.mu.Unlock()
 	switch item := item.(type) {
 	case *record.Fault:
-		f := &fault{Fault: *item}
-		f.Targets, f.Subjects, f.Offline = slices.Clone(f.Targets), slices.Clone(f.Subjects), slices.Clone(f.Offline)
-		c.faults = append(c.faults, f)
+		c.loadFault(item)
 	case *record.Lifted:
-		c.lifted[item.Hit] = item.At
+		c.lifted[item.Hit] = max(c.lifted[item.Hit], item.At)
 	case *record.Placement:
 		c.placements[item.Server] = append(c.placements[item.Server], item.Subjects...)
 	case *record.Drained:
@@ -156,6 +156,28 @@ func (c *checker) applyToRun(item record.Item) {
 	case *record.Audited:
 		c.audited = true
 	}
+}
+
+// loadFault joins the shares of one hit.
+func (c *checker) loadFault(share *record.Fault) {
+	i := slices.IndexFunc(c.faults, func(f *fault) bool { return f.Hit == share.Hit })
+	if i < 0 {
+		i, c.faults = len(c.faults), append(c.faults, &fault{Fault: record.Fault{Hit: share.Hit, At: share.At, Verb: share.Verb}})
+	}
+	f := c.faults[i]
+	f.At, f.LosesDisk = min(f.At, share.At), f.LosesDisk || share.LosesDisk
+	for _, target := range share.Targets {
+		if !slices.Contains(f.Targets, target) {
+			f.Targets = append(f.Targets, target)
+		}
+	}
+	f.Subjects, f.Offline = union(f.Subjects, share.Subjects), union(f.Offline, share.Offline)
+}
+
+func union(a, b []uint32) []uint32 {
+	all := slices.Concat(a, b)
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // spreadFaults tells each subject of its faults, in order of time.
@@ -222,7 +244,7 @@ func (s *subject) loadAnswer(a *record.Answer) error {
 	case record.Refused, record.Retry:
 		s.loadRefusal(st, a)
 	case record.Rejected:
-		st.flags |= rejected | provisional
+		st.flags |= rejected | provisional | flagIf(a.Code == record.Listed, listedRejected)
 		s.keep(a)
 		return nil
 	case record.Unknown, record.Failed:

@@ -18,6 +18,7 @@ type Result struct {
 	Promises     []Verdict     `json:"promises"`
 	Expectations []Expectation `json:"expectations,omitempty"`
 	Figures      Figures       `json:"figures"`
+	Bystanders   []SiteWaits   `json:"bystanders,omitempty"`
 	Faults       []FaultCost   `json:"faults,omitempty"`
 	Timeline     []Interval    `json:"timeline,omitempty"`
 }
@@ -85,8 +86,10 @@ type Figures struct {
 	EventsPerSecond   float64 `json:"saved_events_per_second"`
 	ProvisionalEvents int64   `json:"provisional_events"`
 	RejectedEvents    int64   `json:"rejected_events"`
-	Commitments       int64   `json:"commitments"`
-	Unsettled         int64   `json:"unsettled_commitments"`
+	// Sync is the longest that a provisional step waited for its verdict after its tractor last came back.
+	Sync        Span  `json:"sync_ms"`
+	Commitments int64 `json:"commitments"`
+	Unsettled   int64 `json:"unsettled_commitments"`
 
 	Waits     Spread `json:"waits"`
 	ReaderLag Spread `json:"reader_lag"`
@@ -97,6 +100,17 @@ type Figures struct {
 	CPUPerEvent Span   `json:"server_cpu_per_event_ms"`
 	PeakBytes   uint64 `json:"server_peak_memory_bytes"`
 	DiskFlush   Span   `json:"disk_flush_ms"`
+	// TractorPeakBytes is the most among the tractors that had a process of their own, or 0.
+	TractorPeakBytes uint64 `json:"tractor_peak_memory_bytes"`
+}
+
+// SiteWaits is the worst 5 s for the bystanders of one site. It is sought in the
+// times of the scenario's first expectation of their waits, or else in the whole run.
+type SiteWaits struct {
+	Site   string `json:"site"`
+	Steps  int64  `json:"steps"`
+	P99    Span   `json:"p99_ms"`
+	Window string `json:"window,omitempty"`
 }
 
 // Spread sums up many times. Percentiles are rounded up by at most 1%.

@@ -134,7 +134,10 @@ func (s *subject) judgeWritten(w *written, st *step) (Promise, string) {
 		switch {
 		case a.Status == record.Refused:
 			return SavedOnce, "a request that was refused for good is in the journal"
+		case a.Status == record.Rejected && same:
+			return Provisional, "a step that was reported as rejected is in the journal"
 		case a.Status == record.Rejected:
+			provisionalElsewhere = provisionalElsewhere || a.Position != 0
 		case same && a.Result != w.result():
 			return TrueResults, "a caller's result differs from the journal's"
 		case same:
@@ -204,7 +207,8 @@ func (s *subject) judgeAbsent(id record.StepID, st *step) (Promise, string) {
 	case st.is(provisional) && !st.is(rejected) && !s.lostDisk(st):
 		return Provisional, "a provisional step was neither saved nor reported as rejected"
 	// A request leaves the inbox by an entry, so a bare "not found" is no refusal.
-	case st.is(queued) && !refusedInJournal:
+	// A caller that died on board could not learn which entry refused its request.
+	case st.is(queued) && !refusedInJournal && (!st.is(orphaned) || len(s.journal.refusals) == 0):
 		return Answered, "a queued request neither ran nor was refused"
 	case !st.is(heard | orphaned | rejected):
 		return Answered, "a request was never answered, though its connection did not fail"

@@ -34,6 +34,8 @@ type subject struct {
 	faults  []*fault // that named it or struck its host
 	outages []*fault // that took its tractor offline
 	journal journal
+	// footprint is the peak memory of its tractor's own process.
+	footprint uint64
 }
 
 // stream holds one stream's steps to a subject, by Seq.
@@ -69,9 +71,11 @@ const (
 	provisional
 	queued
 	rejected
-	uncertain // an attempt ended with no word on whether it ran
-	heard     // it got an answer of some kind, or saw its connection fail
-	unsettled // its commitment was open or in doubt at the audit
+	listedRejected  // the cluster's list of rejected steps has it
+	listedCancelled // the commitment of a rejected entry of it is listed as cancelled
+	uncertain       // an attempt ended with no word on whether it ran
+	heard           // it got an answer of some kind, or saw its connection fail
+	unsettled       // its commitment was open or in doubt at the audit
 )
 
 func (st *step) is(f flags) bool { return st.flags&f != 0 }

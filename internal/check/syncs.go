@@ -62,3 +62,19 @@ func (s *subject) brokeSync(mark syncMark, journal Fact) {
 	s.broke(SavedOnce, "what a tractor was told is saved is not in the journal",
 		s.checker.seen(mark.at, "the tractor is told: saved up to position %d, with the hash %x", mark.position, mark.hash), journal)
 }
+
+// concludeRejections demands that what was rejected can still be found, with its commitment.
+func (s *subject) concludeRejections() {
+	if c := s.checker; c.gaps || !c.audited {
+		return
+	}
+	for id, st := range s.steps() {
+		switch {
+		case !st.is(rejected) || st.events == 0 && !st.is(commits):
+		case !st.is(listedRejected) && !s.lostDisk(st):
+			s.broke(Provisional, "a rejected step cannot be listed", s.story(id, st, found("the list of rejected steps does not have it"))...)
+		case st.is(listedRejected) && st.is(commits) && !st.is(listedCancelled):
+			s.broke(Commitments, "the commitment of a rejected step vanished", s.story(id, st, found("the list of commitments does not have it as cancelled"))...)
+		}
+	}
+}

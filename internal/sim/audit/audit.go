@@ -71,7 +71,10 @@ func (a *Auditor) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = a.copyCommitments(ctx, part); err == nil {
+	if err = a.copyAllRejected(ctx, part); err == nil {
+		err = a.copyCommitments(ctx, part)
+	}
+	if err == nil {
 		owing := slices.DeleteFunc(subjects, func(subject uint32) bool { return a.copies[subject].owed == 0 })
 		err = reach.Each(ctx, workers, owing, func(ctx context.Context, _ int, subject uint32) error { return a.copyOwing(ctx, subject, part) })
 	}

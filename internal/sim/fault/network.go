@@ -24,6 +24,10 @@ const preambleMark = 0xFE
 // enforced by the sender alone.
 type Network struct {
 	*Cuts
+	// Plain says, before the first dial, that the peers do not listen through a
+	// Network. The name is then not announced, and only this end enforces cuts.
+	Plain bool
+
 	inner env.Network
 	name  string
 	names sync.Map // by address
@@ -53,9 +57,11 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := conn.Write(append([]byte{preambleMark, byte(len(n.name))}, n.name...)); err != nil {
-		conn.Close()
-		return nil, err
+	if !n.Plain {
+		if _, err := conn.Write(append([]byte{preambleMark, byte(len(n.name))}, n.name...)); err != nil {
+			conn.Close()
+			return nil, err
+		}
 	}
 	return &cutConn{Conn: conn, cuts: n.Cuts, out: out}, nil
 }

@@ -20,6 +20,13 @@ const (
 	slowPoll  = 500 * time.Millisecond
 )
 
+// BackOff is the pause after a refusal, such as offline, for a caller that gives up
+// at that time. It grows, since thousands of requests may wait for one tractor's return.
+func BackOff(giveUpAt time.Time) time.Duration {
+	tried := scenario.GiveUpAfter - time.Until(giveUpAt)
+	return min(max(tried/8, firstPoll), slowPoll)
+}
+
 // call is one caller's request, from its first attempt to its end. Within each
 // try of scenario.RetryAfter, the client fails over and retries by itself.
 type call struct {
@@ -27,8 +34,8 @@ type call struct {
 	request *tesselv1.SendRequest
 	// extra marks a second call for a step.
 	extra bool
-	// overheard says that some call for this request waits for slow answers.
-	overheard bool
+	// overheard says that a copy of this call was sent to wait for a slow answer, and patient marks that copy.
+	overheard, patient bool
 	// retryAt ends this try, and giveUpAt the last.
 	retryAt, giveUpAt time.Time
 }
@@ -63,12 +70,17 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 	switch {
 	case answer.Status == record.Queued:
 		k.part.Write(&answer)
+		k.request = client.Again(k.request, receipt)
 		k.group.Go(k.poll)
 	case answer.Status == record.Saved || ends(answer.Status) && !stopped:
 		k.end(&answer)
 	default:
 		if !observed && k.unsent(receipt, now) {
 			k.part.Write(&record.Answer{Step: step, At: now, Status: record.Failed})
+		}
+		if k.patient { // Retrying is the first call's business.
+			k.counts.Waiting.Add(-1)
+			return
 		}
 		if stopped || time.Now().After(k.giveUpAt) {
 			k.end(&record.Answer{Step: step, At: now, Status: record.GaveUp})
@@ -78,7 +90,7 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 		if setback == unanswered && !k.overheard {
 			k.overhear()
 		}
-		k.after(min(backOff, time.Until(k.retryAt)), k.try)
+		k.after(min(BackOff(k.giveUpAt), time.Until(k.retryAt)), k.try)
 	}
 }
 
@@ -94,28 +106,35 @@ func (k *call) unsent(receipt *tesselv1.Receipt, now record.Time) bool {
 // takes over scenario.RetryAfter would otherwise seem never to answer.
 func (k *call) overhear() {
 	k.overheard = true
-	k.waiting.Add(1)
-	patient := &call{callers: k.callers, request: k.request.CloneVT(), extra: true, overheard: true, retryAt: k.giveUpAt, giveUpAt: k.giveUpAt}
-	k.client.SendAsync(patient.request, patient.giveUpAt, patient.answered)
+	k.counts.Waiting.Add(1)
+	patient := &call{callers: k.callers, request: k.request.CloneVT(), extra: true, patient: true}
+	k.client.SendAsync(patient.request, k.giveUpAt, patient.answered)
 }
 
 func (k *call) end(answer *record.Answer) {
 	k.part.Write(answer)
 	if answer.Status == record.Saved && !k.extra {
-		k.saved.Add(1)
+		k.counts.Saved.Add(1)
 	}
-	k.waiting.Add(-1)
+	k.counts.Waiting.Add(-1)
 }
 
-// poll waits for a queued request's outcome.
 func (k *call) poll(ctx context.Context) {
-	lookUp := &tesselv1.GetOutcomeRequest{Subject: k.request.Subject, RequestId: k.request.RequestId, Sequence: k.request.Sequence}
+	if receipt := AwaitOutcome(ctx, k.request, func(lookUp *tesselv1.GetOutcomeRequest) (*tesselv1.Receipt, error) {
+		return k.client.API().GetOutcome(ctx, lookUp)
+	}); receipt != nil {
+		k.end(new(record.AnswerOf(behaviour.StepOf(k.request), k.site.Now(), receipt)))
+	}
+}
+
+// AwaitOutcome looks a queued request up until it is saved or refused for good. It returns nil if ctx ends first.
+func AwaitOutcome(ctx context.Context, request *tesselv1.SendRequest, get func(*tesselv1.GetOutcomeRequest) (*tesselv1.Receipt, error)) *tesselv1.Receipt {
+	lookUp := &tesselv1.GetOutcomeRequest{Subject: request.Subject, RequestId: request.RequestId, Sequence: request.Sequence}
 	for pause := firstPoll; wait.Sleep(ctx, pause); pause = min(2*pause, slowPoll) {
-		receipt, err := k.client.API().GetOutcome(ctx, lookUp)
-		answer := record.AnswerOf(behaviour.StepOf(k.request), k.site.Now(), receipt)
-		if err == nil && (answer.Status == record.Saved || answer.Status == record.Refused) {
-			k.end(&answer)
-			return
+		receipt, err := get(lookUp)
+		if status := record.AnswerOf(record.StepID{}, 0, receipt).Status; err == nil && (status == record.Saved || status == record.Refused) {
+			return receipt
 		}
 	}
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -21,8 +20,6 @@ const (
 	maxInFlight = 4 << 20
 	// One step in queueEvery has an id that its caller chose, and may wait in the inbox.
 	queueEvery = 10
-	// backOff follows a refusal that the client does not retry, such as offline.
-	backOff = 100 * time.Millisecond
 )
 
 // callers sends one site's steps in an open loop: each when it is due,
@@ -36,7 +33,7 @@ type callers struct {
 	part    *record.Writer
 	group   *wait.Group
 
-	sent, saved, waiting, late, behind atomic.Int64
+	counts Counts
 
 	mu sync.Mutex
 	// setbacks has the last answer to each request that is being tried again.
@@ -56,7 +53,7 @@ func newCallers(cfg Config, site int, group *wait.Group) (*callers, error) {
 		return nil, errors.Join(err, c.part.Close())
 	}
 	c.steps = plan.Generate(func(stream *scenario.Stream, subject uint32) bool {
-		return !stream.Onboard && cfg.Share.has(subject) && plan.SiteOf(subject) == site
+		return !stream.Onboard && cfg.Share.Has(subject) && plan.SiteOf(subject) == site
 	})
 	return c, nil
 }
@@ -73,30 +70,28 @@ func (c *callers) generate(ctx context.Context, start record.Time) {
 	}
 }
 
-func (c *callers) send(step *scenario.Step, meant record.Time) {
-	id, now := behaviour.ID(step), c.site.Now()
-	request, events := behaviour.Request(c.cluster.IDs[step.Subject], step)
-	c.part.Write(&record.Sent{Step: id, Meant: meant, At: now, Events: events, Commit: step.Commit})
-	c.count(time.Duration(now - meant))
-	// The client's own ids serve one request at a time, so they can be neither repeated nor looked up later.
+// Request builds a step's request to the subject with that id, and its item of the record.
+func Request(subject string, step *scenario.Step, meant, now record.Time) (*tesselv1.SendRequest, record.Sent) {
+	request, events := behaviour.Request(subject, step)
+	id := behaviour.ID(step)
+	// The runtime's own ids serve one request at a time, so they can be neither repeated nor looked up later.
 	if step.Repeat > 0 || (id.Subject+id.Seq)%queueEvery == 0 {
 		request.RequestId, request.QueueSeconds = id.String(), uint32(scenario.GiveUpAfter/time.Second)
 	}
+	return request, record.Sent{Step: id, Meant: meant, At: now, Events: events, Commit: step.Commit}
+}
+
+func (c *callers) send(step *scenario.Step, meant record.Time) {
+	request, sent := Request(c.cluster.IDs[step.Subject], step, meant, c.site.Now())
+	c.part.Write(&sent)
+	c.counts.Sending(&sent)
 	if step.Repeat > 0 {
-		c.waiting.Add(1)
+		c.counts.Waiting.Add(1)
 		second := &call{callers: c, request: request.CloneVT(), extra: true}
 		second.after(step.Repeat, second.start)
 	}
-	c.waiting.Add(1)
+	c.counts.Waiting.Add(1)
 	(&call{callers: c, request: request}).start()
-}
-
-func (c *callers) count(delay time.Duration) {
-	c.sent.Add(1)
-	if delay > LateAfter {
-		c.late.Add(1)
-		c.behind.Store(max(c.behind.Load(), int64(delay)))
-	}
 }
 
 // ends reports whether the cluster will not answer otherwise if it is asked again.

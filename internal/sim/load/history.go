@@ -29,17 +29,20 @@ const (
 	historyPatience = time.Minute
 )
 
-// HistorySteps is how many steps GiveHistories sends.
-func (c Config) HistorySteps() (steps int64) {
-	for subject := range uint32(c.Cluster.Plan.Subjects) {
-		if c.Share.has(subject) {
-			steps += int64(c.Cluster.Plan.Setup(subject).History)
-		}
+// HistorySteps is how many steps of history some subjects have.
+func HistorySteps(plan *scenario.Plan, subjects []uint32) (steps int64) {
+	for _, subject := range subjects {
+		steps += int64(plan.Setup(subject).History)
 	}
 	return steps
 }
 
-// GiveHistories gives each subject its history, as fast as the cluster saves it, and counts the steps in saved.
+// Only keeps the subjects that are in the share.
+func (s Share) Only(subjects []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(subjects), func(subject uint32) bool { return !s.Has(subject) })
+}
+
+// GiveHistories gives each subject that runs on servers its history, and counts the steps in saved.
 func (c Config) GiveHistories(ctx context.Context, saved *atomic.Int64) error {
 	part, err := c.createPart("history")
 	if err != nil {
@@ -47,29 +50,33 @@ func (c Config) GiveHistories(ctx context.Context, saved *atomic.Int64) error {
 	}
 	sites, ctx := errgroup.WithContext(ctx)
 	for i, site := range c.Cluster.Sites {
-		subjects := slices.DeleteFunc(c.Cluster.Plan.Sites[i].AllSubjects(), func(subject uint32) bool { return !c.Share.has(subject) })
-		h := &historian{cluster: c.Cluster, site: site, part: part, saved: saved, room: semaphore.NewWeighted(window)}
-		sites.Go(func() error { return h.give(ctx, subjects) })
+		h := &Historian{Plan: c.Cluster.Plan, Part: part, Saved: saved, Send: func(request *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			site.Client.SendAsync(request, time.Now().Add(historyPatience), done)
+		}}
+		sites.Go(func() error { return h.Give(ctx, c.Share.Only(c.Cluster.Plan.Sites[i].Subjects)) })
 	}
 	return errors.Join(sites.Wait(), part.Close())
 }
 
-// historian sends one site's histories.
-type historian struct {
-	cluster *reach.Cluster
-	site    *reach.Site
-	part    *record.Writer
-	saved   *atomic.Int64
-	room    *semaphore.Weighted
-	fail    context.CancelCauseFunc
+// Historian sends histories, as fast as they are saved.
+type Historian struct {
+	Plan  *scenario.Plan
+	Part  *record.Writer
+	Saved *atomic.Int64
+	// Send calls done once, with the request's last receipt.
+	Send func(request *tesselv1.SendRequest, done func(*tesselv1.Receipt))
+
+	room *semaphore.Weighted
+	fail context.CancelCauseFunc
 }
 
-func (h *historian) give(ctx context.Context, subjects []uint32) error {
+// Give returns once the subjects' histories are saved. It reorders the subjects.
+func (h *Historian) Give(ctx context.Context, subjects []uint32) error {
+	h.room = semaphore.NewWeighted(window)
 	ctx, h.fail = context.WithCancelCause(ctx)
 	defer h.fail(nil)
 	// A long history cannot be shared between shards, so it starts first.
-	plan := h.cluster.Plan
-	slices.SortStableFunc(subjects, func(a, b uint32) int { return cmp.Compare(plan.Setup(b).History, plan.Setup(a).History) })
+	slices.SortStableFunc(subjects, func(a, b uint32) int { return cmp.Compare(h.Plan.Setup(b).History, h.Plan.Setup(a).History) })
 	err := reach.Each(ctx, feeders, subjects, h.giveOne)
 	if err == nil {
 		err = h.room.Acquire(ctx, window)
@@ -78,35 +85,35 @@ func (h *historian) give(ctx context.Context, subjects []uint32) error {
 }
 
 // giveOne records the history before its last steps are saved. If one is not, the whole set-up fails.
-func (h *historian) giveOne(ctx context.Context, _ int, subject uint32) error {
-	history := record.History{Subject: subject}
-	for seq := range uint32(h.cluster.Plan.Setup(subject).History) {
-		step := h.cluster.Plan.HistoryStep(subject, seq)
-		events, err := h.send(ctx, &step)
+func (h *Historian) giveOne(ctx context.Context, _ int, subject uint32) error {
+	history, id := record.History{Subject: subject}, h.Plan.SubjectID(subject)
+	for seq := range uint32(h.Plan.Setup(subject).History) {
+		step := h.Plan.HistoryStep(subject, seq)
+		events, err := h.send(ctx, id, &step)
 		if err != nil {
 			return err
 		}
 		history.Add(events, step.Commit)
 	}
 	if history.Steps > 0 {
-		h.part.Write(&history)
+		h.Part.Write(&history)
 	}
 	return nil
 }
 
-func (h *historian) send(ctx context.Context, step *scenario.Step) (record.Tally, error) {
-	request, events := behaviour.Request(h.cluster.IDs[step.Subject], step)
+func (h *Historian) send(ctx context.Context, subject string, step *scenario.Step) (record.Tally, error) {
+	request, events := behaviour.Request(subject, step)
 	weight := int64(min(window, 1+len(request.Data)/windowBytes))
 	if err := h.room.Acquire(ctx, weight); err != nil {
 		return events, err
 	}
-	h.site.Client.SendAsync(request, time.Now().Add(historyPatience), func(receipt *tesselv1.Receipt) {
+	h.Send(request, func(receipt *tesselv1.Receipt) {
 		defer h.room.Release(weight)
 		if receipt.Status != tesselv1.Status_SAVED {
 			h.fail(fmt.Errorf("a step of the history of %s is %v: %w", request.Subject, receipt.Status, receipt.Refusal))
 			return
 		}
-		h.saved.Add(1)
+		h.Saved.Add(1)
 	})
 	return events, nil
 }

@@ -25,7 +25,8 @@ type Share struct{ Index, Of int }
 // Whole is all of the traffic.
 var Whole = Share{Of: 1}
 
-func (s Share) has(number uint32) bool { return int(number)%s.Of == s.Index }
+// Has reports whether a subject or reader is in the share.
+func (s Share) Has(number uint32) bool { return int(number)%s.Of == s.Index }
 
 // Config is what every part of the traffic needs.
 type Config struct {
@@ -47,6 +48,32 @@ type Progress struct {
 	Behind time.Duration
 }
 
+// Add takes in the progress of more traffic.
+func (p *Progress) Add(more Progress) {
+	p.Sent, p.Saved, p.Waiting, p.Late = p.Sent+more.Sent, p.Saved+more.Saved, p.Waiting+more.Waiting, p.Late+more.Late
+	p.Behind = max(p.Behind, more.Behind)
+}
+
+// Counts is the Progress of one generator.
+type Counts struct {
+	Saved, Waiting     atomic.Int64
+	sent, late, behind atomic.Int64
+}
+
+// Sending counts a step. Only the generator calls it.
+func (c *Counts) Sending(sent *record.Sent) {
+	c.sent.Add(1)
+	if delay := time.Duration(sent.At - sent.Meant); delay > LateAfter {
+		c.late.Add(1)
+		c.behind.Store(max(c.behind.Load(), int64(delay)))
+	}
+}
+
+// Progress reads the counts.
+func (c *Counts) Progress() Progress {
+	return Progress{Sent: c.sent.Load(), Saved: c.Saved.Load(), Waiting: c.Waiting.Load(), Late: c.late.Load(), Behind: time.Duration(c.behind.Load())}
+}
+
 // Warning says that the generator fell behind, or is empty.
 func (p Progress) Warning() string {
 	if p.Late == 0 {
@@ -66,9 +93,12 @@ type Traffic struct {
 	busy atomic.Int64
 }
 
+// None is no traffic.
+func None() *Traffic { return &Traffic{group: wait.NewGroup()} }
+
 // Prepare connects and works out the first steps, so that none is late for it. The caller closes the traffic.
 func Prepare(cfg Config) (*Traffic, error) {
-	t := &Traffic{group: wait.NewGroup()}
+	t := None()
 	for site := range cfg.Cluster.Sites {
 		c, err := newCallers(cfg, site, t.group)
 		if err != nil {
@@ -107,11 +137,7 @@ func (t *Traffic) run(work func(context.Context)) {
 // Progress adds up all sites.
 func (t *Traffic) Progress() (p Progress) {
 	for _, c := range t.callers {
-		p.Sent += c.sent.Load()
-		p.Saved += c.saved.Load()
-		p.Waiting += c.waiting.Load()
-		p.Late += c.late.Load()
-		p.Behind = max(p.Behind, time.Duration(c.behind.Load()))
+		p.Add(c.counts.Progress())
 	}
 	return p
 }

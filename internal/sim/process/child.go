@@ -16,26 +16,31 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
-// ChildCommand is the first argument of a server's process. The second is its folder.
+// ChildCommand is the first argument of a child process. The second is its folder.
 const ChildCommand = "steered-server"
 
-// What a server's folder holds.
+// What a child's folder holds.
 const (
 	setupFile = "setup.json"
-	pipeFile  = "steering"
 	dataDir   = "data"
 	oldDir    = "old"
 	undoDir   = "undo"
 )
 
-// setup is what stays the same through all of a server's lives.
+// setup is what stays the same through all of a child's lives.
 type setup struct {
-	Scenario       []byte
-	Number         uint32
+	Scenario []byte
+	// Number is a server's. A crew has Tractors instead, and writes to the Record.
+	Number   uint32
+	Tractors []uint32
+	Record   string
+	// Plain says that the servers and the outside system are someone else's.
+	Plain          bool
 	Peers, APIs    []string // of every server
 	OutsideAddress string
 	// Threads, unless 0, is its GOMAXPROCS.
@@ -44,58 +49,88 @@ type setup struct {
 	Lossy bool
 }
 
-// steering is all the faults that a server is under. Each message on the pipe replaces the last.
+// steering is all that a child is told. Each message on its standard input replaces the last.
 type steering struct {
-	timeline.Conditions
-	Cuts []timeline.Link
+	// Conditions is by the name of a server or tractor.
+	Conditions map[string]timeline.Conditions
+	Cuts       []timeline.Link
+	// The rest is for a crew: how often it has been started before, time 0 once known, and whether to finish.
+	Life   int
+	Start  record.Time
+	Finish bool
 }
 
-// Serve is the process of a server. It runs until it fails, or its pipe or ctx ends.
+// child is the process of a server or a crew.
+type child struct {
+	setup
+	dir      string
+	plan     *scenario.Plan
+	log      *slog.Logger
+	messages *json.Decoder
+	wiring   timeline.Wiring
+	hosts    map[string]*steered
+}
+
+// Serve is a child process. It runs until it fails, or its standard input or ctx ends.
 func Serve(ctx context.Context, dir string) error {
-	var s setup
+	c := &child{
+		dir: dir, log: slog.New(slog.NewTextHandler(os.Stderr, nil)), messages: json.NewDecoder(os.Stdin),
+		wiring: timeline.Wiring{Cuts: new(fault.Cuts)}, hosts: map[string]*steered{},
+	}
 	text, err := os.ReadFile(filepath.Join(dir, setupFile))
 	if err == nil {
-		err = json.Unmarshal(text, &s)
+		err = json.Unmarshal(text, &c.setup)
 	}
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(s.Threads)
+	runtime.GOMAXPROCS(c.Threads)
+	if c.plan, err = scenario.Parse(c.Scenario); err != nil {
+		return err
+	}
+	machine := env.Real()
+	if c.Lossy {
+		if machine.FS, err = fault.NewLossyDisk(filepath.Join(dir, undoDir)); err != nil {
+			return err
+		}
+	}
+	if len(c.Tractors) > 0 {
+		return c.serveCrew(ctx, machine)
+	}
+	return c.serveServer(ctx, machine)
+}
+
+func (c *child) serveServer(ctx context.Context, machine env.Env) error {
 	go collector.Tune(ctx)
-	plan, err := scenario.Parse(s.Scenario)
+	timeline.SetDistances(c.plan, c.wiring.Cuts)
+	cfg := behaviour.ServerConfig(c.plan, c.Number, c.Peers)
+	cfg.DataDir, cfg.APIListen = filepath.Join(c.dir, dataDir), c.APIs[c.Number]
+	cfg.Env, cfg.Log = c.addHost(machine, cfg.Name), c.log
+	first, err := c.obey()
 	if err != nil {
 		return err
 	}
-	machine, err := s.steeredMachine(dir, plan)
+	server, err := behaviour.StartServer(cfg, c.plan, c.OutsideAddress)
 	if err != nil {
 		return err
 	}
-	pipe, err := os.Open(filepath.Join(dir, pipeFile))
-	if err != nil {
-		return err
-	}
-	defer pipe.Close()
-	messages := json.NewDecoder(pipe)
-	if err := machine.obey(messages); err != nil {
-		return err
-	}
-	cfg := behaviour.ServerConfig(plan, s.Number, s.Peers)
-	cfg.DataDir, cfg.APIListen = filepath.Join(dir, dataDir), s.APIs[s.Number]
-	cfg.Env, cfg.Log = machine.Env, slog.New(slog.NewTextHandler(os.Stderr, nil))
-	server, err := behaviour.StartServer(cfg, plan, s.OutsideAddress)
-	if err != nil {
-		return err
-	}
+	return c.keepObeying(ctx, first, server.Failed(), func(steering) error { return nil })
+}
+
+// keepObeying also shows each message to then, from the one that was obeyed last.
+func (c *child) keepObeying(ctx context.Context, last steering, failed <-chan error, then func(steering) error) (err error) {
 	ended := make(chan error, 1)
 	go func() {
 		var err error
 		for err == nil {
-			err = machine.obey(messages)
+			if err = then(last); err == nil {
+				last, err = c.obey()
+			}
 		}
 		ended <- err
 	}()
 	select {
-	case err = <-server.Failed():
+	case err = <-failed:
 	case err = <-ended:
 	case <-ctx.Done():
 	}
@@ -105,49 +140,42 @@ func Serve(ctx context.Context, dir string) error {
 // network returns a named endpoint that knows who listens where.
 func (s *setup) network(plan *scenario.Plan, name string, cuts *fault.Cuts) *fault.Network {
 	network := fault.NewNetwork(env.Real().Net, name, cuts)
+	network.Plain = s.Plain
 	network.NameAddress(s.OutsideAddress, timeline.Outside)
-	for server := range uint32(plan.Servers) {
-		network.NameAddress(s.Peers[server], plan.ServerName(server))
-		network.NameAddress(s.APIs[server], plan.ServerName(server))
+	for _, addresses := range [][]string{s.Peers, s.APIs} {
+		for server, address := range addresses {
+			network.NameAddress(address, plan.ServerName(uint32(server)))
+		}
 	}
 	return network
 }
 
-// steered is the real machine, with faults.
+// steered is the disk and the clock of one server or tractor.
 type steered struct {
-	env.Env
-	wiring timeline.Wiring
-	disk   *fault.SlowDisk
-	clock  *fault.Clock
-	skew   time.Duration
+	disk  *fault.SlowDisk
+	clock *fault.Clock
+	skew  time.Duration
 }
 
-func (s *setup) steeredMachine(dir string, plan *scenario.Plan) (*steered, error) {
-	m := &steered{Env: env.Real(), wiring: timeline.Wiring{Cuts: new(fault.Cuts)}}
-	if s.Lossy {
-		lossy, err := fault.NewLossyDisk(filepath.Join(dir, undoDir))
-		if err != nil {
-			return nil, err
-		}
-		m.FS = lossy
-	}
-	name := plan.ServerName(s.Number)
-	timeline.SetDistances(plan, m.wiring.Cuts)
-	m.disk, m.clock = fault.NewSlowDisk(m.FS), fault.NewClock(m.Clock)
-	m.Env = env.Env{Machine: m.Machine + "/" + name, FS: m.disk, Net: s.network(plan, name, m.wiring.Cuts), Clock: m.clock}
-	return m, nil
+// addHost returns the real machine, with faults.
+func (c *child) addHost(machine env.Env, name string) env.Env {
+	h := &steered{disk: fault.NewSlowDisk(machine.FS), clock: fault.NewClock(machine.Clock)}
+	c.hosts[name] = h
+	return env.Env{Machine: machine.Machine + "/" + name, FS: h.disk, Net: c.network(c.plan, name, c.wiring.Cuts), Clock: h.clock}
 }
 
-// obey waits for the next message, and applies it.
-func (m *steered) obey(messages *json.Decoder) error {
-	var next steering
-	if err := messages.Decode(&next); errors.Is(err, io.EOF) {
-		return errors.New("the simulator has ended")
+// obey waits for the next message, and applies its faults.
+func (c *child) obey() (next steering, err error) {
+	if err := c.messages.Decode(&next); errors.Is(err, io.EOF) {
+		return next, errors.New("the simulator has ended")
 	} else if err != nil {
-		return fmt.Errorf("reading the steering pipe: %w", err)
+		return next, fmt.Errorf("reading the steering pipe: %w", err)
 	}
-	m.disk.SetStall(next.Stall)
-	m.clock.Jump(next.Skew - m.skew)
-	m.skew = next.Skew
-	return m.wiring.SetCuts(next.Cuts)
+	for name, conditions := range next.Conditions {
+		h := c.hosts[name]
+		h.disk.SetStall(conditions.Stall)
+		h.clock.Jump(conditions.Skew - h.skew)
+		h.skew = conditions.Skew
+	}
+	return next, c.wiring.SetCuts(next.Cuts)
 }

@@ -1,9 +1,10 @@
-// Package process makes a scenario's servers real processes of the running
+// Package process makes a scenario's servers and tractors real processes of the running
 // executable. Kills and pauses are signals. Cuts, stalls and jumps of the clock
 // are sent over a pipe, and applied by the process's env.Env.
 package process
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,18 +15,18 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/local"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
-// NewFleet prepares a job's servers, without starting them. Their disks go in
-// folders under disks, and their logs in logs. The running executable must
+// NewFleet prepares a job's machines, without starting them. The servers' disks go
+// in folders under disks, and all logs in logs. The running executable must
 // call Serve when it is given ChildCommand.
-func NewFleet(job *runner.Job, disks, logs string) (runner.Fleet, error) {
+func NewFleet(job *runner.Job, disks, logs string, tractors Tractors) (runner.Fleet, error) {
 	plan := job.Plan
 	addresses, err := FreeAddresses(2*plan.Servers + 1)
 	if err := errors.Join(err, os.MkdirAll(disks, 0o700), os.MkdirAll(logs, 0o700)); err != nil {
@@ -38,9 +39,11 @@ func NewFleet(job *runner.Job, disks, logs string) (runner.Fleet, error) {
 	fixed := setup{
 		Scenario: job.Text, OutsideAddress: addresses[0], Peers: addresses[1 : 1+plan.Servers], APIs: addresses[1+plan.Servers:],
 		Threads: threads(runtime.GOMAXPROCS(0), plan.Servers),
-		Lossy:   slices.ContainsFunc(plan.Faults, func(f *scenario.Fault) bool { return f.Disk == scenario.DiskSynced }),
+		Lossy: slices.ContainsFunc(plan.Faults, func(f *scenario.Fault) bool {
+			return losesUnflushed(f) && len(f.Target.Servers)+len(f.Target.Subjects) > 0
+		}),
 	}
-	network := &network{here: timeline.Wiring{Cuts: new(fault.Cuts)}}
+	network := newNetwork()
 	endpoint := func(name string) env.Env {
 		machine := env.Real()
 		machine.Net = fixed.network(plan, name, network.here.Cuts)
@@ -52,15 +55,15 @@ func NewFleet(job *runner.Job, disks, logs string) (runner.Fleet, error) {
 	}
 	for number := range uint32(plan.Servers) {
 		name := plan.ServerName(number)
-		s := &server{dir: filepath.Join(disks, name), used: record.Usage{Server: name, Flush: flush}}
-		s.process = &local.Process{Name: name, Args: []string{ChildCommand, s.dir}, LogPath: filepath.Join(logs, name+".log")}
 		fixed.Number = number
-		if err := s.prepare(fixed); err != nil {
+		m, err := newMachine(name, filepath.Join(disks, name), logs, fixed)
+		if err != nil {
 			return runner.Fleet{}, err
 		}
-		fleet.Servers, network.servers = append(fleet.Servers, s), append(network.servers, s)
+		fleet.Servers = append(fleet.Servers, &server{host: network.connect(m, name), used: record.Usage{Server: name, Flush: flush}})
 	}
-	return fleet, nil
+	err = tractors.add(&fleet, network, plan, load.Whole, fixed, logs)
+	return fleet, err
 }
 
 // threads shares the cores out, twice over so that a busy server can use an
@@ -69,15 +72,41 @@ func threads(cores, servers int) int { return min(cores, max(2, 2*cores/servers)
 
 // network tells both ends of each cut.
 type network struct {
-	here    timeline.Wiring
-	servers []*server
+	here timeline.Wiring
+	// machines has the process of each server and tractor, and cut those that were last told of any cut.
+	machines map[string]*machine
+	cut      map[*machine][]timeline.Link
+}
+
+func newNetwork() *network {
+	return &network{here: timeline.Wiring{Cuts: new(fault.Cuts)}, machines: map[string]*machine{}}
+}
+
+func (n *network) connect(m *machine, name string) host {
+	n.machines[name] = m
+	return host{m, name}
 }
 
 func (n *network) SetCuts(links []timeline.Link) error {
-	err := n.here.SetCuts(links)
-	for _, s := range n.servers {
-		err = errors.Join(err, s.setCuts(links))
+	slices.SortFunc(links, func(a, b timeline.Link) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) })
+	cut := map[*machine][]timeline.Link{}
+	for _, link := range links {
+		for _, name := range link {
+			if m := n.machines[name]; m != nil {
+				cut[m] = append(cut[m], link)
+			}
+		}
 	}
+	err := n.here.SetCuts(links)
+	for m := range n.cut {
+		if cut[m] == nil {
+			err = errors.Join(err, m.setCuts(nil))
+		}
+	}
+	for m, links := range cut {
+		err = errors.Join(err, m.setCuts(links))
+	}
+	n.cut = cut
 	return err
 }
 

@@ -3,6 +3,7 @@ package reach
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,30 +18,38 @@ import (
 // adminPatience is how long one server has to answer an operator.
 const adminPatience = time.Second
 
-// Operator calls a site's Admin service through whichever server answers.
+// Operator calls a site through whichever server answers. It connects when it
+// is first used, and has no heartbeats, so thousands cost little.
 type Operator struct {
-	conns []*grpc.ClientConn
+	site *Site
 	// favourite is the server that answered last.
 	favourite atomic.Int32
+
+	mu    sync.Mutex
+	conns map[int]*grpc.ClientConn
 }
 
-// Operator returns an operator who sits with the site's callers. The caller closes it.
-func (s *Site) Operator() (*Operator, error) {
-	o := new(Operator)
-	redial := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second}
-	for _, address := range s.Addresses {
-		conn, err := grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(s.Env.Net.Dial),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second}))
-		if err != nil {
-			return nil, errors.Join(err, o.Close())
-		}
-		o.conns = append(o.conns, conn)
+// Operator returns an operator who sits on the site's machine. The caller closes it.
+func (s *Site) Operator() *Operator { return &Operator{site: s, conns: map[int]*grpc.ClientConn{}} }
+
+func (o *Operator) conn(server int) (conn *grpc.ClientConn, err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if conn = o.conns[server]; conn != nil {
+		return conn, nil
 	}
-	return o, nil
+	redial := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second}
+	conn, err = grpc.NewClient("passthrough:///"+o.site.Addresses[server],
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(o.site.Env.Net.Dial),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second}))
+	if err == nil {
+		o.conns[server] = conn
+	}
+	return conn, err
 }
 
-// Close ends the operator's connections.
+// Close ends the operator's connections, once no call is under way.
 func (o *Operator) Close() (err error) {
 	for _, conn := range o.conns {
 		err = errors.Join(err, conn.Close())
@@ -48,15 +57,35 @@ func (o *Operator) Close() (err error) {
 	return err
 }
 
-// Ask makes a call that is safe to repeat. It goes once round the servers, until one accepts it or refuses it for good.
+// Ask makes a call to the Admin service that is safe to repeat. It goes once
+// round the servers, until one accepts it or refuses it for good.
 func Ask[Request, Reply any](ctx context.Context, o *Operator,
 	method func(tesselv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
-) (reply Reply, err error) {
+) (Reply, error) {
+	return goRound(ctx, o, func(ctx context.Context, conn *grpc.ClientConn) (Reply, error) {
+		return method(tesselv1.NewAdminClient(conn), ctx, request)
+	})
+}
+
+// Read is Ask for the Subjects service.
+func Read[Request, Reply any](ctx context.Context, o *Operator,
+	method func(tesselv1.SubjectsClient, context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
+) (Reply, error) {
+	return goRound(ctx, o, func(ctx context.Context, conn *grpc.ClientConn) (Reply, error) {
+		return method(tesselv1.NewSubjectsClient(conn), ctx, request)
+	})
+}
+
+func goRound[Reply any](ctx context.Context, o *Operator, call func(context.Context, *grpc.ClientConn) (Reply, error)) (reply Reply, err error) {
 	first := int(o.favourite.Load())
-	for i := range o.conns {
-		server := (first + i) % len(o.conns)
+	for i := range o.site.Addresses {
+		server := (first + i) % len(o.site.Addresses)
+		var conn *grpc.ClientConn
+		if conn, err = o.conn(server); err != nil {
+			break
+		}
 		attempt, cancel := context.WithTimeout(ctx, adminPatience)
-		reply, err = method(tesselv1.NewAdminClient(o.conns[server]), attempt, request)
+		reply, err = call(attempt, conn)
 		cancel()
 		if err == nil {
 			o.favourite.Store(int32(server))

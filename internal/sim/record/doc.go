@@ -43,7 +43,8 @@
 // the tractor is dead, paused, or offline without its subject. After
 // Provisional, write Saved or Rejected when the tractor learns it. In place of
 // Saved, one Synced may stand for many steps; a tractor that restarts with
-// unsaved steps must use it, since their callers are gone.
+// unsaved steps must use it, since their callers are gone. A tractor that has a
+// process of its own writes a Footprint whenever its peak memory has grown.
 //
 // Readers: a Read with no entries on starting, a Read for every page that holds
 // entries, and one with Last set on stopping. At each reconnection, also make a
@@ -61,7 +62,7 @@
 // and goes through the public API in this order:
 //
 //  1. GetOutcome for each request still Queued: an Answer if it is Saved or
-//     Refused. Each tractor's rejected steps: an Answer with Rejected.
+//     Refused. Each tractor's rejected steps: an Answer with Rejected and Listed.
 //  2. Every subject's journal from position 1, with raw set: Journal pages, in
 //     order and all in one part of the role Journals. The last has Complete set.
 //     A subject that does not exist gets one empty, complete page.

@@ -21,6 +21,7 @@ const (
 	kindCommitment
 	kindAudited
 	kindOusted
+	kindFootprint
 )
 
 // blanks has one item of each kind, in order, to decode into.
@@ -28,6 +29,7 @@ func blanks() []Item {
 	return []Item{
 		&History{}, &Sent{}, &Answer{}, &Synced{}, &Read{}, &Glance{}, &Action{}, &Fault{},
 		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{}, &Ousted{},
+		&Footprint{},
 	}
 }
 
@@ -149,6 +151,12 @@ func (u *Usage) fields(c *coder) kind {
 	number(c, &u.PeakBytes)
 	number(c, &u.Flush)
 	return kindUsage
+}
+
+func (f *Footprint) fields(c *coder) kind {
+	number(c, &f.Subject)
+	number(c, &f.PeakBytes)
+	return kindFootprint
 }
 
 func (j *Journal) fields(c *coder) kind {

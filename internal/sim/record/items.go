@@ -58,13 +58,16 @@ type Answer struct {
 	At     Time
 	Status Status
 	// Position, Epoch and Result are set for Saved and Provisional. Position and
-	// Epoch are also set for a Refused that has an entry.
+	// Epoch are also set for Rejected, and for a Refused that has an entry.
 	Position, Epoch uint64
 	// Result is ResultOf the receipt.
 	Result uint32
 	// Code is the refusal's. A Refused or Retry without one has no reason, which breaks a promise.
 	Code string
 }
+
+// Listed is the Code of a Rejected answer that was found in the cluster's list of rejected steps.
+const Listed = "listed"
 
 // Status is the kind of an Answer.
 type Status uint8
@@ -105,6 +108,8 @@ func AnswerOf(step StepID, at Time, r *tesselv1.Receipt) Answer {
 		a.Status, a.Result = Saved, ResultOf(r.GetData(), r.GetCommitments())
 	case tesselv1.Status_PROVISIONAL:
 		a.Status, a.Result = Provisional, ResultOf(r.GetData(), r.GetCommitments())
+	case tesselv1.Status_REJECTED:
+		a.Status = Rejected
 	case tesselv1.Status_QUEUED:
 		a.Status = Queued
 	case tesselv1.Status_REFUSED:
@@ -166,7 +171,8 @@ type Action struct {
 
 // Fault is one scenario.Hit, as it struck.
 type Fault struct {
-	// Hit is unique in the record: for a scenario, the index in Plan.Hits.
+	// Hit is, for a scenario, the index in Plan.Hits. Faults with the same Hit are
+	// shares of one, which lasts from the first At until the last Lifted.
 	Hit uint32
 	At  Time
 	// Verb is as in a scenario file.
@@ -217,6 +223,12 @@ type Usage struct {
 	PeakBytes uint64
 	// Flush, unless 0, is the median time of a small write and fsync on its disk.
 	Flush time.Duration
+}
+
+// Footprint is the peak memory so far of a process that runs one tractor.
+type Footprint struct {
+	Subject   uint32
+	PeakBytes uint64
 }
 
 // Journal is one page of the audit of a subject's journal.

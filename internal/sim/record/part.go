@@ -37,12 +37,13 @@ type Writer struct {
 
 var errClosed = errors.New("the part of the record is closed")
 
-// Write adds an item, and keeps no reference to it. Close reports any error.
-func (w *Writer) Write(item Item) {
+// Write adds an item, and keeps no reference to it. It reports whether the part
+// still takes items; Close gives the reason if not.
+func (w *Writer) Write(item Item) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err != nil {
-		return
+		return false
 	}
 	at := len(w.block.data)
 	w.block.data = append(w.block.data, 0)
@@ -50,6 +51,17 @@ func (w *Writer) Write(item Item) {
 	w.block.data[at] = byte(k)
 	if w.eager || len(w.block.data) >= blockBytes {
 		w.flush()
+	}
+	return w.err == nil
+}
+
+// Tear ends the part as a kill of its writer would, unless it is closed.
+func (w *Writer) Tear() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !errors.Is(w.err, errClosed) {
+		w.file.Close()
+		w.err = errClosed
 	}
 }
 

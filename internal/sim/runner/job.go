@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,12 +31,8 @@ type Job struct {
 	warnings []string
 }
 
-// ErrTractors is the error for a scenario that needs tractors.
-var ErrTractors = errors.New("tractors cannot be simulated yet")
-
-// NewJob parses a scenario. With tractorsOnServers, each tractor's subject runs
-// on a server and is sent its on-board steps by ordinary callers.
-func NewJob(name string, text []byte, evidence *record.Record, tractorsOnServers bool) (*Job, error) {
+// NewJob parses a scenario.
+func NewJob(name string, text []byte, evidence *record.Record) (*Job, error) {
 	plan, err := scenario.Parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
@@ -49,17 +44,6 @@ func NewJob(name string, text []byte, evidence *record.Record, tractorsOnServers
 		}
 	}
 	job.warnOfLargeSteps()
-	switch {
-	case plan.Tractors == 0:
-	case !tractorsOnServers:
-		return nil, fmt.Errorf("%s: %w, and the fleet has %d", name, ErrTractors, plan.Tractors)
-	default:
-		for _, stream := range plan.Streams {
-			stream.Onboard = false
-		}
-		job.Name += " (tractors on servers)"
-		job.warn("the subjects of %d tractors ran on servers, so no fault struck a tractor and no event was provisional", plan.Tractors)
-	}
 	return job, nil
 }
 

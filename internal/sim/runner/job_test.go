@@ -17,7 +17,7 @@ load:
   - {to: subjects, rate: 1, size: 1000KiB}
   - {to: subjects, rate: 1, size: 1MiB}
 `
-	job, err := runner.NewJob("large.yaml", []byte(text), record.Memory(), false)
+	job, err := runner.NewJob("large.yaml", []byte(text), record.Memory())
 	require.NoError(t, err)
 	require.Equal(t, []string{"a step of line 6 can have 1048599 bytes, and the cluster refuses any over 1048576"}, job.Warnings())
 }

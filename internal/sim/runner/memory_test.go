@@ -70,7 +70,7 @@ func memoryFleet(plan *scenario.Plan) runner.Fleet {
 // runInMemory runs a scenario that must pass, on fake time, with warnings that match these patterns.
 func runInMemory(t *testing.T, text string, warnings ...string) *check.Result {
 	t.Helper()
-	job, err := runner.NewJob("memory", []byte("seed: 1\nfleet: {sites: 1, servers: 3, subjects: 30}\n"+text), record.Memory(), false)
+	job, err := runner.NewJob("memory", []byte("seed: 1\nfleet: {sites: 1, servers: 3, subjects: 30}\n"+text), record.Memory())
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		outcome, err := runner.Run(t.Context(), job, memoryFleet(job.Plan))

@@ -1,7 +1,9 @@
 package runner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -41,16 +43,29 @@ func (j *Job) report(line func() string) (stop func()) {
 	return reporting.Stop
 }
 
-// SetUp waits for the cluster, and gives a share of the subjects their histories, with every commitment settled.
+// SetUp waits for the cluster, and gives a share of the subjects on servers their histories, with every commitment settled.
 func (j *Job) SetUp(ctx context.Context, cluster *reach.Cluster, share load.Share) error {
+	cfg := load.Config{Cluster: cluster, Record: j.Record, Share: share}
+	return j.setUp(ctx, cluster, nil, share.Only(j.Plan.Groups["subjects"].Subjects), cfg.GiveHistories)
+}
+
+// setUp also starts the crews, which give their own tractors theirs. subjects lists both kinds.
+func (j *Job) setUp(ctx context.Context, cluster *reach.Cluster, crews Crews, subjects []uint32, give func(context.Context, *atomic.Int64) error) error {
 	if err := awaitReady(ctx, cluster); err != nil {
 		return err
 	}
-	cfg := load.Config{Cluster: cluster, Record: j.Record, Share: share}
 	var saved atomic.Int64
-	began, total := time.Now(), cfg.HistorySteps()
-	stop := j.report(func() string { return fmt.Sprintf("%d of %d steps of history", saved.Load(), total) })
-	err := cfg.GiveHistories(ctx, &saved)
+	began, total := time.Now(), load.HistorySteps(j.Plan, subjects)
+	stop := j.report(func() string {
+		return fmt.Sprintf("%d of %d steps of history", saved.Load()+crews.standing().History, total)
+	})
+	err := crews.each(ctx, func(c Crew) error { return c.Start(scenario.DiskSame) })
+	if err == nil {
+		err = give(ctx, &saved)
+	}
+	if err == nil {
+		err = crews.awaitIdle(ctx)
+	}
 	if stop(); err != nil {
 		return err
 	}
@@ -58,14 +73,18 @@ func (j *Job) SetUp(ctx context.Context, cluster *reach.Cluster, share load.Shar
 	return awaitReady(ctx, cluster)
 }
 
-// Drive runs the traffic, with time 0 at start, until every request has ended or settling has. It closes the traffic.
-func (j *Job) Drive(ctx context.Context, cluster *reach.Cluster, traffic *load.Traffic, start record.Time) error {
+// Drive runs the traffic and the crews' load, with time 0 at start, until every
+// request has ended and every tractor has synced, or settling has ended. It closes the traffic.
+func (j *Job) Drive(ctx context.Context, cluster *reach.Cluster, traffic *load.Traffic, crews Crews, start record.Time) error {
 	j.zero.Store(new(time.Now().Add(time.Duration(start - cluster.Now()))))
 	traffic.Start(start)
+	if err := crews.each(ctx, func(c Crew) error { return c.Begin(start) }); err != nil {
+		return err
+	}
 	cluster.SleepUntil(ctx, start)
 	var last load.Progress
 	stop := j.report(func() string {
-		now := traffic.Progress()
+		now := crews.progress(traffic)
 		line := fmt.Sprintf("%.0f steps/s saved, %d waiting", float64(now.Saved-last.Saved)/progressEvery.Seconds(), now.Waiting)
 		if now.Late > last.Late {
 			line += fmt.Sprintf("; the generator is behind, and sent %d steps late", now.Late-last.Late)
@@ -80,13 +99,14 @@ func (j *Job) Drive(ctx context.Context, cluster *reach.Cluster, traffic *load.T
 		j.warn("settling ran out: %v", err)
 	}
 	cluster.SleepUntil(ctx, start.Add(j.Plan.Duration))
-	if warning := traffic.Progress().Warning(); warning != "" {
+	if err := crews.awaitSettled(settling); err != nil {
+		j.warn("settling ran out: %v", err)
+	}
+	if warning := crews.progress(traffic).Warning(); warning != "" {
 		j.warn("%s", warning)
 	}
-	if err := traffic.Close(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	err := errors.Join(traffic.Close(), crews.finish(ctx))
+	return cmp.Or(ctx.Err(), err)
 }
 
 // Settle gives commitments until a deadline to be settled.

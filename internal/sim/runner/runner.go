@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,9 +25,13 @@ import (
 // Fleet is what a scenario is run on. Names on its network are as package timeline gives them.
 type Fleet struct {
 	// Servers, by number, are down. APIs has their API addresses.
-	Servers []timeline.Machine
+	Servers []timeline.Server
 	APIs    []string
-	Network timeline.Network
+	// Tractors, by number, are run by the Crews, which are down. One that is
+	// killed or paused has a crew of its own.
+	Tractors map[uint32]timeline.Machine
+	Crews    Crews
+	Network  timeline.Network
 	// Callers has, for each site, the machine of its callers.
 	Callers []env.Env
 	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
@@ -46,37 +51,47 @@ type Outcome struct {
 	FencedWrites *uint64 `json:"fenced_writes,omitempty"`
 }
 
-// Run runs a job on a fleet, and kills its servers at the end. An error means
+// Run runs a job on a fleet, and kills its machines at the end. An error means
 // that the run could not be made; a cluster that only fails to finish its work
 // gives warnings, and a record that shows it.
 func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error) {
-	ctx, abort := context.WithCancelCause(ctx)
-	defer abort(nil)
 	system, err := outside.Start(fleet.Outside, fleet.OutsideAddress, job.Record)
 	if err != nil {
 		return outcome, err
 	}
 	defer func() { err = errors.Join(err, system.Close()) }()
-	r := &run{Job: job, fleet: fleet}
+	r := &run{Job: job, fleet: fleet, share: load.Whole}
 	if r.cluster, err = reach.Connect(job.Plan, fleet.Callers, fleet.APIs); err != nil {
 		return outcome, err
 	}
 	defer r.cluster.Close()
-	if r.faults, err = timeline.New(timeline.Config{Cluster: r.cluster, Servers: fleet.Servers, Network: fleet.Network, Say: job.say, Warn: job.warn}); err != nil {
+	if err := r.supervise(ctx, r.phases); err != nil {
 		return outcome, err
 	}
+	return Outcome{Warnings: job.Warnings(), FencedWrites: r.fenced}, nil
+}
+
+// supervise does some work unless a machine ends by itself, and then kills the machines.
+func (r *run) supervise(ctx context.Context, work func(context.Context) error) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	fleet := r.fleet
+	r.faults = timeline.New(timeline.Config{
+		Cluster: r.cluster, Servers: fleet.Servers, Tractors: fleet.Tractors, Share: r.share, Network: fleet.Network, Say: r.say, Warn: r.warn,
+	})
 	defer r.faults.Close()
 	defer fleet.kill()
 	watch := wait.NewGroup()
 	defer watch.Stop()
 	watch.Go(func(ctx context.Context) { abort(fleet.awaitFailure(ctx)) })
-	if err := r.phases(ctx); err != nil || ctx.Err() != nil {
-		return outcome, cmp.Or(context.Cause(ctx), fleet.failure(), err)
-	}
-	return Outcome{Warnings: job.Warnings(), FencedWrites: r.fenced}, fleet.failure()
+	err := work(ctx)
+	return cmp.Or(context.Cause(ctx), fleet.failure(), err)
 }
 
 func (f Fleet) kill() {
+	for _, c := range f.Crews {
+		c.Kill()
+	}
 	for _, server := range f.Servers {
 		server.Kill()
 	}
@@ -85,6 +100,9 @@ func (f Fleet) kill() {
 func (f Fleet) failure() (err error) {
 	for _, server := range f.Servers {
 		err = cmp.Or(err, server.Failure())
+	}
+	for _, c := range f.Crews {
+		err = cmp.Or(err, c.Failure())
 	}
 	return err
 }
@@ -101,6 +119,7 @@ func (f Fleet) awaitFailure(ctx context.Context) error {
 type run struct {
 	*Job
 	fleet   Fleet
+	share   load.Share
 	cluster *reach.Cluster
 	faults  *timeline.Timeline
 
@@ -110,7 +129,7 @@ type run struct {
 }
 
 func (r *run) phases(ctx context.Context) error {
-	if err := r.setUp(ctx); err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return fmt.Errorf("set-up: %w", err)
 	}
 	if err := r.play(ctx); err != nil {
@@ -127,27 +146,34 @@ func (r *run) phases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.faults.Write(part, r.start, hosts)
+	r.faults.Write(part, hosts)
+	timeline.WritePlacements(part, r.Plan, r.start, hosts)
 	for _, used := range r.usage {
 		part.Write(&used)
 	}
 	return part.Close()
 }
 
-func (r *run) setUp(ctx context.Context) error {
+func (r *run) prepare(ctx context.Context) error {
 	r.say("starting %d servers", len(r.fleet.Servers))
 	for _, server := range r.fleet.Servers {
 		if err := server.Start(scenario.DiskSame); err != nil {
 			return err
 		}
 	}
-	if err := r.SetUp(ctx, r.cluster, load.Whole); err != nil {
+	subjects := slices.Concat(r.Plan.Groups["tractors"].Tractors, r.Plan.Groups["subjects"].Subjects)
+	histories := load.Config{Cluster: r.cluster, Record: r.Record, Share: load.Whole}
+	if err := r.setUp(ctx, r.cluster, r.fleet.Crews, subjects, histories.GiveHistories); err != nil {
 		return err
 	}
+	return r.keepDisks(ctx)
+}
+
+func (r *run) keepDisks(ctx context.Context) error {
 	if err := r.faults.KeepDisks(); err != nil {
 		return err
 	}
-	return awaitReady(ctx, r.cluster)
+	return errors.Join(awaitReady(ctx, r.cluster), r.fleet.Crews.awaitIdle(ctx))
 }
 
 // play runs the timeline, and settles.
@@ -157,7 +183,7 @@ func (r *run) play(ctx context.Context) error {
 		return err
 	}
 	defer traffic.Close()
-	r.start = r.cluster.Now().Add(Lead)
+	r.start = r.cluster.Now().Add(Lead + time.Duration(len(r.fleet.Crews))*time.Millisecond)
 	if err := r.SaveManifest(r.start, 0); err != nil {
 		return err
 	}
@@ -187,7 +213,10 @@ func (r *run) play(ctx context.Context) error {
 			r.fleet.Meddle(ctx, r.cluster)
 		}
 	})
-	err = r.Drive(ctx, r.cluster, traffic, r.start)
+	err = r.Drive(ctx, r.cluster, traffic, r.fleet.Crews, r.start)
+	if err != nil {
+		abort(err)
+	}
 	meddling.Wait()
 	<-lifted
 	<-measured

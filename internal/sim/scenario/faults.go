@@ -85,7 +85,7 @@ func (p *Plan) parseFault(n *yaml.Node) {
 		}
 		for i, members := range turns {
 			start := span.Min + (span.Max-span.Min)/time.Duration(len(turns))*time.Duration(i)
-			p.Hits = append(p.Hits, Hit{fault, start, min(start+lasts, p.Duration), members, p.offline(fault, members)})
+			p.Hits = append(p.Hits, Hit{fault, start, min(start+lasts, p.Duration), members, p.Offline(fault, members)})
 		}
 	}
 }
@@ -168,7 +168,27 @@ func oneByOne(target Members, r *random) []Members {
 	return singles
 }
 
-func (p *Plan) offline(f *Fault, hit Members) (tractors []uint32) {
+// Absences gives the times for which a tractor is paused, and those for which
+// it is stopped or has no server. Their windows may overlap.
+func (p *Plan) Absences(tractor uint32) (pauses, outages Windows) {
+	for _, hit := range p.Hits {
+		if has(hit.Offline, tractor) {
+			outages = append(outages, Window{hit.At, hit.Until})
+		}
+		if hit.Fault.Verb == Pause && has(hit.Members.Tractors, tractor) {
+			pauses = append(pauses, Window{hit.At, hit.Until})
+		}
+	}
+	return pauses, outages
+}
+
+// Strikes reports whether a fault that is wanted has the tractor in its target.
+func (p *Plan) Strikes(tractor uint32, wanted func(*Fault) bool) bool {
+	return slices.ContainsFunc(p.Faults, func(f *Fault) bool { return wanted(f) && has(f.Target.Tractors, tractor) })
+}
+
+// Offline lists the tractors that a fault stops, or leaves with no server of their site, when it strikes these members.
+func (p *Plan) Offline(f *Fault, hit Members) (tractors []uint32) {
 	if f.Verb != Cut && f.Verb != Pause && f.Verb != Kill {
 		return nil
 	}

@@ -38,6 +38,9 @@ func (p *Plan) Generate(mine func(stream *Stream, subject uint32) bool) *Generat
 	g := &Generator{}
 	for _, s := range p.Streams {
 		ranking := s.To.AllSubjects()
+		if mine != nil && !slices.ContainsFunc(ranking, func(subject uint32) bool { return mine(s, subject) }) {
+			continue
+		}
 		newRandom(p.Seed, forRanking, uint64(s.Index)).shuffle(ranking)
 		weights, total := zipf(len(ranking), s.Skew)
 		steady, backlogs := paces(s.During, nil), s.backlogs()

@@ -17,7 +17,7 @@ import (
 // Run plays a day inside the caller's synctest bubble. It returns the checker's
 // verdict, and fails if a promise was broken or the cluster did not recover.
 func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err error) {
-	job, err := runner.NewJob(fmt.Sprint("seed ", day.Seed), []byte(day.Scenario), record.Memory(), false)
+	job, err := runner.NewJob(fmt.Sprint("seed ", day.Seed), []byte(day.Scenario), record.Memory())
 	if err != nil {
 		return "", err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
-// Outside is the outside system's name on the network. A server has its own name.
+// Outside is the outside system's name on the network. A server or a tractor has its own name.
 const Outside = "outside"
 
 // CallersOf is the name on the network of a site's callers, readers and operator.
@@ -34,8 +34,9 @@ type Wiring struct {
 func (w *Wiring) SetCuts(links []Link) error {
 	cut := map[Link]bool{}
 	for _, link := range links {
-		cut[link] = true
-		w.Cuts.CutBoth(link[0], link[1])
+		if cut[link] = true; !w.cut[link] {
+			w.Cuts.CutBoth(link[0], link[1])
+		}
 	}
 	for link := range w.cut {
 		if !cut[link] {
@@ -108,9 +109,35 @@ func (s sides) links(plan *scenario.Plan) (links []Link) {
 			}
 		}
 	}
+	return append(links, s.tractorLinks(plan)...)
+}
+
+// tractorLinks is the same for tractors, which have links only to their site's servers and the outside system.
+func (s sides) tractorLinks(plan *scenario.Plan) (links []Link) {
+	struck, kin, far := endpoints(plan, s.struck), endpoints(plan, s.target), endpoints(plan, plan.Groups["servers"])
+	farTractors := plan.Groups["tractors"].Tractors
+	if s.from != nil {
+		far, farTractors = endpoints(plan, *s.from), s.from.Tractors
+	}
+	for _, site := range plan.Sites {
+		for _, peer := range endpoints(plan, scenario.Members{Servers: site.Servers, Outside: true}) {
+			peerStruck, peerFar := slices.Contains(struck, peer), slices.Contains(far, peer) && !slices.Contains(kin, peer)
+			for _, tractor := range site.Tractors {
+				if peerFar && has(s.struck.Tractors, tractor) || peerStruck && has(farTractors, tractor) && !has(s.target.Tractors, tractor) {
+					links = append(links, Link{peer, plan.TractorName(tractor)})
+				}
+			}
+		}
+	}
 	return links
 }
 
+func has(sorted []uint32, n uint32) bool {
+	_, found := slices.BinarySearch(sorted, n)
+	return found
+}
+
+// endpoints names the servers and the outside system.
 func endpoints(plan *scenario.Plan, members scenario.Members) []string {
 	names := serverNames(plan, members.Servers)
 	if members.Outside {

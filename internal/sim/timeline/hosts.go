@@ -79,21 +79,25 @@ func (t *Timeline) describe(ctx context.Context, subject uint32) (*tesselv1.Desc
 }
 
 // Write records the faults, after Run. Who ran each subject when is taken from
-// the journals, since asking at the time would add to the load.
-func (t *Timeline) Write(part *record.Writer, start record.Time, hosts [][]audit.Tenure) {
+// the journals, since asking at the time would add to the load. Without hosts,
+// that is left to WriteHosts.
+func (t *Timeline) Write(part *record.Writer, hosts [][]audit.Tenure) {
 	t.correctClocks(hosts)
-	for server := range uint32(t.plan.Servers) {
-		name := t.plan.ServerName(server)
-		part.Write(&record.Placement{Server: name, Subjects: runBy(hosts, []string{name}, start)})
-	}
 	for i, hit := range t.plan.Hits {
 		s := &t.strikes[i]
 		if s.at == 0 {
 			continue
 		}
-		subjects := slices.Concat(hit.Members.AllSubjects(), runBy(hosts, serverNames(t.plan, s.servers), s.at))
+		subjects := slices.Concat(s.members.AllSubjects(), runBy(hosts, serverNames(t.plan, s.members.Servers), s.at))
 		slices.Sort(subjects)
-		part.Write(&record.Fault{Hit: uint32(i), At: s.at, Verb: string(hit.Fault.Verb), Targets: t.targets(hit, s), Subjects: slices.Compact(subjects)})
+		offline := hit.Offline
+		if len(hit.Members.Subjects) > 0 {
+			offline = t.plan.Offline(hit.Fault, s.members)
+		}
+		part.Write(&record.Fault{
+			Hit: uint32(i), At: s.at, Verb: string(hit.Fault.Verb), Targets: t.targets(hit, s), Subjects: slices.Compact(subjects), Offline: t.Share.Only(offline),
+			LosesDisk: len(s.members.Tractors) > 0 && (hit.Fault.Disk == scenario.DiskOld || hit.Fault.Disk == scenario.DiskEmpty),
+		})
 		if s.lifted != 0 {
 			part.Write(&record.Lifted{Hit: uint32(i), At: s.lifted})
 		}
@@ -106,16 +110,56 @@ func (t *Timeline) Write(part *record.Writer, start record.Time, hosts [][]audit
 	}
 }
 
+// WritePlacements records what each server ran at time 0.
+func WritePlacements(part *record.Writer, plan *scenario.Plan, start record.Time, hosts [][]audit.Tenure) {
+	for server := range uint32(plan.Servers) {
+		name := plan.ServerName(server)
+		part.Write(&record.Placement{Server: name, Subjects: runBy(hosts, []string{name}, start)})
+	}
+}
+
+// WriteHosts is for a cluster on separate machines. It records whose hosts the
+// plan's drains struck, and the faults that someone made on the servers.
+func WriteHosts(part *record.Writer, plan *scenario.Plan, start record.Time, hosts [][]audit.Tenure, made []scenario.Hit) {
+	WritePlacements(part, plan, start, hosts)
+	for i, hit := range slices.Concat(plan.Hits, made) {
+		planned := i < len(plan.Hits)
+		if planned && hit.Fault.Verb != scenario.Drain {
+			continue
+		}
+		at, names := start.Add(hit.At), serverNames(plan, hit.Members.Servers)
+		for _, subject := range hit.Members.Subjects {
+			names = append(names, hostAt(hosts[subject], at))
+		}
+		names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return name == "" })
+		part.Write(&record.Fault{
+			Hit: uint32(i), At: at, Verb: string(hit.Fault.Verb), Targets: names,
+			Subjects: runBy(hosts, names, at), Offline: plan.Offline(hit.Fault, hit.Members),
+		})
+		if !planned {
+			part.Write(&record.Lifted{Hit: uint32(i), At: start.Add(hit.Until)})
+		}
+	}
+}
+
+// hostAt is empty if no one held the subject.
+func hostAt(tenures []audit.Tenure, at record.Time) string {
+	for _, tenure := range slices.Backward(tenures) {
+		if tenure.From <= at {
+			return tenure.Host
+		}
+	}
+	return ""
+}
+
 // runBy lists the subjects that one of some hosts held at a time.
 func runBy(hosts [][]audit.Tenure, names []string, at record.Time) (subjects []uint32) {
+	if len(names) == 0 {
+		return nil
+	}
 	for subject, tenures := range hosts {
-		for _, tenure := range slices.Backward(tenures) {
-			if tenure.From <= at {
-				if slices.Contains(names, tenure.Host) {
-					subjects = append(subjects, uint32(subject))
-				}
-				break
-			}
+		if slices.Contains(names, hostAt(tenures, at)) {
+			subjects = append(subjects, uint32(subject))
 		}
 	}
 	return subjects
@@ -126,7 +170,7 @@ func (t *Timeline) correctClocks(hosts [][]audit.Tenure) {
 	jumps := map[string][]jump{}
 	for i, hit := range t.plan.Hits {
 		if s := t.strikes[i]; hit.Fault.Verb == scenario.Clock {
-			for _, name := range serverNames(t.plan, s.servers) {
+			for _, name := range t.machineNames(s.members) {
 				jumps[name] = append(jumps[name], jump{s.at, s.lifted, hit.Fault.By})
 			}
 		}

@@ -21,10 +21,15 @@ type Machine interface {
 	SetConditions(Conditions) error
 	// KeepDisk saves the disk of a paused machine, for scenario.DiskOld.
 	KeepDisk() error
-	// Usage is what all its lives have used so far.
-	Usage() record.Usage
 	// Failure says why it ended by itself, or is nil.
 	Failure() error
+}
+
+// Server is a Machine that is measured.
+type Server interface {
+	Machine
+	// Usage is what all its lives have used so far.
+	Usage() record.Usage
 }
 
 // Conditions are the faults that a machine runs under.

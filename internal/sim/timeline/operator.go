@@ -66,8 +66,49 @@ func (t *Timeline) insistOnAll(ctx context.Context, what string, subjects []uint
 	}
 }
 
-func (t *Timeline) takeover(hit scenario.Hit) act {
-	subjects := hit.Members.AllSubjects()
+func (t *Timeline) move(ctx context.Context, subject uint32, request *tesselv1.MoveSubjectRequest) error {
+	request.Subject, request.By = t.Cluster.IDs[subject], operatorName
+	_, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.MoveSubject, request)
+	return err
+}
+
+func (t *Timeline) dock(tractors []uint32) act {
+	return act{
+		strike: func(ctx context.Context) error {
+			t.keepAway(tractors, 1)
+			t.insistOnAll(ctx, "the dock", tractors, func(ctx context.Context, tractor uint32) error {
+				return t.move(ctx, tractor, &tesselv1.MoveSubjectRequest{ToAnyServer: true})
+			})
+			return nil
+		},
+		lift: func(ctx context.Context) error {
+			t.giveBack(ctx, tractors)
+			return nil
+		},
+	}
+}
+
+func (t *Timeline) keepAway(tractors []uint32, sign int32) {
+	for _, tractor := range tractors {
+		t.aways[tractor].Add(sign)
+	}
+}
+
+// giveBack moves subjects to their tractors, once the last dock or takeover of each
+// has ended. It outlasts the timeline, since a tractor may be away until then.
+func (t *Timeline) giveBack(ctx context.Context, tractors []uint32) {
+	t.keepAway(tractors, -1)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(t.end-t.Cluster.Now())+undoPatience)
+	defer cancel()
+	t.insistOnAll(ctx, "the move back to the tractor", tractors, func(ctx context.Context, tractor uint32) error {
+		if t.aways[tractor].Load() > 0 {
+			return nil
+		}
+		return t.move(ctx, tractor, &tesselv1.MoveSubjectRequest{To: t.plan.TractorName(tractor)})
+	})
+}
+
+func (t *Timeline) takeover(members scenario.Members) act {
 	var before sync.Map // of subjects' descriptions
 	takeOver := func(ctx context.Context, subject uint32) error {
 		known, described := before.Load(subject)
@@ -86,20 +127,21 @@ func (t *Timeline) takeover(hit scenario.Hit) act {
 		if !described {
 			return nil
 		}
-		_, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.MoveSubject, &tesselv1.MoveSubjectRequest{
-			Subject: t.Cluster.IDs[subject], To: known.(*tesselv1.Description).GetPinnedTo(), By: operatorName,
-		})
-		return err
+		return t.move(ctx, subject, &tesselv1.MoveSubjectRequest{To: known.(*tesselv1.Description).GetPinnedTo()})
 	}
 	return act{
 		strike: func(ctx context.Context) error {
-			t.insistOnAll(ctx, "the takeover", subjects, takeOver)
+			t.keepAway(members.Tractors, 1)
+			t.insistOnAll(ctx, "the takeover", members.AllSubjects(), takeOver)
 			return nil
 		},
 		lift: func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, undoPatience)
+			var returning sync.WaitGroup
+			defer returning.Wait()
+			returning.Go(func() { t.giveBack(ctx, members.Tractors) })
+			undoing, cancel := context.WithTimeout(ctx, undoPatience)
 			defer cancel()
-			t.insistOnAll(ctx, "the move back", subjects, moveBack)
+			t.insistOnAll(undoing, "the move back", members.Subjects, moveBack)
 			return nil
 		},
 	}

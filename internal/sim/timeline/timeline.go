@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -20,8 +22,12 @@ import (
 // Config is what faults are struck with.
 type Config struct {
 	Cluster *reach.Cluster
-	// Servers is by number. All are up.
-	Servers []Machine
+	// Servers and Tractors are by number, and up. With no Servers, the cluster is
+	// someone else's, who makes the faults on its machines.
+	Servers  []Server
+	Tractors map[uint32]Machine
+	// Share is the subjects and tractors that are struck from here. The first share also drains.
+	Share   load.Share
 	Network Network
 	// Say tells the user what happens, and Warn what did not go as the plan says.
 	Say, Warn func(format string, args ...any)
@@ -30,14 +36,19 @@ type Config struct {
 // Timeline is the faults of one run.
 type Timeline struct {
 	Config
-	plan      *scenario.Plan
-	patients  []*patient
+	plan *scenario.Plan
+	// patients is by name.
+	patients map[string]*patient
+	// aways counts, for each tractor, the docks and takeovers that keep its subject from it.
+	aways     []atomic.Int32
 	cutter    *cutter
 	operators []*reach.Operator
 	drains    []drain
 	strikes   []strike
 	// made is before any entry was written.
 	made record.Time
+	// end is that of the timeline, once Run has begun.
+	end record.Time
 
 	mu      sync.Mutex
 	drained []record.Drained
@@ -48,27 +59,28 @@ type Timeline struct {
 // strike is what became of one scenario.Hit.
 type strike struct {
 	at, lifted record.Time
-	servers    []uint32
+	// members is what it struck from here, with the servers that ran its subjects.
+	members scenario.Members
 }
 
 // New returns a timeline that has not begun. The caller closes it.
-func New(cfg Config) (*Timeline, error) {
+func New(cfg Config) *Timeline {
 	plan := cfg.Cluster.Plan
 	t := &Timeline{
 		Config: cfg, plan: plan, made: cfg.Cluster.Now(), cutter: &cutter{network: cfg.Network, cuts: map[Link]int{}},
 		drains: make([]drain, plan.Servers), strikes: make([]strike, len(plan.Hits)), fenced: map[string]*tally{},
+		patients: map[string]*patient{}, aways: make([]atomic.Int32, plan.Tractors),
 	}
-	for _, server := range cfg.Servers {
-		t.patients = append(t.patients, &patient{machine: server})
+	for number, server := range cfg.Servers {
+		t.patients[plan.ServerName(uint32(number))] = &patient{machine: server}
+	}
+	for number, tractor := range cfg.Tractors {
+		t.patients[plan.TractorName(number)] = &patient{machine: tractor}
 	}
 	for _, site := range cfg.Cluster.Sites {
-		operator, err := site.Operator()
-		if err != nil {
-			return nil, errors.Join(err, t.Close())
-		}
-		t.operators = append(t.operators, operator)
+		t.operators = append(t.operators, site.Operator())
 	}
-	return t, nil
+	return t
 }
 
 // Close ends the operators' connections.
@@ -82,27 +94,29 @@ func (t *Timeline) Close() (err error) {
 // KeepDisks saves the disks that a fault may bring back. All servers are
 // frozen meanwhile, so that none takes another's silence for a failure.
 func (t *Timeline) KeepDisks() error {
-	var wanted []uint32
+	var wanted, frozen scenario.Members
 	for _, fault := range t.plan.Faults {
 		if fault.Disk == scenario.DiskOld {
-			if wanted = append(wanted, fault.Target.Servers...); len(fault.Target.Subjects) > 0 {
-				wanted = append(wanted, t.plan.Groups["servers"].Servers...)
+			wanted.Tractors = append(wanted.Tractors, fault.Target.Tractors...)
+			if wanted.Servers = append(wanted.Servers, fault.Target.Servers...); len(fault.Target.Subjects) > 0 {
+				wanted.Servers = append(wanted.Servers, t.plan.Groups["servers"].Servers...)
 			}
 		}
 	}
-	if slices.Sort(wanted); len(wanted) == 0 {
-		return nil
+	if frozen.Tractors = wanted.Tractors; len(wanted.Servers) > 0 {
+		frozen.Servers = t.plan.Groups["servers"].Servers
 	}
-	all, freeze := t.plan.Groups["servers"].Servers, &scenario.Fault{Verb: scenario.Pause}
-	if err := t.afflict(all, freeze, 1); err != nil {
+	freeze := &scenario.Fault{Verb: scenario.Pause}
+	if err := t.afflict(frozen, freeze, 1); err != nil {
 		return err
 	}
-	err := together(slices.Compact(wanted), func(server uint32) error { return t.Servers[server].KeepDisk() })
-	return errors.Join(err, t.afflict(all, freeze, -1))
+	err := together(t.patientsOf(wanted), func(p *patient) error { return p.machine.KeepDisk() })
+	return errors.Join(err, t.afflict(frozen, freeze, -1))
 }
 
 // Run strikes every hit, with time 0 at start, and returns once all are lifted.
 func (t *Timeline) Run(ctx context.Context, start record.Time) error {
+	t.end = start.Add(t.plan.Duration)
 	hits, ctx := errgroup.WithContext(ctx)
 	for i, hit := range t.plan.Hits {
 		if !t.Cluster.SleepUntil(ctx, start.Add(hit.At)) {
@@ -122,13 +136,10 @@ func (t *Timeline) Run(ctx context.Context, start record.Time) error {
 type act struct{ strike, lift func(context.Context) error }
 
 func (t *Timeline) play(ctx context.Context, hit scenario.Hit, until record.Time, s *strike) error {
-	if hit.Fault.Verb != scenario.Takeover {
-		s.servers = t.withHosts(ctx, hit.Members).Servers
-	}
-	a, ok := t.actOf(ctx, hit, s.servers)
-	if !ok {
+	if s.members = t.own(ctx, hit); size(s.members) == 0 && !t.cutsTractors(hit) {
 		return nil
 	}
+	a := t.actOf(ctx, hit, s.members)
 	what := fmt.Sprintf("%s %s", hit.Fault.Verb, strings.Join(t.targets(hit, s), ", "))
 	t.Say("%s", what)
 	s.at = t.Cluster.Now()
@@ -151,30 +162,53 @@ func (t *Timeline) play(ctx context.Context, hit scenario.Hit, until record.Time
 	return a.lift(ctx)
 }
 
-// actOf reports false for a hit on tractors alone, which have no machines yet.
-func (t *Timeline) actOf(ctx context.Context, hit scenario.Hit, servers []uint32) (act, bool) {
+// own is the part of a hit that is struck from here.
+func (t *Timeline) own(ctx context.Context, hit scenario.Hit) scenario.Members {
+	members, verb := hit.Members, hit.Fault.Verb
+	members.Tractors = t.Share.Only(members.Tractors)
+	switch {
+	case verb == scenario.Takeover:
+		members.Subjects = t.Share.Only(members.Subjects)
+	case t.Servers != nil || verb == scenario.Drain && t.Share.Index == 0:
+		members = t.withHosts(ctx, members)
+	default:
+		return scenario.Members{Tractors: members.Tractors}
+	}
+	return members
+}
+
+// cutsTractors reports whether a hit is a cut of links to tractors, whose end alone can make it.
+func (t *Timeline) cutsTractors(hit scenario.Hit) bool {
+	return hit.Fault.From != nil && len(t.Share.Only(hit.Fault.From.Tractors)) > 0
+}
+
+func (t *Timeline) actOf(ctx context.Context, hit scenario.Hit, members scenario.Members) act {
 	signed := func(apply func(sign int) error) act {
 		return act{func(context.Context) error { return apply(1) }, func(context.Context) error { return apply(-1) }}
 	}
 	switch hit.Fault.Verb {
 	case scenario.Dock:
-		return act{}, false
+		return t.dock(members.Tractors)
 	case scenario.Takeover:
-		return t.takeover(hit), true
+		return t.takeover(members)
 	case scenario.Drain:
-		return t.drain(servers), true
+		return t.drain(members.Servers)
 	case scenario.Cut:
-		links := t.sidesOf(ctx, hit, servers).links(t.plan)
-		return signed(func(sign int) error { return t.cutter.apply(links, sign) }), len(servers) > 0 || hit.Members.Outside
+		if t.Servers == nil && t.cutsTractors(hit) {
+			members = t.withHosts(ctx, hit.Members)
+		}
+		links := t.sidesOf(ctx, hit, members).links(t.plan)
+		return signed(func(sign int) error { return t.cutter.apply(links, sign) })
 	}
-	return signed(func(sign int) error { return t.afflict(servers, hit.Fault, sign) }), len(servers) > 0
+	return signed(func(sign int) error { return t.afflict(members, hit.Fault, sign) })
 }
 
-func (t *Timeline) sidesOf(ctx context.Context, hit scenario.Hit, servers []uint32) sides {
-	s := sides{struck: scenario.Members{Servers: servers, Outside: hit.Members.Outside}, sites: hit.Fault.Names}
-	s.whole = size(hit.Members) == size(hit.Fault.Target)
-	if s.target = s.struck; !s.whole {
-		s.target = t.withHosts(ctx, hit.Fault.Target)
+func (t *Timeline) sidesOf(ctx context.Context, hit scenario.Hit, struck scenario.Members) sides {
+	s := sides{struck: struck, target: hit.Fault.Target, sites: hit.Fault.Names}
+	if s.whole = size(hit.Members) == size(hit.Fault.Target); !s.whole {
+		s.target = t.withHosts(ctx, s.target)
+	} else if len(struck.Servers) > 0 {
+		s.target.Servers = struck.Servers
 	}
 	if hit.Fault.From != nil {
 		s.from = new(t.withHosts(ctx, *hit.Fault.From))
@@ -190,23 +224,48 @@ func size(m scenario.Members) int {
 	return n
 }
 
-func (t *Timeline) afflict(servers []uint32, fault *scenario.Fault, sign int) error {
-	return together(servers, func(server uint32) error { return t.patients[server].apply(fault, sign) })
+// machineNames names the servers and the tractors.
+func (t *Timeline) machineNames(members scenario.Members) []string {
+	names := serverNames(t.plan, members.Servers)
+	for _, tractor := range members.Tractors {
+		names = append(names, t.plan.TractorName(tractor))
+	}
+	return names
 }
 
-// together acts on some servers at the same moment.
-func together(servers []uint32, do func(server uint32) error) error {
+// patientsOf lists, once each, the machines that are struck from here.
+func (t *Timeline) patientsOf(members scenario.Members) (patients []*patient) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(t.machineNames(members)))) {
+		if p := t.patients[name]; p != nil {
+			patients = append(patients, p)
+		}
+	}
+	return patients
+}
+
+func (t *Timeline) afflict(members scenario.Members, fault *scenario.Fault, sign int) error {
+	return together(t.patientsOf(members), func(p *patient) error { return p.apply(fault, sign) })
+}
+
+// together acts on some things at the same moment.
+func together[T any](things []T, do func(T) error) error {
 	var group errgroup.Group
-	for _, server := range servers {
-		group.Go(func() error { return do(server) })
+	for _, thing := range things {
+		group.Go(func() error { return do(thing) })
 	}
 	return group.Wait()
 }
 
-// targets names the machines that a hit struck, or else its groups.
+// targets names the machines that a hit struck, or else its groups. Many tractors are only counted.
 func (t *Timeline) targets(hit scenario.Hit, s *strike) []string {
-	if len(s.servers) == 0 {
+	names := endpoints(t.plan, s.members)
+	switch tractors := hit.Members.Tractors; {
+	case len(tractors) == 1 && len(hit.Members.Subjects) == 0:
+		return append(names, t.plan.TractorName(tractors[0]))
+	case len(names) == 0:
 		return hit.Fault.Names
+	case len(tractors) > 0:
+		return append(names, fmt.Sprintf("%d tractors", len(tractors)))
 	}
-	return endpoints(t.plan, scenario.Members{Servers: s.servers, Outside: hit.Members.Outside})
+	return names
 }

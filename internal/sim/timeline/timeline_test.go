@@ -96,7 +96,7 @@ groups: {lone: {servers: 1, in: site2}, pair: {servers: all, in: site1}}, faults
 		plan, err := scenario.Parse(fmt.Appendf(nil, fleet, fault))
 		require.NoError(t, err)
 		hit := plan.Hits[0]
-		require.ElementsMatch(t, want, (&Timeline{plan: plan}).sidesOf(t.Context(), hit, hit.Members.Servers).links(plan), fault)
+		require.ElementsMatch(t, want, (&Timeline{plan: plan}).sidesOf(t.Context(), hit, hit.Members).links(plan), fault)
 	}
 }
 

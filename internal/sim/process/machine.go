@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/local"
@@ -21,47 +21,70 @@ import (
 )
 
 const (
-	// pipePatience is how long a server may leave its pipe full.
+	// pipePatience is how long a process may leave its pipe full.
 	pipePatience = 10 * time.Second
 	// freezeTime lets the system calls of a process that was just paused finish.
 	freezeTime = 50 * time.Millisecond
 )
 
-// server is a timeline.Machine that is a child process.
-type server struct {
+// machine is a child process that faults can strike: a server, or a crew of tractors.
+type machine struct {
 	process *local.Process
 	dir     string
+	// listen, if set, is given the pipe on which each life reports, and closes it.
+	listen func(life int, reports *os.File)
 
 	mu sync.Mutex
-	// pipe is nil while the server is meant to be down.
+	// pipe is nil while the process is meant to be down.
 	pipe     *os.File
 	paused   bool
+	lives    int
 	steering steering
-	// used adds up the lives that have ended.
-	used record.Usage
 }
 
-func (s *server) path(name string) string { return filepath.Join(s.dir, name) }
+func newMachine(name, dir, logs string, fixed setup) (*machine, error) {
+	s := &machine{dir: dir, steering: steering{Conditions: map[string]timeline.Conditions{}}}
+	s.process = &local.Process{Name: name, Args: []string{ChildCommand, dir}, LogPath: filepath.Join(logs, name+".log")}
+	text, err := json.Marshal(fixed)
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	return s, os.WriteFile(s.path(setupFile), text, 0o600)
+}
 
-func (s *server) Start(disk scenario.Disk) error {
+func (s *machine) path(name string) string { return filepath.Join(s.dir, name) }
+
+func (s *machine) Start(disk scenario.Disk) error {
 	if err := s.changeDisk(disk); err != nil {
 		return fmt.Errorf("the %s disk of %s: %w", disk, s.process.Name, err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Opening both ends does not wait for the child.
-	pipe, err := os.OpenFile(s.path(pipeFile), os.O_RDWR, 0)
+	orders, pipe, err := os.Pipe()
 	if err != nil {
 		return err
 	}
+	defer orders.Close()
+	var extra []*os.File
+	if s.steering.Life = s.lives; s.listen != nil {
+		reports, theirs, err := os.Pipe()
+		if err != nil {
+			return errors.Join(err, pipe.Close())
+		}
+		defer theirs.Close()
+		extra = append(extra, theirs)
+		go s.listen(s.lives, reports)
+	}
+	s.process.Prepare = func(cmd *exec.Cmd) { cmd.Stdin, cmd.ExtraFiles = orders, extra }
 	if err := s.process.Start(); err != nil {
 		return errors.Join(err, pipe.Close())
 	}
 	s.pipe = pipe
+	s.lives++
 	return s.steer()
 }
 
-func (s *server) changeDisk(disk scenario.Disk) error {
+func (s *machine) changeDisk(disk scenario.Disk) error {
 	switch disk {
 	case scenario.DiskSynced:
 		if _, err := os.Stat(s.path(undoDir)); errors.Is(err, os.ErrNotExist) {
@@ -77,24 +100,23 @@ func (s *server) changeDisk(disk scenario.Disk) error {
 	return nil
 }
 
-func (s *server) KeepDisk() error {
+func (s *machine) KeepDisk() error {
 	time.Sleep(freezeTime)
 	return os.CopyFS(s.path(oldDir), os.DirFS(s.path(dataDir)))
 }
 
-func (s *server) Kill() {
+func (s *machine) Kill() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pipe == nil {
 		return
 	}
-	s.used = s.usage()
 	s.process.Kill()
 	s.pipe.Close()
 	s.pipe, s.paused = nil, false
 }
 
-func (s *server) SetPaused(paused bool) error {
+func (s *machine) SetPaused(paused bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.paused = paused; paused {
@@ -103,19 +125,19 @@ func (s *server) SetPaused(paused bool) error {
 	return errors.Join(s.process.Thaw(), s.steer())
 }
 
-func (s *server) SetConditions(conditions timeline.Conditions) error {
+// change edits the steering, and passes it on.
+func (s *machine) change(edit func(*steering)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.steering.Conditions = conditions
+	edit(&s.steering)
 	return s.steer()
 }
 
-// setCuts passes on the cuts that have an end at this server.
-func (s *server) setCuts(links []timeline.Link) error {
+// setCuts passes on the cuts, which are sorted, if they have changed.
+func (s *machine) setCuts(links []timeline.Link) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	links = slices.DeleteFunc(slices.Clone(links), func(link timeline.Link) bool { return !slices.Contains(link[:], s.process.Name) })
-	if len(links)+len(s.steering.Cuts) == 0 {
+	if slices.Equal(links, s.steering.Cuts) {
 		return nil
 	}
 	s.steering.Cuts = links
@@ -123,29 +145,14 @@ func (s *server) setCuts(links []timeline.Link) error {
 }
 
 // steer tells the process its faults. One that is down or paused is told when it runs again.
-func (s *server) steer() error {
+func (s *machine) steer() error {
 	if s.pipe == nil || s.paused {
 		return nil
 	}
 	return errors.Join(s.pipe.SetWriteDeadline(time.Now().Add(pipePatience)), json.NewEncoder(s.pipe).Encode(s.steering))
 }
 
-func (s *server) Usage() record.Usage {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.usage()
-}
-
-func (s *server) usage() record.Usage {
-	total := s.used
-	if life, err := s.process.Usage(); err == nil { // Otherwise it is down, and counted already.
-		total.CPU += life.CPU
-		total.PeakBytes = max(total.PeakBytes, uint64(life.PeakMemoryBytes))
-	}
-	return total
-}
-
-func (s *server) Failure() error {
+func (s *machine) Failure() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pipe == nil || s.process.Running() {
@@ -160,14 +167,38 @@ func (s *server) Failure() error {
 	return s.process.Obituary()
 }
 
-// prepare makes the server's folder.
-func (s *server) prepare(fixed setup) error {
-	text, err := json.Marshal(fixed)
-	if err != nil {
-		return err
+// host is a timeline.Machine: one server or tractor of a process.
+type host struct {
+	*machine
+	name string
+}
+
+func (h host) SetConditions(conditions timeline.Conditions) error {
+	return h.change(func(s *steering) { s.Conditions[h.name] = conditions })
+}
+
+// server is a host whose use of the machine is measured.
+type server struct {
+	host
+	// used adds up the lives that have ended.
+	used record.Usage
+}
+
+func (s *server) Kill() {
+	used := s.Usage()
+	s.host.Kill()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used = used
+}
+
+func (s *server) Usage() record.Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	total := s.used
+	if life, err := s.process.Usage(); err == nil { // Otherwise it is down, and counted already.
+		total.CPU += life.CPU
+		total.PeakBytes = max(total.PeakBytes, uint64(life.PeakMemoryBytes))
 	}
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(s.path(setupFile), text, 0o600), syscall.Mkfifo(s.path(pipeFile), 0o600))
+	return total
 }

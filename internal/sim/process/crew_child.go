@@ -1,0 +1,91 @@
+package process
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tessel-freight/tessel/internal/collector"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/crew"
+	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// reportsFD is the first of a command's extra files.
+	reportsFD = 3
+	// A tractor that is alone reports less often, since there may be thousands.
+	reportEvery     = 100 * time.Millisecond
+	loneReportEvery = 500 * time.Millisecond
+)
+
+func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
+	lone := len(c.Tractors) == 1
+	if !lone { // A lone tractor's memory is measured, so it collects as the product's does.
+		go collector.Tune(ctx)
+	}
+	cfg := crew.Config{
+		Plan: c.plan, Record: record.Dir(c.Record), Mortal: c.plan.Strikes(c.Tractors[0], kills),
+		APIs: c.APIs, OutsideAddress: c.OutsideAddress, Log: c.log,
+	}
+	for _, number := range c.Tractors {
+		name := c.plan.TractorName(number)
+		cfg.Seats = append(cfg.Seats, crew.Seat{Number: number, Env: c.addHost(machine, name), DataDir: filepath.Join(c.dir, dataDir, name)})
+	}
+	first, err := c.obey()
+	if err != nil {
+		return err
+	}
+	cfg.Life = first.Life
+	running, err := crew.Start(cfg)
+	if err != nil {
+		return err
+	}
+	go report(ctx, running, lone)
+	return c.keepObeying(ctx, first, running.Failed(), func(told steering) error {
+		if told.Start != 0 {
+			running.Begin(told.Start)
+		}
+		if told.Finish {
+			return running.Finish()
+		}
+		return nil
+	})
+}
+
+// report tells the parent of each change in how the crew stands, and the record of a lone tractor's memory.
+func report(ctx context.Context, running *crew.Crew, lone bool) {
+	reports, every := json.NewEncoder(os.NewFile(reportsFD, "reports")), reportEvery
+	if lone {
+		every = loneReportEvery
+	}
+	var noted uint64
+	for last := down; wait.Sleep(ctx, every); {
+		if lone {
+			if peak := peakMemory(); peak > noted {
+				running.NoteMemory(peak)
+				noted = peak
+			}
+		}
+		if now := running.Standing(); now != last {
+			if last = now; reports.Encode(now) != nil {
+				return
+			}
+		}
+	}
+}
+
+// peakMemory is 0 if it cannot be read, which a report shows as not recorded.
+func peakMemory() uint64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := self.NewStatus()
+	return status.VmHWM
+}
