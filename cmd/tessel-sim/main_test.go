@@ -108,6 +108,8 @@ type jsonReport struct {
 		Steps, Commitments int
 		SavedSteps         int `json:"saved_steps"`
 		PeakBytes          int `json:"server_peak_memory_bytes"`
+		TractorPeakBytes   int `json:"tractor_peak_memory_bytes"`
+		ProvisionalEvents  int `json:"provisional_events"`
 		Waits              spread
 		GeneratorLag       spread `json:"generator_lag"`
 	}

@@ -72,7 +72,12 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 	check.Provisional: {
 		"neither saved nor reported": func(r *run) { r.provisionalOnly() },
 		"nor reported as rejected":   func(r *run) { r.fault("kill", 0, ms, tractor).LosesDisk = true; r.provisionalOnly() },
-		"rejected is in the journal": func(r *run) { q := r.provisionalOnly(); r.write(q); r.tell(q, record.Rejected, "", sec) },
+		"rejected is in the journal": func(r *run) { q := r.provisionalOnly(); r.write(q); r.tell(q, record.Rejected, record.Listed, sec) },
+		"as rejected is in the journal": func(r *run) {
+			q := r.send(tractor, sec)
+			r.receipt(q, r.write(q), record.Rejected, sec).Code = record.Listed
+		},
+		"cannot be listed": func(r *run) { r.tell(r.provisionalOnly(), record.Rejected, "", sec) },
 		"neither kept to nor withdrawn": func(r *run) {
 			q := r.provisionalOnly()
 			r.begin(tractor)
@@ -81,6 +86,11 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 	},
 	check.Commitments: {
 		"vanished":               func(r *run) { r.commit() },
+		"of a rejected step vanished": func(r *run) {
+			q := r.provisionalOnly()
+			q.Commit = true
+			r.tell(q, record.Rejected, record.Listed, sec)
+		},
 		"without its commitment": func(r *run) { q := r.send(box, sec); r.write(q); q.Commit = true },
 		"nobody asked for":       func(r *run) { q := r.send(box, sec); q.Commit = true; r.write(q); r.list(q, open); q.Commit = false },
 		"journal never opened":   func(r *run) { r.list(r.draft(box, sec, 1), cancelled) },

@@ -84,6 +84,7 @@ func TestOfflineStepsAreJudgedBySync(t *testing.T) {
 
 	lost := r.send(tractor, 7*sec)
 	r.receipt(lost, r.unwritten(lost), record.Provisional, ms)
+	r.tell(lost, record.Rejected, record.Listed, time.Minute)
 	r.tell(lost, record.Rejected, "", 5*sec)
 	r.measures("sync: 2s", "2s", true)
 	r.measures("rejected: 24%", "25%", false)

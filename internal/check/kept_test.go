@@ -48,14 +48,22 @@ var goodRecords = map[string]func(r *run){
 	"provisional, then rejected with its commitment": func(r *run) {
 		q := r.provisionalOnly()
 		q.Commit = true
-		r.tell(q, record.Rejected, "", sec)
+		r.tell(q, record.Rejected, record.Listed, sec)
 		r.list(q, cancelled)
 	},
 	"rejected, then repeated and saved": func(r *run) {
 		q := r.provisionalOnly()
-		r.tell(q, record.Rejected, "", sec)
+		r.tell(q, record.Rejected, record.Listed, sec)
 		r.begin(tractor)
 		r.receipt(q, r.write(q), record.Saved, 2*sec)
+	},
+	"rejected before its caller heard, then recorded again and saved": func(r *run) {
+		q := r.send(tractor, sec)
+		r.receipt(q, r.unwritten(q), record.Rejected, sec).Code = record.Listed
+		r.begin(tractor)
+		e := r.write(q)
+		r.receipt(q, e, record.Provisional, 2*sec)
+		r.receipt(q, e, record.Saved, 3*sec)
 	},
 	"provisional on a disk that was lost": func(r *run) { r.provisionalOnly(); r.fault("kill", 2*sec, 3*sec, tractor).LosesDisk = true },
 	"a caller that was killed": func(r *run) {

@@ -128,16 +128,6 @@ func (s *subject) answers(id record.StepID, st *step) iter.Seq[record.Answer] {
 	}
 }
 
-// answer finds a step's first answer with this status.
-func (s *subject) answer(id record.StepID, st *step, status record.Status) (record.Answer, bool) {
-	for a := range s.answers(id, st) {
-		if a.Status == status {
-			return a, true
-		}
-	}
-	return record.Answer{}, false
-}
-
 // lostDisk reports whether the subject's tractor lost its disk after the step was made.
 func (s *subject) lostDisk(st *step) bool {
 	return slices.ContainsFunc(s.faults, func(f *fault) bool { return f.LosesDisk && f.until.Add(s.checker.Skew) >= st.meant })

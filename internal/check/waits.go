@@ -61,8 +61,10 @@ func (s *subject) syncTime(id record.StepID, st *step) (took Span, ok bool) {
 		back = max(back, outage.until)
 	}
 	end := st.acked
-	if rejection, ok := s.answer(id, st, record.Rejected); ok {
-		end = min(end, rejection.At)
+	for a := range s.answers(id, st) {
+		if a.Status == record.Rejected {
+			end = min(end, a.At)
+		}
 	}
 	return between(back, end), st.meant <= back && (end != never || !s.lostDisk(st))
 }
