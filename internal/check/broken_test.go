@@ -85,7 +85,7 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		},
 	},
 	check.Commitments: {
-		"vanished":               func(r *run) { r.commit() },
+		"vanished": func(r *run) { r.commit() },
 		"of a rejected step vanished": func(r *run) {
 			q := r.provisionalOnly()
 			q.Commit = true
