@@ -37,13 +37,13 @@ func TestMain(m *testing.M) {
 // site is a cluster with a crane and a client.
 type site struct {
 	*local.Cluster
-	t      *testing.T
+	t      testing.TB
 	crane  *crane.Crane
 	client *client.Client
 	reader paging.Reader
 }
 
-func startSite(t *testing.T) *site {
+func startSite(t testing.TB) *site {
 	s := &site{t: t}
 	var err error
 	s.crane, err = crane.Start()
@@ -67,7 +67,7 @@ func startSite(t *testing.T) *site {
 }
 
 // showLogOnFailure also fails the test if the race detector spoke in the child.
-func showLogOnFailure(t *testing.T, p *local.Process) {
+func showLogOnFailure(t testing.TB, p *local.Process) {
 	const shown = 6000
 	log := logOf(t, p)
 	if _, race, found := strings.Cut(log, "WARNING: DATA RACE"); found {
@@ -78,13 +78,13 @@ func showLogOnFailure(t *testing.T, p *local.Process) {
 	}
 }
 
-func logOf(t *testing.T, p *local.Process) string {
+func logOf(t testing.TB, p *local.Process) string {
 	log, err := os.ReadFile(p.LogPath)
 	require.NoError(t, err)
 	return string(log)
 }
 
-func await(t *testing.T, what string, happened func() bool) {
+func await(t testing.TB, what string, happened func() bool) {
 	t.Helper()
 	for giveUp := time.Now().Add(patience); !happened(); time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(giveUp), "waited in vain until %s", what)
