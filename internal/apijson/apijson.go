@@ -36,9 +36,9 @@ func Marshal(m proto.Message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := rewriter{data: showData}
+	r := rewriter{out: make([]byte, 0, len(plain)+len(plain)/16), data: showData}
 	err = r.message(m.ProtoReflect().Descriptor(), plain, "")
-	return r.out.Bytes(), err
+	return r.out, err
 }
 
 // Unmarshal decodes one JSON object into m. An unknown field is an error.
@@ -47,11 +47,11 @@ func Unmarshal(document []byte, m proto.Message) error {
 	if err := checkSyntax(document); err != nil {
 		return err
 	}
-	r := rewriter{data: hideData}
+	r := rewriter{out: make([]byte, 0, base64.StdEncoding.EncodedLen(len(document))), data: hideData}
 	if err := r.message(m.ProtoReflect().Descriptor(), bytes.TrimSpace(document), ""); err != nil {
 		return err
 	}
-	if err := protojson.Unmarshal(r.out.Bytes(), m); err != nil {
+	if err := protojson.Unmarshal(r.out, m); err != nil {
 		return errors.New(errorPrefix.ReplaceAllString(err.Error(), ""))
 	}
 	return nil
@@ -86,36 +86,16 @@ func hideData(key string, value []byte) (string, []byte, error) {
 	if key == base64Key {
 		return inlineKey, value, nil
 	}
-	var compact bytes.Buffer
-	err := json.Compact(&compact, value)
-	return inlineKey, append(base64.StdEncoding.AppendEncode([]byte{'"'}, compact.Bytes()), '"'), err
+	compact := appendCompact(make([]byte, 0, len(value)), value)
+	quoted := append(make([]byte, 0, base64.StdEncoding.EncodedLen(len(compact))+2), '"')
+	return inlineKey, append(base64.StdEncoding.AppendEncode(quoted, compact), '"'), nil
 }
 
 func holdsJSON(data []byte) bool {
-	if !json.Valid(data) || !utf8.Valid(data) || depth(data) > maxInlineDepth {
+	if !utf8.Valid(data) || !json.Valid(data) || depth(data) > maxInlineDepth {
 		return false
 	}
 	// A scalar with space around it, such as " 1", is more likely binary, and every byte of that counts.
 	trimmed := bytes.TrimSpace(data)
 	return len(trimmed) == len(data) || trimmed[0] == '{' || trimmed[0] == '['
-}
-
-// depth is the deepest nesting in a JSON text.
-func depth(text []byte) (deepest int) {
-	level, quoted := 0, false
-	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
-		case c == '"':
-			quoted = !quoted
-		case quoted && c == '\\':
-			i++
-		case quoted:
-		case c == '{' || c == '[':
-			level++
-			deepest = max(deepest, level)
-		case c == '}' || c == ']':
-			level--
-		}
-	}
-	return deepest
 }

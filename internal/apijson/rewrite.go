@@ -1,9 +1,7 @@
 package apijson
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -12,73 +10,64 @@ import (
 
 // rewriter copies the well-formed JSON of a message, compacted, and passes each data field through a function.
 type rewriter struct {
-	out  bytes.Buffer
+	out  []byte
 	data func(key string, value []byte) (string, []byte, error)
 }
 
 // message copies one object. path names it in errors.
 func (r *rewriter) message(message protoreflect.MessageDescriptor, text []byte, path string) error {
 	if message.ParentFile().Package() == "google.protobuf" || (path != "" && string(text) == "null") {
-		return json.Compact(&r.out, text)
+		r.out = appendCompact(r.out, text)
+		return nil
 	}
 	if text[0] != '{' {
 		return fmt.Errorf("%s must be a JSON object", cmp.Or(path, "the document"))
 	}
-	return r.members(text, '}', func(key string, value []byte) error {
-		return r.field(message, key, value, strings.TrimPrefix(path+"."+key, "."))
-	})
+	return r.members(text, func(key string, value []byte) error { return r.field(message, key, value, path) })
 }
+
+func join(path, key string) string { return strings.TrimPrefix(path+"."+key, ".") }
 
 func (r *rewriter) field(message protoreflect.MessageDescriptor, key string, value []byte, path string) (err error) {
 	fields := message.Fields()
-	field := cmp.Or(fields.ByTextName(key), fields.ByJSONName(key))
-	if data := fields.ByName(inlineKey); isData(data) && (key == inlineKey || key == base64Key) {
-		field = data
+	field := fields.ByTextName(key)
+	if field == nil {
+		field = fields.ByJSONName(key)
+	}
+	if (key == inlineKey || key == base64Key) && isData(fields.ByName(inlineKey)) {
+		field = fields.ByName(inlineKey)
 		if key, value, err = r.data(key, value); err != nil {
 			return err
 		}
 	}
 	if field == nil {
-		return fmt.Errorf("unknown field %.100q; the fields there are %s", path, fieldNames(fields))
+		return fmt.Errorf("unknown field %.100q; the fields there are %s", join(path, key), fieldNames(fields))
 	}
-	r.out.WriteString(`"` + key + `":`)
+	r.out = append(append(append(r.out, '"'), key...), `":`...)
 	switch {
 	case field.Message() == nil || field.IsMap() || (field.IsList() && value[0] != '['):
-		return json.Compact(&r.out, value)
+		r.out = appendCompact(r.out, value)
+		return nil
 	case field.IsList():
-		return r.members(value, ']', func(_ string, item []byte) error { return r.message(field.Message(), item, path) })
+		return r.members(value, func(_ string, item []byte) error { return r.message(field.Message(), item, join(path, key)) })
 	}
-	return r.message(field.Message(), value, path)
+	return r.message(field.Message(), value, join(path, key))
 }
 
 // members writes the brackets and commas of an object or array, and leaves each member to each.
-func (r *rewriter) members(text []byte, closer byte, each func(key string, value []byte) error) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	if _, err := decoder.Token(); err != nil {
-		return err
-	}
-	r.out.WriteByte(text[0])
-	for first := true; decoder.More(); first = false {
-		if !first {
-			r.out.WriteByte(',')
-		}
-		var key string
-		if closer == '}' {
-			token, err := decoder.Token()
-			if err != nil {
-				return err
-			}
-			key, _ = token.(string)
-		}
-		var value json.RawMessage
-		if err := decoder.Decode(&value); err != nil {
-			return err
+func (r *rewriter) members(text []byte, each func(key string, value []byte) error) error {
+	r.out = append(r.out, text[0])
+	start := len(r.out)
+	for key, value := range membersOf(text) {
+		if len(r.out) > start {
+			r.out = append(r.out, ',')
 		}
 		if err := each(key, value); err != nil {
 			return err
 		}
 	}
-	return r.out.WriteByte(closer)
+	r.out = append(r.out, text[len(text)-1])
+	return nil
 }
 
 func isData(field protoreflect.FieldDescriptor) bool {

@@ -1,0 +1,60 @@
+package apijson
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func anyJSON(levels int) *rapid.Generator[string] {
+	return rapid.Custom(func(t *rapid.T) string {
+		space := rapid.SampledFrom([]string{"", " ", "\n\t\r"})
+		quoted := func() string {
+			parts := rapid.SliceOfN(rapid.SampledFrom([]string{`\\`, `\"`, `\u0041`, " ", ",", ":", "{", "]", "é"}), 0, 4)
+			return `"` + strings.Join(parts.Draw(t, "text"), "") + `"`
+		}
+		form := rapid.IntRange(0, min(3, 1+2*levels)).Draw(t, "form")
+		switch form {
+		case 0:
+			return rapid.SampledFrom([]string{"null", "true", "-1.5e3", "0"}).Draw(t, "scalar")
+		case 1:
+			return quoted()
+		}
+		members := rapid.SliceOfN(anyJSON(levels-1), 0, 3).Draw(t, "members")
+		for i, member := range members {
+			if member = space.Draw(t, "before") + member + space.Draw(t, "after"); form == 3 {
+				member = quoted() + space.Draw(t, "colon") + ":" + member
+			}
+			members[i] = member
+		}
+		inside := space.Draw(t, "open") + strings.Join(members, ",")
+		return map[int]string{2: "[" + inside + "]", 3: "{" + inside + "}"}[form]
+	})
+}
+
+func TestScanningAgreesWithEncodingJSON(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := []byte(`{"a" : ` + anyJSON(3).Draw(t, "a") + ` ,"\u0062":[` + anyJSON(3).Draw(t, "b") + "\n]}")
+		var compact bytes.Buffer
+		require.NoError(t, json.Compact(&compact, text))
+		require.Equal(t, compact.String(), string(appendCompact(nil, text)))
+
+		want, got := map[string]json.RawMessage{}, map[string]json.RawMessage{}
+		require.NoError(t, json.Unmarshal(text, &want))
+		for key, value := range membersOf(text) {
+			got[key] = value
+		}
+		require.Equal(t, want, got)
+
+		var items, found []json.RawMessage
+		require.NoError(t, json.Unmarshal(want["b"], &items))
+		for _, item := range membersOf(want["b"]) {
+			found = append(found, item)
+		}
+		require.Equal(t, items, found)
+	})
+}
