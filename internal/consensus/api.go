@@ -3,7 +3,8 @@
 //
 // Unlike plain Raft it does not trust a disk to remember: on every start a
 // replica first asks the others how far the log went (see restart.go), so a
-// server may return with an old, empty or damaged log.
+// server may return with an old, empty or damaged log. A group with witnesses
+// can do that with one replica away (see seal.go).
 package consensus
 
 import (
@@ -128,13 +129,14 @@ type Status struct {
 	Leader           NodeID
 	Term             uint64
 	Voters, Learners []NodeID
+	Witnesses        []NodeID
 	Commit, Applied  uint64
 	// Followers is set only on the leader, in order of ID.
 	Followers []Follower
 	// Recovering is true from a start until this replica provably holds
 	// everything that it may have acknowledged before.
 	Recovering bool
-	// WaitingFor lists the servers whose answer this replica needs before it takes part.
+	// WaitingFor lists the servers whose answer or entries this replica needs before it takes part.
 	WaitingFor []NodeID
 }
 

@@ -156,3 +156,18 @@ func (a *applier) install(mark Mark, state io.Reader) error {
 		return nil
 	})
 }
+
+// leap applies entries whether or not they are committed, and makes a far later mark durable with them.
+func (a *applier) leap(entries []*pb.Entry, to Mark) error {
+	g := a.group
+	return a.turn.with(g.ctx, func() error {
+		batch := applyBatch{through: a.mark}
+		batch.add(applyJob{request: &pb.Message{Entries: entries}})
+		if err := g.machine.Apply(batch.entries, to); err != nil {
+			return err
+		}
+		a.mark = to
+		g.published.applied.Store(to.Index)
+		return g.machine.Flush()
+	})
+}

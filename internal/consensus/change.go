@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -13,6 +14,8 @@ const (
 	// minVoters is the fewest that Remove leaves. With fewer, one forgetful
 	// disk and the removed replica would together have been a quorum.
 	minVoters = 3
+	// MaxWitnesses is the most that a group may have.
+	MaxWitnesses = 2
 	// maxChanges bounds the membership calls that wait on one group.
 	maxChanges = 64
 )
@@ -50,7 +53,7 @@ func (g *Group) AddLearner(ctx context.Context, id NodeID) error {
 	})
 }
 
-// Promote waits until a learner has caught up, and makes it a voter.
+// Promote waits until a learner has caught up, and makes it a voter. It stops being a witness.
 func (g *Group) Promote(ctx context.Context, id NodeID) error {
 	return g.change(ctx, func() (members, error) {
 		switch {
@@ -62,7 +65,7 @@ func (g *Group) Promote(ctx context.Context, id NodeID) error {
 			return members{}, errNotYet
 		}
 		next := g.members.without(id)
-		next.voters = append(next.voters, id)
+		next.voters, next.witnesses = append(next.voters, id), except(next.witnesses, id)
 		return next, nil
 	})
 }
@@ -88,6 +91,37 @@ func (g *Group) Remove(ctx context.Context, id NodeID) error {
 			return next, errNotYet
 		}
 		return next, nil
+	})
+}
+
+// SetWitnesses replaces the group's witnesses, once each new one has answered.
+// Any server whose engine is open can be one, unless it is a voter. With
+// witnesses, a restart can do without one voter, and saving needs three live
+// servers among the voters and witnesses.
+func (g *Group) SetWitnesses(ctx context.Context, ids []NodeID) error {
+	ids = union(ids)
+	var askAt time.Duration
+	return g.change(ctx, func() (members, error) {
+		next := g.members
+		switch {
+		case len(ids) > MaxWitnesses || slices.Contains(ids, 0) || slices.ContainsFunc(ids, next.isVoter):
+			return next, fmt.Errorf("%w: witnesses %v must be at most %d nodes that do not vote", ErrBadChange, ids, MaxWitnesses)
+		case len(ids) > 0 && len(next.voters) < minVoters:
+			return next, fmt.Errorf("%w: witnesses need %d voters", ErrBadChange, minVoters)
+		}
+		unheard := slices.DeleteFunc(except(ids, next.witnesses...), func(id NodeID) bool {
+			w, known := g.leading.witnesses[id]
+			return known && g.engine.now-w.heardAt < tickInterval
+		})
+		if len(unheard) == 0 {
+			next.witnesses = ids
+			return next, nil
+		}
+		if g.engine.now >= askAt {
+			askAt = g.engine.now + askInterval
+			g.sendNote(unheard...)
+		}
+		return next, errNotYet
 	})
 }
 

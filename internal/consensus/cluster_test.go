@@ -26,10 +26,11 @@ const (
 type link struct{ from, to NodeID }
 
 type options struct {
-	groups   int
-	budget   int64
-	founders []NodeID
-	seed     uint64
+	groups    int
+	budget    int64
+	founders  []NodeID
+	witnesses []NodeID
+	seed      uint64
 }
 
 // cluster is several engines on fake time, in-memory links and crashable disks.
@@ -72,7 +73,12 @@ func simulate(t *testing.T, o options, test func(*cluster)) {
 			}
 			time.Sleep(patience) // lets frames land and slow hooks end
 		}()
-		cl.start(o.founders...)
+		cl.start(slices.Concat(o.founders, o.witnesses)...)
+		for id := range GroupID(o.groups) {
+			if o.witnesses != nil {
+				cl.setWitnesses(id, o.witnesses...)
+			}
+		}
 		cl.converge()
 		test(cl)
 	})

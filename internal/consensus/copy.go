@@ -117,7 +117,7 @@ func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
 	}
 	var g *Group
 	err = e.call(func() error {
-		if g = e.running(id); g == nil || g.node == nil || g.importing || term < g.log.term {
+		if g = e.running(id); g == nil || g.node == nil || g.importing || g.survey != nil && g.survey.applying || term < g.log.term {
 			return fmt.Errorf("group %d is not ready for a copy from term %d", id, term)
 		}
 		g.importing = true

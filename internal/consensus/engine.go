@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,12 @@ type Engine struct {
 	flushWaiters []flushWaiter
 	// logStart is the position of the oldest record that is still needed.
 	logStart wal.Position
+	// boot tells this run of a witness from the last.
+	boot           uint64
+	witnessReplies []witnessReply
+	// hedgeTimer is running if hedging is set.
+	hedgeTimer *time.Timer
+	hedging    bool
 }
 
 // inbox is the work that other goroutines have left for the loop.
@@ -78,6 +85,7 @@ func Open(config Config) (*Engine, error) {
 		importTurns: make(semaphore, maxImports),
 		outbox:      outbox{config.Transport, map[NodeID]*outFrame{}},
 		groups:      map[GroupID]*Group{},
+		boot:        rand.Uint64(),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	var err error

@@ -67,6 +67,7 @@ type Group struct {
 	election election
 	leading  leading
 	changes  []*change
+	survey   *survey
 	// flushing and importing say that the machine is busy with those calls, or about to be.
 	flushing, importing bool
 }
@@ -211,6 +212,16 @@ func (g *Group) post(f func()) {
 	})
 }
 
+// call runs f on the loop and waits for it, unless the replica has stopped.
+func (g *Group) call(f func() error) error {
+	return g.engine.call(func() error {
+		if g.stopped {
+			return ErrClosed
+		}
+		return f()
+	})
+}
+
 func (g *Group) poll(tick bool) {
 	g.applier.announce()
 	g.sendNotices()
@@ -218,6 +229,12 @@ func (g *Group) poll(tick bool) {
 	if g.node != nil {
 		g.pollElection(tick)
 		g.pollHandover(tick)
+	}
+	if tick && g.leads() {
+		g.sendNotes()
+	}
+	if tick && g.survey != nil {
+		g.pollSurvey()
 	}
 	if tick {
 		// A follower that is more than a tick behind is served from the disk.

@@ -17,6 +17,13 @@ func (p point) before(q point) bool {
 	return p.term < q.term || p.term == q.term && p.index < q.index
 }
 
+func later(p, q point) point {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
 // slot is what stays in memory of every entry in the log.
 type slot struct {
 	ref  wal.Ref

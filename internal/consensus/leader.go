@@ -22,6 +22,7 @@ type leading struct {
 	// waiters is in order of index.
 	waiters  []proposal
 	heldAcks []*pb.Message
+	copies
 	// changeIndex is the last membership entry proposed.
 	changeIndex uint64
 
@@ -168,7 +169,7 @@ func (g *Group) escapeStall() {
 	var best *pb.Message
 	for _, ack := range g.leading.heldAcks {
 		from := NodeID(ack.GetFrom())
-		if ack.GetIndex() > best.GetIndex() && g.members.isVoter(from) && !g.peer(from).recovering && !g.engine.silent(from) {
+		if ack.GetIndex() > max(best.GetIndex(), g.flushed.index) && g.members.isVoter(from) && !g.peer(from).recovering && !g.engine.silent(from) {
 			best = ack
 		}
 	}

@@ -55,14 +55,18 @@ func (e *Engine) run() {
 	defer ticker.Stop()
 	e.pacer.timer = time.NewTimer(0)
 	defer e.pacer.timer.Stop()
+	e.hedgeTimer, e.hedging = time.NewTimer(hedgeDelay), true
+	defer e.hedgeTimer.Stop()
 	var spare inbox
 	for {
-		polled := false
+		polled, hedged := false, false
 		select {
 		case <-e.ctx.Done():
 			return
 		case <-ticker.C:
 			polled = true
+		case <-e.hedgeTimer.C:
+			hedged = true
 		case <-e.wakeup:
 		case <-e.pacer.timer.C:
 		}
@@ -71,6 +75,10 @@ func (e *Engine) run() {
 			e.poll()
 		}
 		e.advance()
+		if hedged {
+			e.hedge()
+		}
+		e.sendWitnessReplies()
 		e.store.wal.Flush()
 		e.outbox.send(polled)
 	}
@@ -92,7 +100,9 @@ func (e *Engine) drainInbox(empty inbox) inbox {
 		f()
 	}
 	for _, m := range work.messages {
-		if g := e.running(m.group); g != nil {
+		if m.kind == kindNote || m.kind == kindSeal {
+			e.witness(m)
+		} else if g := e.running(m.group); g != nil {
 			g.receive(m)
 		}
 	}
@@ -149,6 +159,21 @@ func (e *Engine) advance() {
 // notified reports whether a group that this server leads has something to propose.
 func (e *Engine) notified() bool {
 	return slices.ContainsFunc(e.ordered, func(g *Group) bool { return g.notified.Load() && g.leads() })
+}
+
+// startHedge makes sure that the timer which all groups share fires within hedgeDelay.
+func (e *Engine) startHedge() {
+	if !e.hedging {
+		e.hedging = true
+		e.hedgeTimer.Reset(hedgeDelay)
+	}
+}
+
+func (e *Engine) hedge() {
+	e.hedging = false
+	for _, g := range e.ordered {
+		g.hedge()
+	}
 }
 
 func (e *Engine) silent(id NodeID) bool { return id != e.config.ID && e.config.Transport.Silent(id) }

@@ -120,7 +120,7 @@ func (m *listMachine) Apply(entries []Entry, through Mark) error {
 			close(r.done)
 		}
 	}
-	for index := m.current.Mark.Index + 1; index <= through.Index; index++ {
+	for index := m.current.Mark.Index + 1; index <= through.Index && through.Index-index < indexLeap/2; index++ {
 		m.history.applied(m.node.id, index, byIndex[index])
 	}
 	m.current.Mark = through

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const membersVersion = 1
+const membersVersion = 2
 
 // members is a group's membership. Its lists are never modified in place.
 type members struct {
@@ -16,6 +16,8 @@ type members struct {
 	index uint64
 	// voters starts with the preferred leader.
 	voters, learners []NodeID
+	// witnesses are never voters, but may be learners.
+	witnesses []NodeID
 }
 
 func (m members) isVoter(id NodeID) bool { return slices.Contains(m.voters, id) }
@@ -27,12 +29,12 @@ func (m members) quorum() int { return len(m.voters)/2 + 1 }
 func (m members) all() []NodeID { return slices.Concat(m.voters, m.learners) }
 
 func (m members) without(id NodeID) members {
-	return members{m.index, except(m.voters, id), except(m.learners, id)}
+	return members{m.index, except(m.voters, id), except(m.learners, id), m.witnesses}
 }
 
-// except returns a new list without one node.
-func except(nodes []NodeID, id NodeID) []NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n NodeID) bool { return n == id })
+// except returns a new list without some nodes.
+func except(nodes []NodeID, unwanted ...NodeID) []NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n NodeID) bool { return slices.Contains(unwanted, n) })
 }
 
 // union returns a new, sorted list without repeats.
@@ -42,15 +44,48 @@ func union(lists ...[]NodeID) []NodeID {
 	return slices.Compact(all)
 }
 
+// proposed lists the memberships in the log that are not known to be committed.
+func (g *Group) proposed() []members {
+	return slices.DeleteFunc(slices.Clone(g.log.changes), func(m members) bool { return m.index <= g.view.index })
+}
+
+// membersKnownTo lists the view, and the later memberships that answers tell
+// of. Any of those may be committed without anyone here knowing.
+func (g *Group) membersKnownTo(answers ...map[NodeID]*report) []members {
+	all := []members{g.view}
+	for _, some := range answers {
+		for _, answer := range some {
+			for _, m := range append([]members{answer.view}, answer.proposed...) {
+				if m.index > g.view.index {
+					all = append(all, m)
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (g *Group) possibleMembers() []members {
+	return g.membersKnownTo(g.restart.answers, g.restart.attested)
+}
+
+func (g *Group) possibleVoters() (voters []NodeID) {
+	for _, m := range g.possibleMembers() {
+		voters = union(voters, m.voters)
+	}
+	return voters
+}
+
 func (m members) appendTo(to []byte) []byte {
-	return appendNodes(appendNodes(appendNumbers(to, membersVersion, m.index), m.voters), m.learners)
+	to = appendNumbers(to, membersVersion, m.index)
+	return appendNodes(appendNodes(appendNodes(to, m.voters), m.learners), m.witnesses)
 }
 
 func (d *decoder) members() members {
 	if found := d.number(); found != membersVersion {
 		d.fail(fmt.Errorf("consensus: unknown membership version %d", found))
 	}
-	return members{d.number(), d.nodes(), d.nodes()}
+	return members{d.number(), d.nodes(), d.nodes(), d.nodes()}
 }
 
 func parseMembers(data []byte) (members, error) {
@@ -94,5 +129,9 @@ func (m members) stepsTo(next members) []*pb.ConfChangeSingle {
 	add(pb.ConfChangeAddNode, next.voters, m.isVoter)
 	add(pb.ConfChangeAddLearnerNode, next.learners, func(id NodeID) bool { return slices.Contains(m.learners, id) })
 	add(pb.ConfChangeRemoveNode, m.all(), next.has)
+	if len(steps) == 0 && !slices.Equal(m.witnesses, next.witnesses) {
+		// Raft knows nothing of witnesses, but needs a step. One with no node does nothing.
+		steps = append(steps, &pb.ConfChangeSingle{Type: pb.ConfChangeUpdateNode.Enum()})
+	}
 	return steps
 }

@@ -5,3 +5,5 @@ package consensus
 import "testing"
 
 func TestManyRandomFaults(t *testing.T) { randomFaults(t, 100, 5100) }
+
+func TestManyRandomFaultsWithWitnesses(t *testing.T) { randomFaultsWithWitnesses(t, 12, 2000) }

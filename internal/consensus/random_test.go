@@ -41,6 +41,7 @@ type storm struct {
 	random    *rand.Rand
 	backups   map[NodeID][]image
 	forgetful NodeID
+	lost      map[GroupID]duties
 	resumes   []func()
 	readers   sync.WaitGroup
 }
@@ -49,22 +50,33 @@ func (s *storm) any() NodeID { return s.servers[s.random.IntN(len(s.servers))] }
 
 func (s *storm) run() {
 	for range 60 {
-		s.fault(s.any())
-		for range s.random.IntN(12) {
-			s.use(GroupID(s.random.IntN(s.groups)))
-			time.Sleep(time.Duration(s.random.Int64N(int64(time.Millisecond) << s.random.IntN(9))))
+		if s.witnesses != nil && s.random.IntN(6) == 0 {
+			s.outage(s.any())
 		}
+		s.fault(s.any())
+		s.load(12)
 	}
 	s.calm()
+}
+
+func (s *storm) load(most int) {
+	for range s.random.IntN(most) {
+		s.use(GroupID(s.random.IntN(s.groups)))
+		time.Sleep(time.Duration(s.random.Int64N(int64(time.Millisecond) << s.random.IntN(9))))
+	}
 }
 
 func (s *storm) runWhileMoving() {
 	s.servers = []NodeID{a, b, c, d}
 	s.start(d)
+	s.runWhile(s.rotate)
+}
+
+func (s *storm) runWhile(change func(context.Context) int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	changes := make(chan int, 1)
-	go func() { changes <- s.rotate(ctx) }()
+	go func() { changes <- change(ctx) }()
 	s.run()
 	s.converge()
 	time.Sleep(5 * time.Second)
@@ -133,14 +145,10 @@ func (s *storm) fault(id NodeID) {
 }
 
 func (s *storm) rollBack(id NodeID) {
-	if s.forgetful != 0 && s.forgetful != id {
-		for group := range GroupID(s.groups) {
-			if n := s.node(s.forgetful); n == nil || n.group(group).Status().Recovering {
-				return
-			}
-		}
+	if s.forgetful != 0 && s.forgetful != id && s.stillForgetful() {
+		return
 	}
-	s.forgetful = id
+	s.noteDuties(id)
 	choices := append([]image{emptyImage()}, s.backups[id]...)
 	s.restartFrom(id, choices[s.random.IntN(len(choices))])
 }

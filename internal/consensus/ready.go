@@ -169,6 +169,7 @@ func (g *Group) noteLeadership() {
 	}
 	if g.leads() {
 		g.logger.Debug("leading", "term", g.leadership.Term)
+		g.leading.copies = copies{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
 		g.notified.Store(true)
 	}
 	g.planElection(previous)
@@ -206,6 +207,7 @@ func (g *Group) switchMembers(next members) {
 		g.raft().ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{step}})
 	}
 	g.setMembers(next)
+	g.releaseAcks()
 }
 
 func (g *Group) setMembers(m members) {
@@ -214,7 +216,7 @@ func (g *Group) setMembers(m members) {
 	g.publish()
 }
 
-// raiseTerm moves to the next term without voting or campaigning in it.
-func (g *Group) raiseTerm() {
-	g.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(g.log.term + 1)})
+// raiseTerm moves to a later term without voting or campaigning in it.
+func (g *Group) raiseTerm(term uint64) {
+	g.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
 }

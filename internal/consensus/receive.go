@@ -15,12 +15,26 @@ const (
 )
 
 func (g *Group) receive(m message) {
+	switch {
+	case g.survey != nil && g.survey.applying, g.survey.take(m):
+	case m.kind == kindNoted:
+		g.onNoted(m.from, m.report)
+	case m.kind == kindSealed:
+		g.onSealed(m.from, m.report)
+	default:
+		g.receiveFromReplica(m)
+	}
+}
+
+func (g *Group) receiveFromReplica(m message) {
 	p := g.peer(m.from)
 	p.heardAt = g.engine.now
 	switch m.kind {
 	case kindAsk:
 		p.recovering = true
 		g.onAsk(m.from, m.report)
+	case kindSurvey:
+		g.sendReport(m.from, kindAnswer, m.report.nonce, 0)
 	case kindAnswer:
 		g.onAnswer(m.from, m.report)
 	default:

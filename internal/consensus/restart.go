@@ -21,7 +21,8 @@ import (
 //
 // At all times a candidate flushes before it asks for votes (dispatch), and a
 // leader counts an acknowledgement only after its own flush (holdAck).
-// journal/forgetful-disks.md has the reason for each clause.
+// journal/forgetful-disks.md has the reason for each clause, and seal.go the
+// way to do without one answer.
 
 const askInterval = 50 * time.Millisecond
 
@@ -33,8 +34,9 @@ type restart struct {
 	// contacts have sent Raft messages. They may know a newer membership.
 	contacts []NodeID
 	// vouchers are the peers whose answers set the floor.
-	vouchers []NodeID
-	askAt    time.Duration
+	vouchers     []NodeID
+	began, askAt time.Duration
+	sealing
 
 	// gainedAt is when the log last grew, to gained, or had a reason not to.
 	gained   point
@@ -47,20 +49,19 @@ func (r *restart) addContact(id NodeID) {
 	}
 }
 
-func (r *restart) floor() point {
-	var floor point
+func (r *restart) floor() point { return later(r.vouched(), r.witnessed) }
+
+func (r *restart) vouched() (end point) {
 	for _, id := range r.vouchers {
-		if end := r.answers[id].end; floor.before(end) {
-			floor = end
-		}
+		end = later(end, r.answers[id].end)
 	}
-	return floor
+	return end
 }
 
 func (g *Group) beginRestart() {
-	g.restart = restart{recovering: true, nonce: rand.Uint64(), answers: map[NodeID]*report{}}
+	g.restart = restart{recovering: true, nonce: rand.Uint64(), answers: map[NodeID]*report{}, began: g.engine.now}
+	g.restart.attested = map[NodeID]*report{}
 	g.pollRestart()
-	g.joinIfAnswered()
 }
 
 func (g *Group) pollRestart() {
@@ -68,30 +69,33 @@ func (g *Group) pollRestart() {
 	if !r.recovering || g.engine.now < r.askAt {
 		return
 	}
+	g.joinIfAnswered() // the time for a seal may have come
 	r.askAt = g.engine.now + askInterval
-	peers := r.vouchers
+	peers, seal := r.vouchers, uint64(0)
 	if g.node == nil {
-		peers = except(union(g.possibleVoters(), r.contacts), g.self)
+		peers, seal = except(union(g.possibleVoters(), r.contacts), g.self), g.askWitnesses()
 	}
 	for _, id := range peers {
-		g.sendReport(id, kindAsk, r.nonce)
+		g.sendReport(id, kindAsk, r.nonce, seal)
 	}
 }
 
-func (g *Group) sendReport(to NodeID, kind, nonce uint64) {
-	r := &report{nonce: nonce, term: g.log.term, end: g.log.end(), recovering: g.restart.recovering, view: g.view}
-	for _, m := range g.log.changes {
-		if m.index > g.view.index {
-			r.proposed = union(r.proposed, m.voters)
-		}
+func (g *Group) sendReport(to NodeID, kind, nonce, seal uint64) {
+	r := &report{
+		nonce: nonce, term: g.log.term, end: g.log.end(), seal: seal,
+		recovering: g.restart.recovering, view: g.view, proposed: g.proposed(),
+	}
+	if g.engine.store.flushed(g.log.stateAt) {
+		r.flushedTerm = g.log.term
 	}
 	g.engine.outbox.addReport(to, g.log.id, kind, r)
 }
 
 func (g *Group) onAsk(from NodeID, ask *report) {
 	g.learnView(ask.view)
+	g.takeSeal(ask.seal)
 	g.handleReady() // so that the answer covers everything that Raft has accepted
-	g.sendReport(from, kindAnswer, ask.nonce)
+	g.sendReport(from, kindAnswer, ask.nonce, 0)
 	if from == g.leadership.Leader {
 		g.forgetLeader() // it has restarted
 	}
@@ -100,7 +104,7 @@ func (g *Group) onAsk(from NodeID, ask *report) {
 	if p := g.peer(from); p.nonce != ask.nonce {
 		p.nonce = ask.nonce
 		if g.node == nil {
-			g.sendReport(from, kindAsk, g.restart.nonce)
+			g.sendReport(from, kindAsk, g.restart.nonce, 0)
 		}
 	}
 }
@@ -111,7 +115,13 @@ func (g *Group) onAnswer(from NodeID, answer *report) {
 	if !r.recovering || answer.nonce != r.nonce {
 		return
 	}
-	if earlier := r.answers[from]; earlier != nil {
+	switch earlier := r.answers[from]; {
+	case earlier == nil && g.node == nil:
+		r.sealTerm = 0
+	case earlier == nil, r.afterSeal(answer) && !r.afterSeal(earlier):
+	case r.afterSeal(earlier) && !r.afterSeal(answer):
+		return
+	default:
 		answer.term = max(answer.term, earlier.term)
 		if earlier.end.before(answer.end) {
 			answer.end = earlier.end
@@ -135,19 +145,10 @@ func (g *Group) learnView(m members) {
 	}
 }
 
-// possibleVoters includes those whose promotion may be committed without anyone here knowing.
-func (g *Group) possibleVoters() []NodeID {
-	voters := g.view.voters
-	for _, answer := range g.restart.answers {
-		voters = union(voters, answer.proposed)
-	}
-	return voters
-}
-
-// waitingFor lists the peers whose answers are missing. A replica that cannot
+// missingVoters lists the peers whose answers are missing. A replica that cannot
 // be a voter has promised nothing, and it may be there to replace a dead one.
 // So for it a healthy quorum is enough.
-func (g *Group) waitingFor() []NodeID {
+func (g *Group) missingVoters() []NodeID {
 	voters := g.possibleVoters()
 	var missing []NodeID
 	healthy := 0
@@ -164,12 +165,25 @@ func (g *Group) waitingFor() []NodeID {
 	return missing
 }
 
+// waitingFor lists the servers that keep this replica from taking part.
+func (g *Group) waitingFor() []NodeID {
+	r := &g.restart
+	if g.node == nil {
+		_, witnesses := g.sealable()
+		return append(g.missingVoters(), r.unattested(witnesses, 0)...)
+	}
+	if g.leadership.Leader == 0 && later(g.log.end(), r.vouched()).before(r.witnessed) {
+		return []NodeID{r.absent}
+	}
+	return nil
+}
+
 func (g *Group) joinIfAnswered() {
-	if g.node != nil || g.view.index == 0 || len(g.waitingFor()) > 0 {
+	if g.node != nil || g.view.index == 0 || len(g.missingVoters()) > 0 && !g.sealedOut() {
 		return
 	}
 	r := &g.restart
-	term := max(g.log.term, g.log.end().term)
+	term := highestTerm(g.log, r.attested)
 	for _, id := range except(g.possibleVoters(), g.self) {
 		if answer := r.answers[id]; answer != nil {
 			term = max(term, answer.term)
@@ -231,32 +245,6 @@ func (g *Group) watchGain(lacking bool) {
 	} else if now-r.gainedAt >= electionTimeout {
 		g.logger.Info("the leader counts on entries that this replica lost; forcing a new term")
 		r.gainedAt = now
-		g.raiseTerm()
+		g.raiseTerm(g.log.term + 1)
 	}
-}
-
-// holdAck keeps back an acknowledgement of what the leader has not flushed
-// itself. Otherwise it could commit an entry, restart without it, and vouch
-// for a follower that has lost it too.
-func (g *Group) holdAck(m *pb.Message) bool {
-	// Raft may have become leader since the last Ready, but then nobody has its entries yet.
-	if !g.leads() || m.GetReject() || m.GetTerm() != g.leadership.Term || m.GetIndex() <= g.flushed.index {
-		return false
-	}
-	held := &g.leading.heldAcks
-	repeat := slices.ContainsFunc(*held, func(h *pb.Message) bool { return h.GetFrom() == m.GetFrom() && h.GetIndex() == m.GetIndex() })
-	if !repeat && m.GetIndex() <= g.log.lastIndex() {
-		*held = append(*held, m)
-	}
-	return true
-}
-
-func (g *Group) releaseAcks() {
-	g.leading.heldAcks = slices.DeleteFunc(g.leading.heldAcks, func(m *pb.Message) bool {
-		flushed := m.GetIndex() <= g.flushed.index
-		if flushed {
-			g.step(m)
-		}
-		return flushed
-	})
 }

@@ -20,7 +20,7 @@ type publishedStatus struct {
 // WaitingFor may be one poll (10 ms) old.
 func (g *Group) Status() Status {
 	s := *g.published.status.Load()
-	s.Voters, s.Learners = slices.Clone(s.Voters), slices.Clone(s.Learners)
+	s.Voters, s.Learners, s.Witnesses = slices.Clone(s.Voters), slices.Clone(s.Learners), slices.Clone(s.Witnesses)
 	s.Followers, s.WaitingFor = slices.Clone(s.Followers), slices.Clone(s.WaitingFor)
 	s.Applied = max(s.Applied, g.published.applied.Load())
 	s.Commit = max(s.Commit, g.published.commit.Load(), s.Applied)
@@ -30,12 +30,9 @@ func (g *Group) Status() Status {
 func (g *Group) publish() {
 	s := &Status{
 		Leader: g.leadership.Leader, Term: max(g.leadership.Term, g.log.term),
-		Voters: g.members.voters, Learners: g.members.learners,
+		Voters: g.members.voters, Learners: g.members.learners, Witnesses: g.members.witnesses,
 		Commit: g.log.commit, Applied: g.applied.index,
-		Followers: g.followers(), Recovering: g.restart.recovering,
-	}
-	if g.node == nil {
-		s.WaitingFor = g.waitingFor()
+		Followers: g.followers(), Recovering: g.restart.recovering, WaitingFor: g.waitingFor(),
 	}
 	g.published.status.Store(s)
 	g.published.stale = false

@@ -20,6 +20,8 @@ const (
 	recordDrop  = 4
 	recordLoss  = 16 // term, index: where the log ended when its machine was lost
 	recordEnd   = 17 // term, index: where the log ends, in case all its entries get trimmed
+	// recordTestimony belongs to the witness, so a replica's recordDrop leaves it.
+	recordTestimony = 5 // term, end's term, end's index, members
 )
 
 const (
@@ -32,8 +34,9 @@ const (
 
 // store keeps every group's log in the shared write-ahead log.
 type store struct {
-	wal  *wal.Log
-	logs map[GroupID]*groupLog
+	wal         *wal.Log
+	logs        map[GroupID]*groupLog
+	testimonies map[GroupID]testimony
 	// damaged is a log that was set aside, in this run or an earlier one.
 	damaged string
 	scratch []byte
@@ -42,7 +45,7 @@ type store struct {
 // openStore recovers the log. It sets a damaged one aside and starts afresh,
 // which the restart rule makes safe.
 func openStore(config Config, onFlush func(), fatal func(error)) (*store, error) {
-	s := &store{logs: map[GroupID]*groupLog{}}
+	s := &store{logs: map[GroupID]*groupLog{}, testimonies: map[GroupID]testimony{}}
 	walConfig := wal.Config{
 		FS: config.FS, Dir: config.FS.PathJoin(config.Dir, logFolder), OnFlush: onFlush, Fatal: fatal,
 		SegmentSize: min(config.LogBudget/segmentsPerBudget, maxSegmentSize),
@@ -51,6 +54,7 @@ func openStore(config Config, onFlush func(), fatal func(error)) (*store, error)
 	if s.wal, err = wal.Open(walConfig, s.replay); errors.Is(err, wal.ErrDamaged) {
 		if err = setAside(config, walConfig.Dir, err); err == nil {
 			clear(s.logs)
+			clear(s.testimonies)
 			s.wal, err = wal.Open(walConfig, s.replay)
 		}
 	}
@@ -92,7 +96,12 @@ func (s *store) log(id GroupID) *groupLog {
 
 func (s *store) replay(ref wal.Ref, record []byte) error {
 	d := decoder{rest: record}
-	kind, l := d.number(), s.log(GroupID(d.number()))
+	kind, id := d.number(), GroupID(d.number())
+	if kind == recordTestimony {
+		s.testimonies[id] = testimony{d.number(), point{d.number(), d.number()}, d.members(), ref.At}
+		return d.err
+	}
+	l := s.log(id)
 	switch kind {
 	case recordState:
 		l.term, l.vote, l.founders, l.stateAt = d.number(), d.number(), d.nodes(), ref.At
@@ -143,6 +152,16 @@ func (s *store) writeState(l *groupLog, term, vote uint64) {
 	l.stateAt = s.write(l, recordState, appendNodes(nil, l.founders), term, vote).At
 	s.writeReach(l)
 }
+
+func (s *store) writeTestimony(id GroupID, t testimony) testimony {
+	s.scratch = t.members.appendTo(appendNumbers(s.scratch[:0], recordTestimony, uint64(id), t.term, t.end.term, t.end.index))
+	t.at = s.wal.Append(s.scratch).At
+	s.testimonies[id] = t
+	return t
+}
+
+// flushed reports whether the record at a position is flushed. Zero is no record.
+func (s *store) flushed(at wal.Position) bool { return at == 0 || at < s.wal.Flushed() }
 
 // writeEntry also saves the commit index, which never needs a flush of its
 // own. Raft relies on it to be at most one membership change behind.

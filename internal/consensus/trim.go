@@ -30,9 +30,16 @@ func (e *Engine) trim() {
 	}
 	e.moveStuckEntries()
 	start := e.store.wal.End()
+	stale := e.back(e.config.LogBudget/4*3 + stateRecordSlack*int64(len(e.store.logs)+len(e.store.testimonies)))
+	for id, t := range e.store.testimonies {
+		if t.at < stale {
+			t = e.store.writeTestimony(id, t)
+		}
+		start = min(start, t.at)
+	}
 	for _, l := range e.store.logs {
 		if l.stateAt != 0 {
-			if l.stateAt < e.back(e.config.LogBudget/4*3+stateRecordSlack*int64(len(e.store.logs))) {
+			if l.stateAt < stale {
 				e.store.writeState(l, l.term, l.vote)
 			}
 			start = min(start, l.stateAt)

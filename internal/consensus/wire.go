@@ -16,12 +16,19 @@ const (
 	kindRaftRecovering = 2
 	kindAsk            = 3
 	kindAnswer         = 4
+	// kindSurvey is an ask from a replica that has not restarted.
+	kindSurvey = 5
+	// A witness answers a leader's note with kindNoted, and a replica's seal with kindSealed.
+	kindNote   = 6
+	kindNoted  = 7
+	kindSeal   = 8
+	kindSealed = 9
 
 	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
 	fullFrame = 1 << 20
 )
 
-// message is a Raft message, or else a report: an ask or an answer of the restart rule.
+// message is a Raft message, or else a report.
 type message struct {
 	from   NodeID
 	group  GroupID
@@ -30,15 +37,20 @@ type message struct {
 	report *report
 }
 
-// report is what a replica says of itself under the restart rule.
+// report is what a replica says of itself under the restart rule. What goes to
+// and from a witness uses some of the same fields.
 type report struct {
 	nonce, term uint64
 	end         point
-	recovering  bool
+	// flushedTerm is term, or zero if that is not flushed yet.
+	flushedTerm uint64
+	// seal, in an ask, is a term that the other replica must move up to.
+	seal       uint64
+	recovering bool
 	// view is the newest committed membership that it knows of.
 	view members
-	// proposed lists the voters of later memberships in its log.
-	proposed []NodeID
+	// proposed lists the later memberships in its log.
+	proposed []members
 }
 
 func (r *report) encode() []byte {
@@ -46,13 +58,20 @@ func (r *report) encode() []byte {
 	if r.recovering {
 		recovering = 1
 	}
-	body := appendNumbers(nil, r.nonce, r.term, r.end.term, r.end.index, recovering)
-	return appendNodes(r.view.appendTo(body), r.proposed)
+	body := appendNumbers(make([]byte, 0, 64), r.nonce, r.term, r.end.term, r.end.index, r.flushedTerm, r.seal, recovering)
+	body = appendNumbers(r.view.appendTo(body), uint64(len(r.proposed)))
+	for _, m := range r.proposed {
+		body = m.appendTo(body)
+	}
+	return body
 }
 
 func parseReport(body []byte) (*report, error) {
 	d := decoder{rest: body}
-	r := &report{d.number(), d.number(), point{d.number(), d.number()}, d.number() != 0, d.members(), d.nodes()}
+	r := &report{d.number(), d.number(), point{d.number(), d.number()}, d.number(), d.number(), d.number() != 0, d.members(), nil}
+	for n := d.count(); n > 0 && d.err == nil; n-- {
+		r.proposed = append(r.proposed, d.members())
+	}
 	return r, d.err
 }
 
@@ -68,7 +87,7 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 		switch body := d.bytes(); m.kind {
 		case kindRaft, kindRaftRecovering:
 			m.raft, err = parseRaft(from, to, body)
-		case kindAsk, kindAnswer:
+		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed:
 			m.report, err = parseReport(body)
 		default:
 			err = errMalformed

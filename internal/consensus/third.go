@@ -1,0 +1,207 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// In a group with witnesses, an entry is committed only once three servers have
+// flushed its position. The third is normally the last replica, and a witness
+// when that one is slow or away. The leader enforces this by keeping
+// acknowledgements from Raft. journal/witnesses.md has the reasons.
+
+const (
+	// positionCopies is enough that one is left if a server is away and another forgets.
+	positionCopies = 3
+	// hedgeDelay is the longest that the last replica is waited for before the witnesses are asked.
+	hedgeDelay = time.Millisecond
+)
+
+// copies is a leader's record of who has flushed how much, ahead of Raft's own.
+type copies struct {
+	acked     map[NodeID]uint64
+	witnesses map[NodeID]witnessRecord
+	// noted is the last index sent to the witnesses, and outrun the last that one flushed before the last replica.
+	noted, outrun uint64
+	// hedging says that the witnesses are to be asked when the engine's timer fires.
+	hedging bool
+}
+
+// witnessRecord is what a leader knows of one run of a witness.
+type witnessRecord struct {
+	boot, index uint64
+	// firstHeard is where the log ended at the run's first reply. The run may have
+	// forgotten a seal, so it counts only once a quorum has acknowledged a later
+	// entry, which a sealed replica would not.
+	firstHeard uint64
+	heardAt    time.Duration
+}
+
+// holdAck keeps back an acknowledgement of what may not be committed yet. That
+// includes what the leader has not flushed itself. Otherwise it could commit an
+// entry, restart without it, and vouch for a follower that has lost it too.
+func (g *Group) holdAck(m *pb.Message) bool {
+	// Raft may have become leader since the last Ready, but then nobody has its entries yet.
+	if !g.leads() || m.GetReject() || m.GetTerm() != g.leadership.Term {
+		return false
+	}
+	l, from := &g.leading, NodeID(m.GetFrom())
+	repeat := slices.ContainsFunc(l.heldAcks, func(h *pb.Message) bool { return h.GetFrom() == m.GetFrom() && h.GetIndex() == m.GetIndex() })
+	if !repeat && m.GetIndex() <= g.log.lastIndex() {
+		l.heldAcks, l.acked[from] = append(l.heldAcks, m), max(l.acked[from], m.GetIndex())
+		g.releaseAcks()
+	}
+	return true
+}
+
+func (g *Group) releaseAcks() {
+	l := &g.leading
+	if len(l.heldAcks) == 0 {
+		return
+	}
+	secured := g.secured(true)
+	l.heldAcks = slices.DeleteFunc(l.heldAcks, func(m *pb.Message) bool {
+		// Raft commits no entry of an earlier term by counting its copies.
+		index := m.GetIndex()
+		release := index <= secured || index <= g.flushed.index && g.log.termAt(index) != g.leadership.Term
+		if release {
+			g.step(m)
+		}
+		return release
+	})
+	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.noted) {
+		return
+	}
+	if g.secured(false) < l.outrun {
+		g.sendNotes()
+	} else {
+		l.hedging = true
+		g.engine.startHedge()
+	}
+}
+
+// inForce lists the memberships whose rules an entry must meet. A change must
+// meet the new one too, since whoever learns of it asks only the new servers.
+func (g *Group) inForce(yield func(members) bool) {
+	if !yield(g.members) {
+		return
+	}
+	for _, m := range g.log.changes {
+		if m.index > g.members.index && !yield(m) {
+			return
+		}
+	}
+}
+
+// secured returns the last index that has all the copies that it needs, apart from Raft's quorum.
+func (g *Group) secured(countWitnesses bool) uint64 {
+	secured := g.flushed.index
+	for m := range g.inForce {
+		if len(m.witnesses) == 0 {
+			continue
+		}
+		indexes := g.flushedOn(m.voters, make([]uint64, 0, 8))
+		for _, id := range m.witnesses {
+			if w := g.leading.witnesses[id]; countWitnesses && w.firstHeard < g.onQuorum() {
+				indexes = append(indexes, w.index)
+			}
+		}
+		secured = min(secured, reachedBy(positionCopies, indexes))
+	}
+	return max(secured, min(g.log.commit, g.flushed.index))
+}
+
+// onQuorum returns the last index that plain Raft would commit, or zero. Only
+// such a position is noted: survivors that lack it would wait for it.
+func (g *Group) onQuorum() uint64 {
+	index := min(g.flushed.index, reachedBy(g.members.quorum(), g.flushedOn(g.members.voters, make([]uint64, 0, 8))))
+	if index < g.log.base.index || g.log.termAt(index) != g.leadership.Term {
+		return 0
+	}
+	return index
+}
+
+func (g *Group) flushedOn(replicas []NodeID, indexes []uint64) []uint64 {
+	for _, id := range replicas {
+		if id == g.self {
+			indexes = append(indexes, g.flushed.index)
+		} else {
+			indexes = append(indexes, g.leading.acked[id])
+		}
+	}
+	return indexes
+}
+
+// reachedBy returns the highest index that count of them have reached.
+func reachedBy(count int, indexes []uint64) uint64 {
+	if len(indexes) < count {
+		return 0
+	}
+	slices.Sort(indexes)
+	return indexes[len(indexes)-count]
+}
+
+// hedge runs when the engine's timer fires.
+func (g *Group) hedge() {
+	if g.leading.hedging && g.onQuorum() > max(g.secured(true), g.leading.noted) {
+		g.sendNotes()
+	}
+	g.leading.hedging = false
+}
+
+// sendNotes also runs at every tick. That repeats a lost note, refreshes a witness
+// that forgot, and catches most cases of two replicas that were both rolled back.
+func (g *Group) sendNotes() {
+	var witnesses []NodeID
+	for m := range g.inForce {
+		witnesses = union(witnesses, m.witnesses)
+	}
+	g.leading.noted = g.onQuorum()
+	g.sendNote(witnesses...)
+}
+
+func (g *Group) sendNote(witnesses ...NodeID) {
+	note := report{term: g.leadership.Term}
+	if index := g.onQuorum(); index > 0 {
+		note.end = point{g.leadership.Term, index}
+		for m := range g.inForce {
+			if m.index <= index {
+				note.view = m
+			}
+		}
+	}
+	for _, id := range witnesses {
+		if id != g.self {
+			g.engine.outbox.addReport(id, g.log.id, kindNote, &note)
+		}
+	}
+}
+
+func (g *Group) onNoted(from NodeID, reply *report) {
+	if !g.leads() || reply.term < g.leadership.Term {
+		return
+	}
+	if reply.term > g.leadership.Term {
+		g.raiseTerm(reply.term)
+		return
+	}
+	l := &g.leading
+	w, known := l.witnesses[from]
+	if !known || w.boot != reply.nonce {
+		w = witnessRecord{boot: reply.nonce, firstHeard: g.log.lastIndex()}
+	}
+	if w.heardAt = g.engine.now; reply.end.term == reply.term {
+		w.index = max(w.index, reply.end.index)
+	}
+	l.witnesses[from] = w
+	if w.index > g.secured(false) {
+		l.outrun = max(l.outrun, w.index)
+	}
+	if w.firstHeard == g.log.lastIndex() && w.index > g.secured(true) {
+		_ = g.raft().Propose(nil) // the later entry that the witness needs; dropped only during a transfer
+		g.handleReady()
+	}
+	g.releaseAcks()
+}

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/wal"
+)
+
+// A witness holds no entries. It stores how far a group's log had gone, so that
+// a restart can do without one replica (seal.go). Every engine is a witness for
+// whichever groups ask it: the group's own log says who counts.
+
+// maxTestimonies bounds the groups that a server has ever witnessed for.
+const maxTestimonies = 1 << 16
+
+// testimony is what a witness stores for one group. It is kept for good, since
+// a replica with an old disk may ask a former witness.
+type testimony struct {
+	// Notes from terms below term are refused.
+	term uint64
+	// end has been flushed by a quorum of replicas, and members is the membership there.
+	end     point
+	members members
+	// at is where it was last written.
+	at wal.Position
+}
+
+// witnessReply waits for the record at a position to be flushed.
+type witnessReply struct {
+	after  wal.Position
+	to     NodeID
+	group  GroupID
+	kind   uint64
+	report *report
+}
+
+// witness takes a leader's note or a restarted replica's seal.
+func (e *Engine) witness(m message) {
+	t, known := e.store.testimonies[m.group]
+	if len(e.witnessReplies) >= maxUnflushedWrites || !known && len(e.store.testimonies) >= maxTestimonies {
+		return
+	}
+	asked := m.report
+	advances := m.kind == kindNote && asked.term >= t.term && t.end.before(asked.end)
+	if advances {
+		t.end, t.members = asked.end, asked.view
+	}
+	if advances || asked.term > t.term {
+		t.term = max(t.term, asked.term)
+		t = e.store.writeTestimony(m.group, t)
+	}
+	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.end}}
+	if m.kind == kindSeal {
+		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
+	}
+	e.witnessReplies = append(e.witnessReplies, reply)
+}
+
+func (e *Engine) sendWitnessReplies() {
+	e.witnessReplies = slices.DeleteFunc(e.witnessReplies, func(r witnessReply) bool {
+		flushed := e.store.flushed(r.after)
+		if flushed {
+			e.outbox.addReport(r.to, r.group, r.kind, r.report)
+		}
+		return flushed
+	})
+}
