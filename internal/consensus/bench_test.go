@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -20,11 +21,12 @@ const (
 	benchStepSize = 300
 )
 
-// bench is three engines in one process, on real time and the real disk.
+// bench is several engines in one process, on real time and the real disk.
 type bench struct {
-	engines         [4]atomic.Pointer[Engine]
+	engines         [6]atomic.Pointer[Engine]
 	frames, entries atomic.Int64
 	pending         sync.WaitGroup
+	slow            NodeID
 }
 
 type benchLink struct {
@@ -97,15 +99,17 @@ func (m *timingMachine) Apply(entries []Entry, _ Mark) error {
 }
 
 // start returns the leaders' machines.
-func (s *bench) start(tb *testing.B) (leaders []*timingMachine) {
-	nodes := []NodeID{a, b, c}
+func (s *bench) start(tb *testing.B, nodes []NodeID, witnesses bool) (leaders []*timingMachine) {
 	for _, id := range nodes {
-		e, err := Open(Config{ID: id, FS: vfs.Default, Dir: tb.TempDir(), Transport: benchLink{s, id}, Fatal: func(err error) { panic(err) }})
+		e, err := Open(Config{ID: id, FS: s.disk(id), Dir: tb.TempDir(), Transport: benchLink{s, id}, Fatal: func(err error) { panic(err) }})
 		require.NoError(tb, err)
 		tb.Cleanup(func() { require.NoError(tb, e.Close()) })
 		s.engines[id].Store(e)
 		for group := range benchGroups {
-			m, founders := &timingMachine{bench: s}, slices.Concat(nodes[group%3:], nodes[:group%3])
+			m, founders := &timingMachine{bench: s}, slices.Concat(nodes[group%len(nodes):], nodes[:group%len(nodes)])[:3]
+			if !slices.Contains(founders, id) {
+				continue
+			}
 			m.group, err = e.Add(GroupID(group), founders, m)
 			require.NoError(tb, err)
 			if founders[0] == id {
@@ -115,6 +119,9 @@ func (s *bench) start(tb *testing.B) (leaders []*timingMachine) {
 	}
 	for _, m := range leaders {
 		require.Eventually(tb, func() bool { return m.group.Barrier(context.Background()) == nil }, patience, pollInterval)
+		if witnesses {
+			require.NoError(tb, m.group.SetWitnesses(context.Background(), except(nodes, m.group.Status().Voters...)))
+		}
 	}
 	return leaders
 }
@@ -124,24 +131,53 @@ func BenchmarkSteadyLoad(tb *testing.B) {
 	for _, rate := range []int{1000, 50_000, 400_000, 1_000_000} {
 		tb.Run(fmt.Sprint(rate, "_a_second"), func(tb *testing.B) {
 			var s bench
-			leaders := s.start(tb)
-			start, frames := time.Now(), s.frames.Load()
-			for i := 0; tb.Loop(); i++ {
-				for due := time.Duration(i) * time.Second / time.Duration(rate); time.Since(start) < due; {
-					continue // a sleep would be too coarse, and bunch the steps
-				}
-				leaders[i%benchGroups].submit()
-			}
-			s.pending.Wait()
-			var all []time.Duration
-			for _, m := range leaders {
-				all = append(all, m.latencies...)
-			}
-			slices.Sort(all)
-			tb.ReportMetric(float64(all[len(all)/2].Microseconds()), "p50-µs")
-			tb.ReportMetric(float64(all[len(all)*99/100].Microseconds()), "p99-µs")
-			tb.ReportMetric(float64(len(all))/float64(s.entries.Load()), "steps/entry")
-			tb.ReportMetric(float64(s.frames.Load()-frames)/tb.Elapsed().Seconds(), "frames/s")
+			s.offer(tb, s.start(tb, []NodeID{a, b, c}, false), rate)
 		})
 	}
+}
+
+// BenchmarkWitnesses compares five servers with and without witnesses, at 50,000
+// steps a second. A slow server takes 20 ms over each flush, and leads nothing.
+func BenchmarkWitnesses(tb *testing.B) {
+	for _, slow := range []NodeID{0, c} {
+		for _, witnesses := range []bool{false, true} {
+			tb.Run(fmt.Sprintf("slow=%t/witnesses=%t", slow != 0, witnesses), func(tb *testing.B) {
+				s := bench{slow: slow}
+				leaders := s.start(tb, []NodeID{a, b, c, d, v}, witnesses)
+				s.offer(tb, slices.DeleteFunc(leaders, func(m *timingMachine) bool { return m.group.self == slow }), 50_000)
+			})
+		}
+	}
+}
+
+func (s *bench) disk(id NodeID) vfs.FS {
+	if id != s.slow {
+		return vfs.Default
+	}
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	}))
+}
+
+func (s *bench) offer(tb *testing.B, leaders []*timingMachine, rate int) {
+	start, frames := time.Now(), s.frames.Load()
+	for i := 0; tb.Loop(); i++ {
+		for due := time.Duration(i) * time.Second / time.Duration(rate); time.Since(start) < due; {
+			continue // a sleep would be too coarse, and bunch the steps
+		}
+		leaders[i%len(leaders)].submit()
+	}
+	s.pending.Wait()
+	var all []time.Duration
+	for _, m := range leaders {
+		all = append(all, m.latencies...)
+	}
+	slices.Sort(all)
+	tb.ReportMetric(float64(all[len(all)/2].Microseconds()), "p50-µs")
+	tb.ReportMetric(float64(all[len(all)*99/100].Microseconds()), "p99-µs")
+	tb.ReportMetric(float64(len(all))/float64(s.entries.Load()), "steps/entry")
+	tb.ReportMetric(float64(s.frames.Load()-frames)/tb.Elapsed().Seconds(), "frames/s")
 }

@@ -75,6 +75,18 @@ func TestPowerCutUnderLoadWithAnyOneServerMissing(t *testing.T) {
 	}
 }
 
+func TestSurvivorsDoNotWaitForWhatOnlyTheLeaderHad(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.only(func(_ NodeID, m message) bool { return len(m.raft.GetEntries()) == 0 })
+		cl.node(a).propose(0, "uncommitted")
+		time.Sleep(3 * tickInterval)
+		cl.crash(a, b, c)
+		cl.heal()
+		cl.start(b, c)
+		cl.converge()
+	})
+}
+
 func TestForgetfulSurvivorRecoversFromTheOther(t *testing.T) {
 	for _, forgetful := range []NodeID{b, v} {
 		simulate(t, witnessed, func(cl *cluster) {
@@ -165,7 +177,13 @@ func TestLeaderThatWasShutOutSavesNothing(t *testing.T) {
 // freeze stops a server's loop, and with it its clock.
 func (cl *cluster) freeze(id NodeID) (thaw func()) {
 	thawed := make(chan struct{})
-	cl.node(id).engine.post(func() { <-thawed })
+	n := cl.node(id)
+	n.engine.post(func() {
+		select {
+		case <-thawed:
+		case <-n.dead:
+		}
+	})
 	return func() { close(thawed) }
 }
 
@@ -242,11 +260,11 @@ func TestNewLeaderBringsUpALaggardWithOnlyAWitnessBesides(t *testing.T) {
 	simulate(t, witnessed, func(cl *cluster) {
 		cl.isolate(c)
 		cl.write(0, 3, 0)
-		cl.only(func(to NodeID, _ message) bool { return to != a })
+		cl.only(func(to NodeID, m message) bool { return to != a || m.raft != nil })
 		for range 4 {
 			cl.node(a).propose(0, cl.nextValue(maxMessageBytes*3/4))
 		}
-		time.Sleep(pollInterval)
+		time.Sleep(tickInterval)
 		cl.crash(a)
 		cl.heal()
 		cl.converge()

@@ -93,14 +93,20 @@ func setOf(ids []uint64, from, to uint64) [Copies]uint64 {
 	return set
 }
 
-// rackClashes counts the pairs of servers that share a rack. An unlabelled server shares with none.
+// rackClashes counts the pairs of servers that share a rack.
 func (p planner) rackClashes(set [Copies]uint64) (pairs int) {
 	for i, id := range set {
 		for _, other := range set[:i] {
-			if rack := p.Server(id).Rack; rack != "" && rack == p.Server(other).Rack {
+			if sameRack(p.SiteMap, id, other) {
 				pairs++
 			}
 		}
 	}
 	return pairs
+}
+
+// sameRack is false for an unlabelled server.
+func sameRack(m *pb.SiteMap, id, other uint64) bool {
+	rack := m.Server(id).GetRack()
+	return rack != "" && rack == m.Server(other).GetRack()
 }

@@ -98,10 +98,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 }
 
 func (s steering) report(self consensus.NodeID, load uint32) *pb.GroupReport {
-	report := new(pb.GroupReport)
-	for _, id := range s.status.WaitingFor {
-		report.WaitingFor = append(report.WaitingFor, uint64(id))
-	}
+	report := &pb.GroupReport{WaitingFor: convert[uint64](s.status.WaitingFor)}
 	if s.status.Leader != self {
 		if report.WaitingFor == nil {
 			return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
@@ -125,6 +126,9 @@ func (s steering) nextChange(group *consensus.Group) func(context.Context) error
 			return nil
 		}
 	}
+	if witnesses := s.witnesses(); !slices.Equal(witnesses, s.status.Witnesses) {
+		return func(ctx context.Context) error { return group.SetWitnesses(ctx, witnesses) }
+	}
 	if len(s.status.Voters) > len(s.place.Want) {
 		if id := s.spareVoter(); id != 0 {
 			return change(group.Remove, id)
@@ -147,6 +151,21 @@ func (s steering) nextChange(group *consensus.Group) func(context.Context) error
 		}
 	}
 	return nil
+}
+
+func (s steering) witnesses() []consensus.NodeID {
+	well := func(id uint64) bool {
+		member, heard := s.member(consensus.NodeID(id))
+		return heard && !member.Draining && member.MapVersion > 0
+	}
+	return convert[consensus.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses), well))
+}
+
+func convert[To, From ~uint64](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
 }
 
 // spareVoter returns a follower that is not wanted, for choice one that is behind.

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func TestWitnesses(t *testing.T) {
+	type ids = []uint64
+	for name, c := range map[string]struct {
+		servers                      int
+		voters, current, sick, going ids
+		racks                        string
+		want                         ids
+	}{
+		"none among four":                {servers: 4, voters: ids{1, 2, 3}, current: ids{4}},
+		"none once the fifth is going":   {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{5}},
+		"none for two voters":            {servers: 5, voters: ids{1, 2}},
+		"the next two after the voters":  {servers: 7, voters: ids{6, 4, 5}, want: ids{1, 7}},
+		"other racks come first":         {servers: 7, voters: ids{1, 2, 3}, racks: "abcadde", want: ids{5, 7}},
+		"those that serve stay":          {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, want: ids{6, 7}},
+		"a sick one is replaced":         {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, sick: ids{4, 6}, want: ids{5, 7}},
+		"sick ones stay if no other can": {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{4, 5}, want: ids{4, 5}},
+		"a sick one is never taken on":   {servers: 5, voters: ids{1, 2, 4}, current: ids{5}, sick: ids{3}, want: ids{5}},
+		"one that is going is replaced":  {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{4}, want: ids{5, 6}},
+		"a fourth voter leaves just one": {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{5}, want: ids{5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := found(c.servers, 1).m
+			for i, rack := range c.racks {
+				m.Servers[i].Rack = string(rack)
+			}
+			for _, id := range c.going {
+				m.Server(id).State = tesselv1.ServerState_LEAVING
+			}
+			well := func(id uint64) bool { return !slices.Contains(c.sick, id) }
+			require.Equal(t, c.want, Witnesses(m, c.voters, c.current, well))
+			require.Equal(t, c.want, Witnesses(m, c.voters, c.want, well), "the choice must come to rest")
+		})
+	}
+}
