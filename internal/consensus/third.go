@@ -61,7 +61,7 @@ func (g *Group) releaseAcks() {
 	if len(l.heldAcks) == 0 {
 		return
 	}
-	secured := g.secured(true)
+	secured := g.secured()
 	l.heldAcks = slices.DeleteFunc(l.heldAcks, func(m *pb.Message) bool {
 		// Raft commits no entry of an earlier term by counting its copies.
 		index := m.GetIndex()
@@ -74,7 +74,7 @@ func (g *Group) releaseAcks() {
 	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.noted) {
 		return
 	}
-	if g.secured(false) < l.outrun {
+	if g.onThree(false) < l.outrun {
 		g.sendNotes()
 	} else {
 		l.hedging = true
@@ -95,9 +95,14 @@ func (g *Group) inForce(yield func(members) bool) {
 	}
 }
 
-// secured returns the last index that has all the copies that it needs, apart from Raft's quorum.
-func (g *Group) secured(countWitnesses bool) uint64 {
-	secured := g.flushed.index
+// secured returns the last index that Raft may commit.
+func (g *Group) secured() uint64 {
+	return max(g.onThree(true), min(g.log.commit, g.flushed.index))
+}
+
+// onThree returns the last index that this server has flushed and, under each membership with witnesses, three in all.
+func (g *Group) onThree(countWitnesses bool) uint64 {
+	last := g.flushed.index
 	for m := range g.inForce {
 		if len(m.witnesses) == 0 {
 			continue
@@ -108,9 +113,9 @@ func (g *Group) secured(countWitnesses bool) uint64 {
 				indexes = append(indexes, w.index)
 			}
 		}
-		secured = min(secured, reachedBy(positionCopies, indexes))
+		last = min(last, reachedBy(positionCopies, indexes))
 	}
-	return max(secured, min(g.log.commit, g.flushed.index))
+	return last
 }
 
 // onQuorum returns the last index that plain Raft would commit, or zero. Only
@@ -145,7 +150,7 @@ func reachedBy(count int, indexes []uint64) uint64 {
 
 // hedge runs when the engine's timer fires.
 func (g *Group) hedge() {
-	if g.leading.hedging && g.onQuorum() > max(g.secured(true), g.leading.noted) {
+	if g.leading.hedging && g.onQuorum() > max(g.secured(), g.leading.noted) {
 		g.sendNotes()
 	}
 	g.leading.hedging = false
@@ -196,10 +201,10 @@ func (g *Group) onNoted(from NodeID, reply *report) {
 		w.index = max(w.index, reply.end.index)
 	}
 	l.witnesses[from] = w
-	if w.index > g.secured(false) {
+	if w.index > g.onThree(false) {
 		l.outrun = max(l.outrun, w.index)
 	}
-	if w.firstHeard == g.log.lastIndex() && w.index > g.secured(true) {
+	if w.firstHeard == g.log.lastIndex() && w.index > g.secured() {
 		_ = g.raft().Propose(nil) // the later entry that the witness needs; dropped only during a transfer
 		g.handleReady()
 	}

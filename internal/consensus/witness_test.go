@@ -248,8 +248,14 @@ func TestWitnessesAreAskedAtOnceOnlyWhileAReplicaLags(t *testing.T) {
 		require.LessOrEqual(t, notesFor(50), 1, "only a tick may send one")
 		resume := cl.node(c).stall("sync")
 		cl.write(0, 1, 0)
-		cl.node(a).engine.post(func() { cl.node(a).engine.hedging = true }) // the timer never fires again
+		e := cl.node(a).engine
+		e.post(func() { // the timer never fires again
+			e.hedging = true
+			e.hedgeTimer.Stop()
+		})
+		start := time.Now()
 		require.GreaterOrEqual(t, notesFor(50), 50)
+		require.Less(t, time.Since(start), tickInterval, "on fake time, so the notes did not wait for ticks")
 		resume()
 		cl.converge()
 		require.LessOrEqual(t, notesFor(50), 1)
@@ -261,8 +267,8 @@ func TestNewLeaderBringsUpALaggardWithOnlyAWitnessBesides(t *testing.T) {
 		cl.isolate(c)
 		cl.write(0, 3, 0)
 		cl.only(func(to NodeID, m message) bool { return to != a || m.raft != nil })
-		for range 4 {
-			cl.node(a).propose(0, cl.nextValue(maxMessageBytes*3/4))
+		for range 3 { // more than Raft sends unacknowledged
+			cl.node(a).propose(0, cl.nextValue(maxInflightBytes*3/8))
 		}
 		time.Sleep(tickInterval)
 		cl.crash(a)
