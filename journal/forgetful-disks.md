@@ -31,8 +31,7 @@ floor. Each clause was taken out of the engine in turn, and the test beside it f
 | a candidate flushes before it asks | nobody remembers a term in which a vote was given | `CandidateFlushesBeforeItAsksForVotes` |
 | a leader counts acknowledgements after its own flush | it commits, restarts without the entry, and vouches for a shorter log | `LeaderDoesNotCommitWhatItCouldForget` |
 
-The cost is that a restart waits for both other replicas. Witnesses, which would remove that wait on larger sites, are not built.
-Nor is a way to force recovery when one replica is gone for good and another restarts before the repair.
+The cost is that a restart waits for both other replicas. [Witnesses](witnesses.md) remove that wait on larger sites.
 
 ## Membership changes
 

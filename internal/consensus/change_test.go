@@ -137,7 +137,7 @@ func TestAnAnswerShowsAPromotionThatIsCommittedButNotApplied(t *testing.T) {
 			}
 			return true
 		})
-		cl.node(d).engine.post(func() { cl.node(d).group(0).sendReport(b, kindAnswer, 0) })
+		cl.node(d).engine.post(func() { cl.node(d).group(0).sendReport(b, kindAnswer, 0, 0) })
 		require.True(t, (<-views).isVoter(d))
 	})
 }

@@ -49,13 +49,12 @@ func (r *restart) addContact(id NodeID) {
 	}
 }
 
-func (r *restart) floor() point { return later(r.vouched(), r.witnessed) }
-
-func (r *restart) vouched() (end point) {
+func (r *restart) floor() point {
+	floor := r.witnessed
 	for _, id := range r.vouchers {
-		end = later(end, r.answers[id].end)
+		floor = later(floor, r.answers[id].end)
 	}
-	return end
+	return floor
 }
 
 func (g *Group) beginRestart() {
@@ -172,10 +171,21 @@ func (g *Group) waitingFor() []NodeID {
 		_, witnesses := g.sealable()
 		return append(g.missingVoters(), r.unattested(witnesses, 0)...)
 	}
-	if g.leadership.Leader == 0 && later(g.log.end(), r.vouched()).before(r.witnessed) {
+	if g.leadership.Leader == 0 && r.absent != 0 && !g.floorInReach() {
 		return []NodeID{r.absent}
 	}
 	return nil
+}
+
+// floorInReach reports whether this replica or a voter that has answered could lead from the floor.
+func (g *Group) floorInReach() bool {
+	r, end := &g.restart, g.log.end()
+	for _, id := range r.vouchers {
+		if g.view.isVoter(id) {
+			end = later(end, r.answers[id].end)
+		}
+	}
+	return !end.before(r.floor())
 }
 
 func (g *Group) joinIfAnswered() {
@@ -189,7 +199,7 @@ func (g *Group) joinIfAnswered() {
 			term = max(term, answer.term)
 			// A learner cannot lead, so a floor that only it reaches would never be met.
 			// Had its acknowledgement ever been needed, its answer would show it as a voter.
-			if g.view.isVoter(id) {
+			if g.view.isVoter(id) || r.absent != 0 && g.pastPromotion(id, answer) {
 				r.vouchers = append(r.vouchers, id)
 			}
 		}

@@ -105,6 +105,12 @@ func (g *Group) sealedOut() bool {
 	return true
 }
 
+// pastPromotion reports whether a learner's log goes on after its own promotion. It may
+// then have counted as a voter without knowing, and the absent voter cannot speak for that.
+func (g *Group) pastPromotion(id NodeID, answer *report) bool {
+	return slices.ContainsFunc(g.possibleMembers(), func(m members) bool { return m.isVoter(id) && m.index < answer.end.index })
+}
+
 func (r *restart) afterSeal(answer *report) bool { return answer.flushedTerm >= r.sealTerm }
 
 func highestTerm(own *groupLog, answers ...map[NodeID]*report) uint64 {

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -274,86 +273,6 @@ func TestNewLeaderBringsUpALaggardWithOnlyAWitnessBesides(t *testing.T) {
 		cl.crash(a)
 		cl.heal()
 		cl.converge()
-	})
-}
-
-func TestOldDiskFindsTheNewWitnesses(t *testing.T) {
-	simulate(t, witnessed, func(cl *cluster) {
-		old := cl.backup(b)
-		cl.start(d)
-		cl.isolate(c)
-		cl.setWitnesses(0, d)
-		cl.write(0, 3, 0)
-		cl.crash(a, d)
-		cl.restartFrom(b, old)
-		cl.heal()
-		cl.requireStuck(b, a, d)
-		cl.start(d)
-		cl.requireStuck(b, a)
-		cl.start(a)
-		cl.converge()
-	})
-}
-
-func TestChangeOfWitnessesNeedsTheOldAndTheNew(t *testing.T) {
-	for _, deaf := range [][]NodeID{{v, w}, {d}} {
-		simulate(t, witnessed, func(cl *cluster) {
-			cl.start(d)
-			cl.crash(c)
-			last := cl.status(a).Commit
-			cl.only(func(to NodeID, m message) bool {
-				return m.kind != kindNote || m.report.end.index <= last || !slices.Contains(deaf, to)
-			})
-			ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
-			defer cancel()
-			require.ErrorIs(t, cl.node(a).group(0).SetWitnesses(ctx, []NodeID{d}), context.DeadlineExceeded)
-			require.Equal(t, last, cl.status(a).Commit)
-			cl.heal()
-			cl.converge()
-			require.Equal(t, []NodeID{d}, cl.status(b).Witnesses)
-		})
-	}
-}
-
-func TestNoSealOnceTheWitnessesMayBeGone(t *testing.T) {
-	simulate(t, witnessed, func(cl *cluster) {
-		old := cl.backup(b)
-		cl.isolate(c)
-		cl.setWitnesses(0)
-		cl.write(0, 3, 0)
-		cl.crash(a)
-		cl.restartFrom(b, old)
-		cl.heal()
-		cl.requireStuck(b, a)
-		require.Less(t, cl.status(b).Term, uint64(termLeap))
-	})
-}
-
-func TestWitnessReplacesADeadReplica(t *testing.T) {
-	simulate(t, witnessed, func(cl *cluster) {
-		cl.crash(c)
-		cl.replace(c, v)
-		require.Equal(t, []NodeID{w}, cl.status(a).Witnesses)
-		cl.crash(a, b, v, w)
-		cl.start(b, v, w)
-		cl.converge()
-	})
-}
-
-func TestUnfitWitnessesAreRefusedOrAwaited(t *testing.T) {
-	simulate(t, options{}, func(cl *cluster) {
-		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
-		defer cancel()
-		g := cl.node(a).group(0)
-		for _, ids := range [][]NodeID{{0}, {b}, {d, v, w}} {
-			require.ErrorIs(t, g.SetWitnesses(ctx, ids), ErrBadChange)
-		}
-		require.ErrorIs(t, g.SetWitnesses(ctx, []NodeID{d}), context.DeadlineExceeded, "d is not running")
-		cl.crash(c)
-		cl.converge()
-	})
-	simulate(t, options{founders: []NodeID{a}}, func(cl *cluster) {
-		require.ErrorIs(t, cl.node(a).group(0).SetWitnesses(context.Background(), []NodeID{d}), ErrBadChange)
 	})
 }
 

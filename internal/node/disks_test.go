@@ -118,7 +118,7 @@ func TestASiteOfFiveOrMoreComesBackFromAPowerCutWithOneServerMissing(t *testing.
 	for _, servers := range []int{5, 7} {
 		for missing := range 3 {
 			t.Run(fmt.Sprintf("server %d of %d", 2*missing+1, servers), func(t *testing.T) {
-				inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
+				inSite(t, servers, func(_ *testing.T, s *nodetest.Site) {
 					load, all := s.StartLoad(24, 20*time.Millisecond), s.Servers()
 					time.Sleep(time.Second)
 					s.Kill(all...)

@@ -1,0 +1,78 @@
+# Witnesses
+
+## Problem
+
+Under [the restart rule](forgetful-disks.md) a restarted replica waits for both others. So a site that lost power and came back with
+one server missing kept that server's shards down, and so did one dead replica plus one restart. The two survivors cannot simply go on:
+a step may have been saved on the missing server and on one whose disk has since been rolled back.
+
+The plan on paper: two witnesses a group, which store a term and an index. A third server flushes each position before the
+acknowledgement. Two survivors take their floor from each other and both witnesses, "once they have shut the silent replica out".
+
+## What the scheme needed
+
+`spec/restart.pml` was written before the code. Each clause is a planted bug there, which spin finds, and has a test.
+
+| clause | without it | bug | test |
+| --- | --- | --- | --- |
+| three servers hold a position before it commits | a rollback loses the entry | `NO_THIRD` | `SurvivorsWaitIfTheOnlyGoodCopyIsAway` |
+| both witnesses answer | the other one had the position | `ONE_WITNESS` | the same |
+| a position is noted only after two replicas have flushed it | survivors wait for an entry that only the leader had | `NOTE_EARLY` | `SurvivorsDoNotWaitForWhatOnlyTheLeaderHad` |
+| the witnesses flush a higher term, the *seal* | the silent leader commits on a forgotten acknowledgement and a witness | `WITNESS_UNSEALED` | `LeaderThatWasShutOutSavesNothing` |
+| so does the other replica | the same, with that replica as the third | `REPLICA_UNSEALED` | the same |
+| a leader counts a restarted witness only after a quorum has acknowledged a later entry | a witness forgets the seal, and the old leader uses it | `TRUST_NEW_WITNESS` | the same |
+| the seal is 10^9 terms up, not one | the silent replica and the forgetful one held elections that nobody else saw | `NO_LEAP` | `SealLeavesBehindTermsThatOnlyTheAbsentVoterKnows` |
+
+The last four spell out "shut out", and the plan had none of the last two. I found them by reasoning, and the model confirmed each.
+With all of them it holds for two elections and two restarts of any kind (216 million states), and for three disks that forget in turn.
+
+My first idea was to send each position to the witnesses together with the entry, which would have cost no wait at all. It is safe,
+but under load a power cut would nearly always leave a witness ahead of both survivors. That is the third clause.
+
+## Choosing and changing witnesses
+
+They could have gone in the site map. But a restart must know exactly whose word counted at each index, also when the control group is
+down. So they are part of the group's membership, in its own log, and the leader chooses them. The model leaves changes out; these
+rules come from reasoning and tests.
+
+- While a change is in flight an entry needs its three copies under both memberships.
+- A witness stores the membership with the position, and keeps it for good. So an old disk that asks a former witness learns whom else to ask.
+- A new witness must answer before it is proposed, or the change itself could stop the group.
+- A silent witness stays until another can replace it. Dropping it would let a group save with three of five servers dead, but servers
+  on batteries lose power one by one, and the last would have dropped their witnesses just before they needed them.
+
+## When to ask a witness
+
+Measured on fake time, which has no noise: one write at a time, 200 µs each way, and flushes of 200 µs plus an exponential 200 µs. The
+slow replica takes 20 ms. Times are p50 / p99 in µs, over 5,000 writes.
+
+| ask the witnesses | all well | notes for 100 writes | one slow replica |
+| --- | --- | --- | --- |
+| no witnesses | 687 / 1,178 | 0 | 755 / 1,529 |
+| at every quorum | 856 / 1,529 | 97 | 1,458 / 2,268 |
+| on a 1 ms timer | 855 / 1,614 | 18 | 2,457 / 3,333 |
+| on the timer, but at once while the last replica is behind a witness (chosen) | 855 / 1,615 | 18 | 1,458 / 2,268 |
+
+When all is well a write waits for the slower follower, not the faster. With a slow or dead replica it takes a second round of one
+hop and one flush, however slow that disk is. This run also showed that my test of the last row could not fail: the commit index hid the
+lag, so the code behaved as the row above. Both are fixed.
+
+@REAL@
+
+## Forced recovery
+
+When the missing server is gone for good and nothing can vouch for the rest, `Group.Force` takes the best surviving log as committed
+and goes on with the servers that answer. Merely no longer waiting was not enough: the lost server may come back with other entries
+applied at the same indexes, and would be taken in again. So the log jumps 10^12 indexes and 10^9 terms, in one write of the
+machine. Whoever returns is then just behind, and gets a copy. The price is that the other survivor needs a copy too.
+
+## Evidence and limits
+
+`go test -tags long ./internal/consensus -run ManyRandomFaultsWithWitnesses` runs 1,988 seeds on real engines, with power cuts that one
+server sits out, rollbacks of replicas and witnesses, and in half of them constant changes of both. It found nothing. It is weak on
+the finer clauses: with a clause taken out, the 12 everyday seeds caught only the missing third copy and the missing floor. The scripted
+tests caught the rest.
+
+Three copies of a position cover one server away and one that forgot. Two rolled-back replicas with the third away used to wait, and can
+now lose steps. Against that, leaders send their position to both witnesses every 100 ms, so such a pair still waits unless both
+copies are newer than the last note, or the witnesses were rolled back too. A group with a replica and both witnesses dead no longer saves.
