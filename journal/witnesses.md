@@ -57,7 +57,18 @@ When all is well a write waits for the slower follower, not the faster. With a s
 hop and one flush, however slow that disk is. This run also showed that my test of the last row could not fail: the commit index hid the
 lag, so the code behaved as the row above. Both are fixed.
 
-@REAL@
+Real runs were on a shared 32-core machine with a load average of 24 to 52, so they are rough. `tessel-sim` with five server processes at
+50,000 steps a second, for 12 s, alternating a build that chooses no witnesses with the real one:
+
+| | p50, ms | p99, ms | CPU an event, µs |
+| --- | --- | --- | --- |
+| without | 2.5, 2.9, 6.4, 7.0 | 6.2, 8.2, 25, 21 | 226, 223, 131, 138 |
+| with | 3.1, 4.7, 7.2, 6.3 | 8.3, 18, 24, 19 | 230, 184, 159, 157 |
+
+The noise is larger than the difference. `go test ./internal/consensus -run xxx -bench Witnesses` runs the engine alone at the same rate.
+The median p50 of five runs rose from 3.0 to 4.5 ms with witnesses, and from 3.1 to 4.4 ms when one server's flushes took 20 ms.
+
+In `scenarios/site/power-cut-one-missing.yaml` (one run) the longest wait was 3.9 s, of which the power was off for 2.
 
 ## Forced recovery
 
