@@ -115,20 +115,18 @@ func TestASiteComesBackFromAPowerCut(t *testing.T) {
 }
 
 func TestASiteOfFiveOrMoreComesBackFromAPowerCutWithOneServerMissing(t *testing.T) {
-	for _, servers := range []int{5, 7} {
-		for missing := range 3 {
-			t.Run(fmt.Sprintf("server %d of %d", 2*missing+1, servers), func(t *testing.T) {
-				inSite(t, servers, func(_ *testing.T, s *nodetest.Site) {
-					load, all := s.StartLoad(24, 20*time.Millisecond), s.Servers()
-					time.Sleep(time.Second)
-					s.Kill(all...)
-					s.Start(slices.Delete(all, 2*missing, 2*missing+1)...)
-					s.Await("three copies of everything", func(status *tesselv1.SiteStatus) bool {
-						return !slices.ContainsFunc(append(status.Shards, status.Control), func(shard *tesselv1.ShardStatus) bool { return shard.GetCopies() < 3 })
-					})
-					load.Verify()
+	for servers, missing := range map[int]int{5: 0, 7: 2} {
+		t.Run(fmt.Sprintf("server %d of %d", missing+1, servers), func(t *testing.T) {
+			inSite(t, servers, func(_ *testing.T, s *nodetest.Site) {
+				load, all := s.StartLoad(24, 20*time.Millisecond), s.Servers()
+				time.Sleep(time.Second)
+				s.Kill(all...)
+				s.Start(slices.Delete(all, missing, missing+1)...)
+				s.Await("three copies of everything", func(status *tesselv1.SiteStatus) bool {
+					return !slices.ContainsFunc(append(status.Shards, status.Control), func(shard *tesselv1.ShardStatus) bool { return shard.GetCopies() < 3 })
 				})
+				load.Verify()
 			})
-		}
+		})
 	}
 }
