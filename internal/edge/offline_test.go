@@ -1,14 +1,19 @@
 package edge_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -235,5 +240,109 @@ func TestANewTractorIsGivenTheSubjectThatAServerBegan(t *testing.T) {
 		tr.awaitHolding().goOffline()
 		require.Equal(t, first.Position, tr.record(saved, "early").Position, "the id has travelled to the tractor")
 		require.Equal(t, `{"events":2}`, string(tr.appendJSON().Data))
+	})
+}
+
+func TestAFleetSyncsAFewAtATime(t *testing.T) {
+	inYard(t, 9, func(t *testing.T, y *yard) {
+		const steps = 2000
+		var fleet []*tractor
+		for i := range 12 {
+			tr := y.tractor(fmt.Sprint("t", i))
+			tr.goOffline()
+			for n := range steps {
+				tr.Track(tr.request(fmt.Sprint("e", n)), func(*tesselv1.Receipt) {})
+			}
+			y.await("all is recorded", func() bool { return tr.Status().Backlog == steps })
+			for _, server := range y.Servers() {
+				y.Net.SetDelay(server, tr.machine, 40*time.Millisecond)
+			}
+			fleet = append(fleet, tr)
+		}
+		y.Net.HealAll()
+		mostAtOnce := 0
+		for done := 0; done < len(fleet); time.Sleep(10 * time.Millisecond) {
+			uploading := 0
+			done = 0
+			for _, tr := range fleet {
+				if backlog := tr.Status().Backlog; backlog == 0 {
+					done++
+				} else if backlog < steps {
+					uploading++
+				}
+			}
+			mostAtOnce = max(mostAtOnce, uploading)
+		}
+		require.Less(t, mostAtOnce, len(fleet))
+		for _, tr := range fleet {
+			require.EqualValues(t, steps+1, tr.describe().Position)
+		}
+	})
+}
+
+func TestTheSpoolIsTrimmedAndDamageIsRefused(t *testing.T) {
+	inYard(t, 10, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		for i := range 60 {
+			req := tr.request(fmt.Sprint("e", i))
+			req.Data = largeAppend(100_000)
+			_, err := tr.Send(y.ctx, req)
+			require.NoError(t, err)
+		}
+		tr.awaitHolding().goOffline()
+		tr.recordMany(provisional, "p", 3)
+		tr.kill()
+		names, err := tr.disk.List("/data")
+		require.NoError(t, err)
+		segments := slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".spool") })))
+		require.LessOrEqual(t, len(segments), 3)
+
+		file, err := tr.disk.OpenReadWrite("/data/"+segments[len(segments)-1], vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), 30)
+		require.NoError(t, errors.Join(err, file.Close()))
+		_, err = edge.Start(tr.config())
+		require.ErrorContains(t, err, "the spool is damaged")
+	})
+}
+
+func TestARequestThatRanOnBoardDoesNotRunAgainFromTheInboxAshore(t *testing.T) {
+	inYard(t, 15, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.dock()
+		req := tr.request("both ways")
+		req.QueueSeconds = 600
+		receipt, err := y.client.Send(y.ctx, req)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+		tr.record(provisional, "both ways")
+		tr.heal()
+		tr.awaitAshore()
+		y.await("the inbox is empty", func() bool { return tr.describe().InboxCount == 0 })
+		require.Equal(t, []string{"both ways"}, tr.events())
+	})
+}
+
+// forgetful is the built-in kind under code that can read no snapshot.
+type forgetful struct{ kind.Kind }
+
+func (forgetful) Restore(uint32, []byte) (kind.State, error) {
+	return nil, errors.New("unknown version")
+}
+
+func TestASnapshotThatDoesNotRestoreFallsBackToTheSite(t *testing.T) {
+	inYard(t, 16, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.recordMany(provisional, "e", 900)
+		tr.kill()
+		cfg := tr.config()
+		cfg.Kinds[0].Kind = forgetful{cfg.Kinds[0].Kind}
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.heal()
+		require.Equal(t, `{"events":901}`, string(tr.appendJSON().Data))
 	})
 }

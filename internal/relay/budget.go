@@ -1,10 +1,9 @@
 package relay
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -12,34 +11,31 @@ import (
 
 const (
 	// A server has between these many credits out, each good for one upload.
-	minCredits   = 2
-	firstCredits = 8
-	maxCredits   = 128
+	minCredits = 4
+	maxCredits = 128
 	// tractorCredits is the most that one tractor has. The first in line get all
 	// they can use, so that a few finish fast and their new steps are live again.
 	tractorCredits = 4
 
-	// A command is slow if it takes tolerance longer than the fastest lately did.
+	// tolerance is how much longer than in calm times the slowest twentieth of commands may take.
 	tolerance = 8 * time.Millisecond
-	// The budget shrinks when more than one command in slowShare is slow.
 	slowShare = 20
-	// floorMemory is for how long the fastest command counts.
-	floorMemory = 10 * time.Second
+	// calmWeight is the number of reviews over which the calm latency is averaged.
+	calmWeight = 8
+	maxSamples = 1024
 )
 
 // budget shares out credit for backlog. Leases and live steps need none, and
 // how long they and the uploads take decides how much there is.
 type budget struct {
-	// These are updated for every command.
-	commands, slow     atomic.Int64
-	slowAfter, fastest atomic.Int64
-
 	mu         sync.Mutex
 	limit, out int
 	line       []*link
-	// earlierFastest is that of the period before the one that began at periodFrom.
-	earlierFastest int64
-	periodFrom     time.Duration
+	// samples are the times that commands took since the last review.
+	samples []time.Duration
+	// calm is the latency with the least credit out. Backing off cannot get below
+	// it, so a slow disk or a busy machine does not starve the tractors.
+	calm time.Duration
 }
 
 // account is a link's share of the budget.
@@ -49,40 +45,37 @@ type account struct {
 	granted, spent int
 }
 
-func newBudget() *budget {
-	b := &budget{limit: firstCredits, earlierFastest: math.MaxInt64}
-	b.fastest.Store(math.MaxInt64)
-	b.slowAfter.Store(math.MaxInt64)
-	return b
-}
+func newBudget() *budget { return &budget{limit: minCredits} }
 
 func (b *budget) measure(took time.Duration) {
-	b.commands.Add(1)
-	if int64(took) > b.slowAfter.Load() {
-		b.slow.Add(1)
-	}
-	if int64(took) < b.fastest.Load() {
-		b.fastest.Store(int64(took))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.samples) < maxSamples {
+		b.samples = append(b.samples, took)
 	}
 }
 
 // review raises the limit by a step while commands are quick, and cuts it by a share when not.
-func (b *budget) review(now time.Duration) {
+func (b *budget) review() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if floor := min(b.earlierFastest, b.fastest.Load()); floor != math.MaxInt64 {
-		b.slowAfter.Store(floor + int64(tolerance))
+	if len(b.line) == 0 {
+		b.limit = minCredits
 	}
-	if now-b.periodFrom >= floorMemory {
-		b.earlierFastest, b.periodFrom = b.fastest.Swap(math.MaxInt64), now
+	if len(b.samples) == 0 {
+		return
 	}
-	switch commands, slow := b.commands.Swap(0), b.slow.Swap(0); {
-	case len(b.line) == 0:
-		b.limit = firstCredits
-	case slow*slowShare > commands:
+	slices.Sort(b.samples)
+	latency := b.samples[len(b.samples)-1-len(b.samples)/slowShare]
+	b.samples = b.samples[:0]
+	if b.calm = cmp.Or(b.calm, latency); b.limit == minCredits || latency < b.calm {
+		// One stall, such as an election, must not pass for calm.
+		b.calm += (min(latency, b.calm+2*tolerance) - b.calm) / calmWeight
+	}
+	if latency > b.calm+tolerance {
 		b.limit = max(minCredits, b.limit*3/4)
-	case commands > 0 && b.out >= b.limit:
-		b.limit = min(maxCredits, b.limit+max(1, b.limit/8))
+	} else if b.out >= b.limit {
+		b.limit = min(maxCredits, b.limit+max(1, b.limit/4))
 	}
 	b.grant()
 }

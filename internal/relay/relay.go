@@ -175,6 +175,6 @@ func (r *Relay) beat(ctx context.Context) {
 		for _, l := range links {
 			l.beat(now, ledAt)
 		}
-		r.budget.review(now)
+		r.budget.review()
 	}
 }

@@ -1,0 +1,79 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+func lineOf(b *budget, count int) (links []*link) {
+	for range count {
+		l := &link{ready: wait.NewBell()}
+		b.want(l, true)
+		links = append(links, l)
+	}
+	return links
+}
+
+// settle reviews a budget whose latency depends on the credit that is out, and returns the range that it keeps to.
+func settle(b *budget, latency func(out int) time.Duration) (least, most int) {
+	least = maxCredits
+	for review := range 400 {
+		for _, l := range b.line {
+			for range l.granted {
+				b.spend(l)
+				b.measure(latency(b.out))
+			}
+		}
+		b.review()
+		for _, l := range b.line {
+			for l.unsent = nil; l.spent > 0; {
+				b.repay(l)
+			}
+		}
+		if review >= 200 {
+			least, most = min(least, b.limit), max(most, b.limit)
+		}
+	}
+	return least, most
+}
+
+func TestCreditFollowsLatency(t *testing.T) {
+	for name, calm := range map[string]time.Duration{"a fast disk": time.Millisecond, "a slow disk": 40 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			b := newBudget()
+			lineOf(b, 100)
+			// Beyond 20 uploads at once, each adds a millisecond.
+			least, most := settle(b, func(out int) time.Duration { return calm + time.Duration(max(0, out-20))*time.Millisecond })
+			require.GreaterOrEqual(t, least, 15)
+			require.LessOrEqual(t, most, 40)
+		})
+	}
+}
+
+func TestLatencyThatIsNotTheStormsDoesNotStarveIt(t *testing.T) {
+	b := newBudget()
+	lineOf(b, 100)
+	settle(b, func(int) time.Duration { return time.Millisecond })
+	least, _ := settle(b, func(int) time.Duration { return 50 * time.Millisecond })
+	require.Equal(t, maxCredits, least)
+}
+
+func TestTheFirstInLineFinishFirstAndNoCreditLeaks(t *testing.T) {
+	b := newBudget()
+	links := lineOf(b, 3)
+	require.Equal(t, []int{tractorCredits, 0, 0}, []int{links[0].granted, links[1].granted, links[2].granted})
+	require.True(t, b.spend(links[0]))
+	b.leave(links[0])
+	require.Equal(t, minCredits-1, links[1].granted)
+	require.False(t, b.spend(links[0]))
+	b.want(links[0], true)
+	b.repay(links[0])
+	b.want(links[1], false)
+	require.Equal(t, minCredits, links[2].granted)
+	b.leave(links[2])
+	require.Zero(t, b.out)
+}

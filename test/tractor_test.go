@@ -1,0 +1,47 @@
+package test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTractorVerbs(t *testing.T) {
+	s := startSite(t)
+	tractor, err := s.AddTractor("t1", 0, s.crane.Targets())
+	require.NoError(t, err)
+	t.Cleanup(func() { showLogOnFailure(t, tractor.Process) })
+	require.NoError(t, tractor.AwaitHolding(t.Context()))
+	ashore := func(args ...string) string {
+		t.Helper()
+		return run(t, 0, append(args, "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")...)
+	}
+	onBoard := func(args ...string) string {
+		t.Helper()
+		return run(t, 0, append(args, "--server", tractor.API, "--timeout", "1m")...)
+	}
+	awaitText := func(text string, args ...string) {
+		t.Helper()
+		await(t, "it says "+text, func() bool { return strings.Contains(ashore(args...), text) })
+	}
+	subject := tractor.Subject
+	awaitText("linked to s", "host", "list")
+
+	tractor.SetWiFi(false)
+	require.Contains(t, onBoard("subject", "send", subject, "append", `{"events":[{"type":"lost"}]}`, "--id", "r1"), "provisional")
+	require.Regexp(t, `provisional .* request append\n +event lost`, onBoard("subject", "journal", subject, "--provisional"))
+	require.Contains(t, onBoard("subject", "describe", subject, "--provisional"), "provisional the last 1 entries")
+	awaitText("t1, silent since", "subject", "describe", subject)
+
+	ashore("subject", "takeover", subject, "--reason", "it does not answer")
+	tractor.SetWiFi(true)
+	awaitText("event lost", "subject", "rejected", subject)
+	await(t, "the tractor knows", func() bool { return strings.Contains(onBoard("subject", "outcome", subject, "r1"), "rejected") })
+	ashore("subject", "move", subject, "t1")
+	awaitText("held by     tractor t1", "subject", "describe", subject)
+	require.NotContains(t, ashore("subject", "journal", subject), "event lost")
+	if usage, err := tractor.Usage(); err == nil {
+		t.Logf("the tractor's peak memory was %d MiB", usage.PeakMemoryBytes>>20)
+	}
+}
