@@ -23,7 +23,10 @@ func (tr *tractor) follow() *reader {
 	r := new(reader)
 	pages := paging.Reader{API: tr.onBoard().API()}.FollowPages(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true})
 	go func() {
-		for page := range pages {
+		for page, err := range pages {
+			if err != nil {
+				return
+			}
 			r.mu.Lock()
 			if page.GetWithdrawn() {
 				r.told = append(r.told, "withdrawn")
@@ -54,7 +57,7 @@ func (r *reader) expect(y *yard, want ...string) {
 }
 
 func TestProvisionalEntriesAreMarkedAndThenSavedOrWithdrawn(t *testing.T) {
-	inYard(t, 31, func(t *testing.T, y *yard) {
+	inYard(t, 31, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.record(saved, "a")
 		r := tr.follow()

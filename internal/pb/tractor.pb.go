@@ -33,7 +33,7 @@ type Up struct {
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// The body goes on in the next message.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
-	// The whole body is an S2 block.
+	// The whole body is a MinLZ block.
 	Compressed bool `protobuf:"varint,5,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	// The call uses up one credit.
 	OnCredit bool `protobuf:"varint,6,opt,name=on_credit,json=onCredit,proto3" json:"on_credit,omitempty"`

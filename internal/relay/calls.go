@@ -44,22 +44,28 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 
 func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error {
 	to := from.shard
+	var refused *tesselv1.Refusal
 	switch c := c.GetCommand().(type) {
 	case *pb.Command_Upload:
 		if c.Upload.GetSubject() != from.subject {
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
 	case *pb.Command_Post:
-		var refused *tesselv1.Refusal
-		if to, refused = l.shardOf(c.Post.GetSubject()); refused != nil {
-			answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
-			return nil
-		}
+		to, refused = l.shardOf(c.Post.GetSubject())
 	case *pb.Command_Confirm, *pb.Command_Fence:
 	default:
 		return refusal.New(refusal.Forbidden, "a tractor may not send that command")
 	}
-	charged := from.onCredit && l.budget.spend(l)
+	if refused == nil {
+		l.submit(to, c, from.onCredit, answer)
+	} else {
+		answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
+	}
+	return nil
+}
+
+func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.Down)) {
+	charged := onCredit && l.budget.spend(l)
 	began := time.Now()
 	l.Site.Submit(to, c, func(result *pb.Result) {
 		l.budget.measure(time.Since(began))
@@ -68,7 +74,6 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 			l.budget.repay(l)
 		}
 	})
-	return nil
 }
 
 func (l *link) query(q *pb.Query) *pb.Answer {

@@ -83,7 +83,7 @@ func (l *link) run() error {
 		grpc.WithContextDialer(l.dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiwire.Codec{}), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
 		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes), grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
-		grpc.WithReadBufferSize(bufferBytes), grpc.WithSharedWriteBuffer(true), grpc.WithDisableRetry(), grpc.WithNoProxy(),
+		grpc.WithReadBufferSize(bufferBytes), grpc.WithDisableRetry(), grpc.WithNoProxy(),
 	)
 	if err != nil {
 		return err

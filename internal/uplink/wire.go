@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -20,8 +20,9 @@ const (
 	// Beat is the longest that a server leaves a link quiet while a call is open.
 	Beat = 100 * time.Millisecond
 
-	// MaxCalls and MaxCallBytes bound the calls that are open on one link.
-	MaxCalls     = 1024
+	// MaxCalls bounds the calls that are open on one link.
+	MaxCalls = 1024
+	// MaxCallBytes bounds one call. Those that are open may come to twice that.
 	MaxCallBytes = 3 * limits.SnapshotBytes
 	// CreditBytes is about how much of its spool a tractor sends for one credit.
 	CreditBytes = 32 << 10
@@ -34,7 +35,8 @@ const (
 func split(call *pb.Call, onCredit bool) (pieces []*pb.Up) {
 	body, compressed := pb.Encode(call), false
 	if len(body) >= compressBytes {
-		if packed := s2.Encode(nil, body); len(packed) < len(body) {
+		// Only a body of many megabytes fails, and goes as it is.
+		if packed, err := minlz.Encode(nil, body, minlz.LevelFastest); err == nil && len(packed) < len(body) {
 			body, compressed = packed, true
 		}
 	}
@@ -53,7 +55,8 @@ type Joiner struct{ body []byte }
 func (j *Joiner) Add(up *pb.Up) (call *pb.Call, size int, err error) {
 	body := up.Body
 	if j.body != nil {
-		body = append(j.body, body...) //nolint:gocritic // j.body is replaced below.
+		j.body = append(j.body, body...)
+		body = j.body
 	}
 	if j.body = nil; len(body) > MaxCallBytes {
 		return nil, 0, errTooLarge
@@ -63,10 +66,8 @@ func (j *Joiner) Add(up *pb.Up) (call *pb.Call, size int, err error) {
 		return nil, 0, nil
 	}
 	if up.Compressed {
-		if size, err := s2.DecodedLen(body); err == nil && size > MaxCallBytes {
-			return nil, 0, errTooLarge
-		}
-		if body, err = s2.Decode(nil, body); err != nil {
+		// A block unpacks to 8 MiB at most.
+		if body, err = minlz.Decode(nil, body); err != nil {
 			return nil, 0, fmt.Errorf("a call cannot be unpacked: %w", err)
 		}
 	}
