@@ -29,6 +29,9 @@ const (
 	exitInterrupted = 130
 )
 
+// version is set by deploy/release.
+var version = "development"
+
 // Main runs a command line and returns its exit code. The first interrupt asks
 // the command to end, and a second ends it.
 func Main(args []string) int {
@@ -47,6 +50,7 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), subjectCommand(), commitmentCommand(),
 		statusCommand(), hostCommand(), serverCommand(), benchCommand())
+	root.Version = version
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetIn(in)

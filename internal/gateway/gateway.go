@@ -59,6 +59,8 @@ type Config struct {
 	Visit func(site string) *Site
 	// Uplink serves tractors. It may be nil.
 	Uplink pb.UplinkServer
+	// Monitor may be nil.
+	Monitor *Monitor
 	// Listener is closed by Close.
 	Listener net.Listener
 	Env      env.Env
@@ -87,7 +89,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running,
+		running: &g.running, monitor: config.Monitor,
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {

@@ -35,8 +35,9 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 func (s *service) submit(req *tesselv1.SendRequest, stream *load, done func(*tesselv1.Receipt)) {
 	size := int64(req.SizeVT())
 	to, refused := s.admit(req, size, stream)
+	began := s.monitor.begin()
 	if refused != nil {
-		done(refusal.Receipt(refused))
+		done(s.monitor.end(began, refusal.Receipt(refused)))
 		return
 	}
 	if req.RequestId == "" {
@@ -45,7 +46,7 @@ func (s *service) submit(req *tesselv1.SendRequest, stream *load, done func(*tes
 	to.Backend.Send(req, func(receipt *tesselv1.Receipt) {
 		s.load.remove(size)
 		stream.remove(size)
-		done(receipt)
+		done(s.monitor.end(began, receipt))
 	})
 }
 

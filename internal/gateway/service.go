@@ -20,6 +20,7 @@ type service struct {
 	visit   func(site string) *Site
 	lanes   lane.Pool
 	load    load
+	monitor *Monitor
 	running *sync.WaitGroup
 }
 

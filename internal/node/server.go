@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/metrics"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/relay"
 )
@@ -56,9 +57,11 @@ func (n *Node) startServer() error {
 	n.onStop(tractors.Close)
 	n.run(n.groups)
 	n.onStop(files.SetPatient())
+	requests := metrics.NewRequests()
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
-		Uplink: tractors, Listener: api, Env: cfg.Env, Log: cfg.Log,
+		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Ready: n.ready},
+		Uplink:  tractors, Listener: api, Env: cfg.Env, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

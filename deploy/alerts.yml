@@ -1,0 +1,50 @@
+# Prometheus rules. docs/monitoring.md says what to do for each alert.
+# Give each scrape target a label "site".
+groups:
+  - name: tessel
+    rules:
+      - alert: TesselShardDown
+        expr: min by (site) (tessel_shards_leaderless) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Some subjects of {{ $labels.site }} cannot save"}
+      - alert: TesselShardDegraded
+        expr: min by (site) (tessel_shards_degraded) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Some shards of {{ $labels.site }} have fewer than three copies"}
+      - alert: TesselServerSilent
+        expr: min by (site) (tessel_servers_silent) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A server of {{ $labels.site }} is silent"}
+      - alert: TesselDiskTrouble
+        expr: tessel_disk_trouble > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is stalled, full or damaged"}
+      - alert: TesselInDoubt
+        expr: sum by (site) (tessel_commitments_in_doubt) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Commitments in {{ $labels.site }} need a ruling"}
+      - alert: TesselOverdue
+        expr: sum by (site) (tessel_commitments_overdue) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Commitments in {{ $labels.site }} are past their deadline"}
+      - alert: TesselSlowSaves
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(tessel_save_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Saving in {{ $labels.site }} takes over 100 ms"}
+      - alert: TesselHandlerFailing
+        expr: sum by (site) (rate(tessel_requests_unsaved_total{code=~"handler_failed|subject_stopped"}[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Application code is failing in {{ $labels.site }}"}
+      - alert: TesselFleetSilent
+        expr: max by (site) (tessel_tractors_silent) > 0.25 * max by (site) (tessel_tractors)
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "A quarter of the tractors of {{ $labels.site }} are silent"}

@@ -1,0 +1,137 @@
+// Package metrics shows a server to Prometheus. Nothing is labelled by subject or by tractor.
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
+)
+
+const (
+	scrapeTime    = 2 * time.Second
+	scrapesAtOnce = 2
+	// countedPages bounds the work of counting one shard's unsettled commitments.
+	countedPages = 4
+)
+
+// Server is what the figures are read from.
+type Server struct {
+	Name     string
+	Requests *Requests
+	Host     func() host.Stats
+	Status   func(context.Context) *tesselv1.SiteStatus
+	// Query returns nil for a shard that the server does not lead.
+	Query func(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
+}
+
+// Handler serves a server's metrics, with those of the Go runtime and the process.
+func Handler(server Server) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(server, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(server.Requests.collectors()...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce})
+}
+
+// Describe says nothing, which makes the server an unchecked collector.
+func (Server) Describe(chan<- *prometheus.Desc) {}
+
+// Collect reads the figures.
+func (s Server) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTime)
+	defer cancel()
+	out, stats, status := sink(metrics), s.Host(), s.Status(ctx)
+	out.counter("steps_total", "Steps that this server's subjects saved.", stats.StepsSaved)
+	out.counter("fenced_writes_total", "Steps refused because their epoch had ended.", stats.FencedWrites)
+	out.counter("loads_total", "Subjects restored from a snapshot and a tail.", stats.Loads)
+	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
+	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
+	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
+	s.shards(ctx, out, status)
+	s.hosts(out, status)
+}
+
+func (s Server) shards(ctx context.Context, out sink, status *tesselv1.SiteStatus) {
+	var led, leaderless, degraded int64
+	var owed owed
+	for _, shard := range status.Shards {
+		if shard.Leader == "" {
+			leaderless++
+		} else if shard.Copies < placement.Copies {
+			degraded++
+		}
+		if shard.Leader == s.Name {
+			led++
+			s.count(ctx, shard.Shard, &owed)
+		}
+	}
+	out.gauge("shards_led", "Shards that this server leads.", led)
+	out.gauge("shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
+	out.gauge("shards_degraded", "Shards of the site with fewer than three current copies.", degraded)
+	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.open)
+	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.inDoubt)
+	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.overdue)
+}
+
+type owed struct{ open, inDoubt, overdue int64 }
+
+func (s Server) count(ctx context.Context, shard uint32, owed *owed) {
+	list := &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}}
+	for range countedPages {
+		// If the shard's leader has just changed, the new one counts it.
+		answer := s.Query(ctx, shard, &pb.Query{Relaxed: true, Query: &pb.Query_Commitments{Commitments: list}})
+		for _, c := range answer.GetCommitments().GetCommitments() {
+			if c.State == tesselv1.CommitmentState_OPEN {
+				owed.open++
+			} else {
+				owed.inDoubt++
+			}
+			if c.Overdue {
+				owed.overdue++
+			}
+		}
+		if list.PageToken = answer.GetCommitments().GetNextPageToken(); list.PageToken == "" {
+			return
+		}
+	}
+}
+
+func (s Server) hosts(out sink, status *tesselv1.SiteStatus) {
+	var silentServers, unwell, silentTractors, backlog int64
+	for _, h := range status.Hosts {
+		if !h.Heard && h.State != tesselv1.ServerState_REMOVED {
+			silentServers++
+		}
+		if h.Name == s.Name && h.Trouble != "" {
+			unwell = 1
+		}
+	}
+	for _, tractor := range status.Tractors {
+		if backlog += int64(tractor.BacklogSteps); tractor.Server == "" {
+			silentTractors++
+		}
+	}
+	out.gauge("servers_silent", "Servers of the site that this one does not hear.", silentServers)
+	out.gauge("disk_trouble", "1 while this server's disk is stalled, full or damaged.", unwell)
+	out.gauge("tractors", "Tractors that the site knows.", int64(len(status.Tractors)))
+	out.gauge("tractors_silent", "Tractors of the site that have no link.", silentTractors)
+	out.gauge("tractor_backlog_steps", "Steps that the site's tractors last said they had yet to sync.", backlog)
+}
+
+type sink chan<- prometheus.Metric
+
+func (s sink) counter(name, help string, value uint64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tessel_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (s sink) gauge(name, help string, value int64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tessel_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}

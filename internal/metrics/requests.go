@@ -1,0 +1,66 @@
+package metrics
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// timedOneIn keeps reading the clock off the path of most requests.
+const timedOneIn = 16
+
+// Requests counts how the requests that a server took have ended.
+type Requests struct {
+	saved  atomic.Uint64
+	others *prometheus.CounterVec
+	waits  prometheus.Histogram
+}
+
+// NewRequests returns counters at zero.
+func NewRequests() *Requests {
+	return &Requests{
+		others: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "tessel_requests_unsaved_total", Help: "Requests that were queued, refused or unknown.",
+		}, []string{"status", "code"}),
+		waits: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "tessel_save_seconds", Help: "From a request's arrival until it is saved, for one request in 16.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
+		}),
+	}
+}
+
+// Begin returns what to give End.
+func (*Requests) Begin() (began time.Time) {
+	if rand.Uint32N(timedOneIn) == 0 {
+		return time.Now()
+	}
+	return began
+}
+
+// End counts a request.
+func (r *Requests) End(began time.Time, receipt *tesselv1.Receipt) {
+	if receipt.Status == tesselv1.Status_SAVED {
+		if r.saved.Add(1); !began.IsZero() {
+			r.waits.Observe(time.Since(began).Seconds())
+		}
+		return
+	}
+	code := receipt.Refusal.GetCode()
+	// A handler's codes are the application's text, and could be without number.
+	if receipt.Position != 0 && !refusal.Is(receipt.Refusal, refusal.HandlerFailed) && !refusal.Is(receipt.Refusal, refusal.Expired) {
+		code = "by_handler"
+	}
+	r.others.WithLabelValues(strings.ToLower(receipt.Status.String()), code).Inc()
+}
+
+func (r *Requests) collectors() []prometheus.Collector {
+	saved := prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tessel_requests_saved_total", Help: "Requests that were saved."},
+		func() float64 { return float64(r.saved.Load()) })
+	return []prometheus.Collector{saved, r.others, r.waits}
+}
