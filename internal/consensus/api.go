@@ -47,6 +47,8 @@ type Entry struct {
 	Data []byte
 	// Waiter is set only on the node that proposed the entry.
 	Waiter Waiter
+	// Through is the mark of a machine that has applied this entry and no later one.
+	Through Mark
 }
 
 // Waiter follows a proposal. Each one is either handed to Apply or abandoned, exactly once.
@@ -100,7 +102,8 @@ type Transport interface {
 	// Send never blocks, takes ownership of the frame, and may drop it.
 	Send(to NodeID, frame []byte)
 	// Dial opens a bulk stream, which the other side passes to ServeStream.
-	// Close must unblock the stream's reads and writes.
+	// Close must unblock the stream's reads and writes. The stream may outlast a
+	// short silence of its peer, and must fail after a long one.
 	Dial(ctx context.Context, to NodeID) (io.ReadWriteCloser, error)
 	// Silent is the process-level failure detector. It must be cheap.
 	Silent(NodeID) bool
@@ -120,6 +123,8 @@ type Config struct {
 	// LogBudget is how many bytes of log to keep before flushing machines and
 	// trimming. Zero means 512 MiB.
 	LogBudget int64
+	// CopyRate is how many bytes a second the server's copies may move, in and out together. Zero means 64 MiB.
+	CopyRate int
 	// Full, if set, says that the disk has no room for more of a group. It must be cheap.
 	Full func(GroupID) bool
 }

@@ -130,7 +130,7 @@ func (b *applyBatch) add(job applyJob) {
 				b.through.Members = m.appendTo(nil)
 			}
 		case fresh && len(e.GetData()) > 0:
-			b.entries = append(b.entries, Entry{e.GetIndex(), e.GetData(), waiter})
+			b.entries = append(b.entries, Entry{e.GetIndex(), e.GetData(), waiter, b.through})
 		case waiter != nil:
 			waiter.Abandon()
 		}

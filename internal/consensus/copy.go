@@ -117,10 +117,13 @@ func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
 	}
 	var g *Group
 	err = e.call(func() error {
-		if g = e.running(id); g == nil || g.node == nil || g.importing || g.survey != nil && g.survey.applying || term < g.log.term {
+		if g = e.running(id); g != nil && g.importing && (g.source.peer == from || e.silent(g.source.peer)) {
+			g.source.abort() // nobody will resume it
+		}
+		if g == nil || g.node == nil || g.importing || g.survey != nil && g.survey.applying || term < g.log.term {
 			return fmt.Errorf("group %d is not ready for a copy from term %d", id, term)
 		}
-		g.importing = true
+		g.importing, g.source = true, s
 		g.workers.Add(1)
 		return nil
 	})
@@ -130,6 +133,9 @@ func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
 	defer g.workers.Done()
 	defer g.post(func() { g.importing = false })
 	defer context.AfterFunc(g.ctx, s.abort)()
+	if err := g.paceByRoom(s); err != nil {
+		return err
+	}
 	return e.importTurns.with(g.ctx, func() error { return g.takeCopy(from, term, s) })
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -54,4 +55,20 @@ func (g *Group) floor() point {
 		return g.log.lost
 	}
 	return floor
+}
+
+// paceByRoom makes a copy wait while the disk is full, before it starts and between its chunks.
+func (g *Group) paceByRoom(s *chunkStream) error {
+	byBudget := s.pace
+	s.pace = func(bytes int) error {
+		for g.full() {
+			select {
+			case <-time.After(tickInterval):
+			case <-s.ended:
+				return errors.New("the disk is full")
+			}
+		}
+		return byBudget(bytes)
+	}
+	return s.pace(0)
 }

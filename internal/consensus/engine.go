@@ -12,11 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
 const (
 	defaultLogBudget = 512 << 20
+	defaultCopyRate  = 64 << 20
 	// maxInboxBytes bounds the frames that wait for the loop. Past it they are dropped.
 	maxInboxBytes = 64 << 20
 )
@@ -37,7 +40,8 @@ type Engine struct {
 	// flushTurn and importTurns bound the slow work that machines do at once.
 	flushTurn, importTurns semaphore
 
-	flushWait atomic.Int64
+	flushWait  atomic.Int64
+	copyBudget *rate.Limiter
 
 	mu    sync.Mutex
 	inbox inbox
@@ -60,6 +64,8 @@ type Engine struct {
 	// hedgeTimer is running if hedging is set.
 	hedgeTimer *time.Timer
 	hedging    bool
+	// holdsForCopy says that the log may be long because a copy needs it.
+	holdsForCopy bool
 }
 
 // inbox is the work that other goroutines have left for the loop.
@@ -82,6 +88,7 @@ func Open(config Config) (*Engine, error) {
 		stopped:     make(chan struct{}),
 		wakeup:      make(chan struct{}, 1),
 		flushTurn:   make(semaphore, 1),
+		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
 		importTurns: make(semaphore, maxImports),
 		outbox:      outbox{config.Transport, map[NodeID]*outFrame{}},
 		groups:      map[GroupID]*Group{},

@@ -70,6 +70,8 @@ type Group struct {
 	survey   *survey
 	// flushing and importing say that the machine is busy with those calls, or about to be.
 	flushing, importing bool
+	// source is the stream of the latest import.
+	source *chunkStream
 }
 
 // peer is what a replica knows of another, beyond Raft's own record.

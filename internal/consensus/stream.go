@@ -14,29 +14,32 @@ import (
 const (
 	maxChunk    = 256 << 10
 	chunkHeader = 8
-	// streamCheck is how often a stream's peer is checked. Two silent checks in a row end it.
-	streamCheck = 250 * time.Millisecond
-	// streamIdleTimeout ends a stream that carries nothing although its peer is alive.
+	// streamIdleTimeout ends a stream that carries nothing for between one and two of these.
 	streamIdleTimeout = time.Minute
 )
 
 // chunkStream carries checksummed chunks over a bulk stream: length, CRC-32, data.
 type chunkStream struct {
-	raw    io.ReadWriteCloser
-	abort  context.CancelFunc
+	raw   io.ReadWriteCloser
+	peer  NodeID
+	abort context.CancelFunc
+	// pace, if set, waits until so many bytes may move.
+	pace   func(bytes int) error
+	ended  <-chan struct{}
 	active atomic.Bool
 	buffer []byte
 }
 
-// withStream runs f, and closes the stream under it if ctx ends or the peer goes quiet.
+// withStream runs f, and closes the stream under it if ctx ends or nothing moves.
 func (e *Engine) withStream(ctx context.Context, peer NodeID, raw io.ReadWriteCloser, f func(*chunkStream) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &chunkStream{raw: raw, abort: cancel}
+	s := &chunkStream{raw: raw, peer: peer, abort: cancel, pace: func(bytes int) error { return e.copyBudget.WaitN(ctx, bytes) }}
+	s.ended = ctx.Done()
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
 		defer raw.Close()
-		s.watch(ctx, func() bool { return e.silent(peer) })
+		s.watch(ctx)
 	}()
 	err := f(s)
 	cancel()
@@ -44,26 +47,27 @@ func (e *Engine) withStream(ctx context.Context, peer NodeID, raw io.ReadWriteCl
 	return err
 }
 
-func (s *chunkStream) watch(ctx context.Context, silent func() bool) {
-	ticker := time.NewTicker(streamCheck)
-	defer ticker.Stop()
-	for idle, wasSilent := time.Duration(0), false; idle < streamIdleTimeout; idle += streamCheck {
+func (s *chunkStream) watch(ctx context.Context) {
+	for active := true; active; active = s.active.Swap(false) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(streamIdleTimeout):
 		}
-		isSilent := silent()
-		if s.active.Swap(false) {
-			idle = 0
-		} else if wasSilent && isSilent {
-			return
-		}
-		wasSilent = isSilent
 	}
 }
 
+func (s *chunkStream) awaitBudget(bytes int) error {
+	if s.pace == nil {
+		return nil
+	}
+	return s.pace(bytes)
+}
+
 func (s *chunkStream) send(data []byte) error {
+	if err := s.awaitBudget(len(data)); err != nil {
+		return err
+	}
 	s.buffer = binary.LittleEndian.AppendUint32(s.buffer[:0], uint32(len(data)))
 	s.buffer = append(binary.LittleEndian.AppendUint32(s.buffer, crc32.ChecksumIEEE(data)), data...)
 	_, err := s.raw.Write(s.buffer)
@@ -81,6 +85,9 @@ func (s *chunkStream) receive() ([]byte, error) {
 	size, sum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
 	if size > maxChunk {
 		return nil, fmt.Errorf("%w: a chunk of %d bytes", errMalformed, size)
+	}
+	if err := s.awaitBudget(int(size)); err != nil {
+		return nil, err
 	}
 	data, err := s.read(int(size))
 	if err == nil && crc32.ChecksumIEEE(data) != sum {

@@ -10,6 +10,9 @@ import (
 const (
 	// holdBudgets is how much a leader keeps for a live follower that is catching up.
 	holdBudgets = 4
+	// copyHoldBudgets is how much it keeps for one that takes a copy, and then catches up from there.
+	// With less, a copy that outlasts the log would be followed by another, for ever.
+	copyHoldBudgets = 64
 	// fullBudgets is the size at which the server takes no entries until a machine's flush ends.
 	fullBudgets = 8
 )
@@ -25,6 +28,7 @@ func (e *Engine) back(bytes int64) wal.Position {
 func (e *Engine) trim() {
 	// A quarter of the budget is left for what arrives while machines flush.
 	cut := e.back(e.config.LogBudget / 4 * 3)
+	e.holdsForCopy = false
 	for _, g := range e.ordered {
 		g.trim(cut)
 	}
@@ -75,7 +79,11 @@ func (e *Engine) moveStuckEntries() {
 }
 
 func (e *Engine) logFull() bool {
-	return len(e.flushTurn) > 0 && e.logStart < e.back(fullBudgets*e.config.LogBudget)
+	budgets := int64(fullBudgets)
+	if e.holdsForCopy {
+		budgets += copyHoldBudgets
+	}
+	return len(e.flushTurn) > 0 && e.logStart < e.back(budgets*e.config.LogBudget)
 }
 
 // trim drops the entries written before cut, as far as the machine has made them durable.
@@ -95,11 +103,21 @@ func (g *Group) trim(cut wal.Position) {
 func (g *Group) heldForFollowers() uint64 {
 	hold, base := g.log.lastIndex(), g.log.base.index
 	for _, f := range g.followers() {
-		if from := max(f.Match, g.peer(f.ID).copyFrom); from >= base && g.live(f.ID) {
-			hold = min(hold, from)
+		p, budgets := g.peer(f.ID), int64(holdBudgets)
+		if f.CaughtUp && !p.copying {
+			p.copyFrom = 0
 		}
+		// A copy outlasts a short silence.
+		from := max(f.Match, p.copyFrom)
+		if from < base || !g.live(f.ID) && (!p.copying || p.copyFrom == 0) {
+			continue
+		}
+		if p.copyFrom > 0 && !g.full() {
+			budgets, g.engine.holdsForCopy = copyHoldBudgets, true
+		}
+		hold = min(hold, max(from, g.log.lastBefore(g.engine.back(budgets*g.engine.config.LogBudget))))
 	}
-	return max(hold, g.log.lastBefore(g.engine.back(holdBudgets*g.engine.config.LogBudget)))
+	return hold
 }
 
 // flushMachine makes an index durable in the background. Machines take turns,

@@ -48,6 +48,8 @@ type Config struct {
 	Shards int
 	// LogBudget is how many bytes of Raft log a server keeps. Zero means the default.
 	LogBudget int64
+	// CopyRate is how many bytes a second a server spends on copies of shards. Zero means the default.
+	CopyRate int
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
 	DataDir               string
 	PeerListen, APIListen string

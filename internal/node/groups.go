@@ -11,9 +11,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/control"
 	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/jury"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
 	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/twins"
 )
 
 // groups is a process's replicas: of shards, and of the control group, which
@@ -30,16 +32,23 @@ type groups struct {
 	// engine is nil until the site map has given this server its Raft id.
 	engine atomic.Pointer[consensus.Engine]
 	shared *replica.Config
+
+	twins *twins.Guard
+	jury  *jury.Jury
+	// dissent is set once the other replicas have outvoted this server's.
+	dissent atomic.Pointer[string]
 }
 
 // attach gives a server's groups their disk and their way to other servers.
 func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
 	g.files, g.data, g.state = files, data, state
 	g.health.Store(new(disk.Health))
+	g.guardAgainstTwins()
+	g.compareReplicas()
 	g.transport().deliverTo(&g.engine)
 }
 
-func (g *groups) transport() raftTransport { return raftTransport{g.node.mesh, g.node.maps} }
+func (g *groups) transport() raftTransport { return raftTransport{g.node.mesh, g.node.maps, g.twins} }
 
 func (g *groups) isControl(group uint32) bool { return int(group) == g.node.cfg.Shards }
 
@@ -51,7 +60,7 @@ func (g *groups) open() error {
 	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := consensus.Open(consensus.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.fail,
-		LogBudget: cfg.LogBudget, Full: g.full,
+		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full,
 	})
 	if err != nil {
 		return err
@@ -59,7 +68,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: cfg.Env.Clock, Log: cfg.Log,
-		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking,
+		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
 	}
 	return g.reportSetAside()
 }
@@ -103,6 +112,7 @@ func (g *groups) Erase(group uint32) error {
 		return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), control.Erase(g.data))
 	}
 	g.shards.Stop(group)
+	g.jury.Forget(group)
 	return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), g.state.Drop(group))
 }
 
@@ -123,7 +133,12 @@ func (g *groups) Commands(group uint32) uint64 {
 	return 0
 }
 
-func (g *groups) Trouble() string { return g.health.Load().Trouble }
+func (g *groups) Trouble() string {
+	if dissent := g.dissent.Load(); dissent != nil {
+		return *dissent
+	}
+	return g.health.Load().Trouble
+}
 
 func (g *groups) Submit(group uint32, command []byte, done func(*pb.Result)) bool {
 	if g.isControl(group) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/twins"
 	"github.com/tessel-freight/tessel/internal/wait"
 	"github.com/tessel-freight/tessel/internal/wal"
 )
@@ -106,7 +107,7 @@ func (p *Process) supervise(ctx context.Context) error {
 }
 
 func restartMends(cause error) bool {
-	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || disk.NoRoom(cause)
+	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || disk.NoRoom(cause) || errors.Is(cause, twins.ErrReplaced)
 }
 
 // end closes a failed lifetime, or says why no other can follow it.

@@ -7,10 +7,12 @@ import (
 	"io"
 	"sync/atomic"
 
+	"github.com/tessel-freight/tessel/internal/bulk"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/sitemap"
+	"github.com/tessel-freight/tessel/internal/twins"
 )
 
 const siteIDBytes = 8
@@ -18,8 +20,19 @@ const siteIDBytes = 8
 // raftTransport carries Raft over the mesh, which knows servers by name. Each
 // frame ends with the site's id, so a disk from another cluster is never believed.
 type raftTransport struct {
-	mesh *mesh.Mesh
-	maps *sitemap.Keeper
+	mesh  *mesh.Mesh
+	maps  *sitemap.Keeper
+	twins *twins.Guard
+}
+
+func (g *groups) guardAgainstTwins() {
+	n := g.node
+	g.twins = &twins.Guard{Mesh: n.mesh, Roster: n.roster, Clock: n.cfg.Env.Clock}
+	n.spawn(func(ctx context.Context) {
+		if err := g.twins.Run(ctx); err != nil {
+			n.fail(err)
+		}
+	})
 }
 
 func (t raftTransport) name(id consensus.NodeID) string {
@@ -31,6 +44,10 @@ func (t raftTransport) Send(to consensus.NodeID, frame []byte) {
 }
 
 func (t raftTransport) Dial(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {
+	return bulk.Dial(ctx, func(ctx context.Context) (io.ReadWriteCloser, error) { return t.connect(ctx, to) })
+}
+
+func (t raftTransport) connect(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {
 	stream, err := t.mesh.Dial(ctx, t.name(to))
 	if err != nil {
 		return nil, err
@@ -43,9 +60,9 @@ func (t raftTransport) Dial(ctx context.Context, to consensus.NodeID) (io.ReadWr
 
 func (t raftTransport) Silent(id consensus.NodeID) bool { return t.mesh.Silent(t.name(id)) }
 
-// sender returns the Raft id of a server of this very site, or else zero.
+// sender returns the Raft id of a server of this very site that has no twin, or else zero.
 func (t raftTransport) sender(name string, siteID uint64) consensus.NodeID {
-	if m := t.maps.Map(); m.GetSiteId() == siteID {
+	if m := t.maps.Map(); m.GetSiteId() == siteID && t.twins.Trusts(name) {
 		return consensus.NodeID(m.ID(name))
 	}
 	return 0
@@ -62,14 +79,14 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine]) {
 			e.Receive(id, frame[:end])
 		}
 	})
-	t.mesh.HandleStreams(func(from string, stream io.ReadWriteCloser) {
-		defer stream.Close()
+	var streams bulk.Acceptor
+	t.mesh.HandleStreams(func(from string, conn io.ReadWriteCloser) {
 		var siteID uint64
-		if binary.Read(stream, binary.LittleEndian, &siteID) != nil {
-			return
-		}
-		if e, id := engine.Load(), t.sender(from, siteID); e != nil && id != 0 {
-			e.ServeStream(id, stream)
+		err := binary.Read(conn, binary.LittleEndian, &siteID)
+		if e, id := engine.Load(), t.sender(from, siteID); err == nil && e != nil && id != 0 {
+			streams.Accept(conn, func(stream io.ReadWriteCloser) { e.ServeStream(id, stream) })
+		} else {
+			conn.Close()
 		}
 	})
 }

@@ -61,8 +61,10 @@ type Presence struct {
 	Findings map[uint32]string `protobuf:"bytes,33,rep,name=findings,proto3" json:"findings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The lifetime of each other server that it hears.
 	Boots map[string]uint64 `protobuf:"bytes,34,rep,name=boots,proto3" json:"boots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// Lifetimes that someone still hears, though another has taken their place.
+	// Lifetimes whose place another has taken: the latest, and those that someone still hears.
 	ReplacedBoots []uint64 `protobuf:"fixed64,35,rep,packed,name=replaced_boots,json=replacedBoots,proto3" json:"replaced_boots,omitempty"`
+	// This lifetime has not only just begun.
+	Seasoned      bool `protobuf:"varint,36,opt,name=seasoned,proto3" json:"seasoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *Presence) GetReplacedBoots() []uint64 {
 		return x.ReplacedBoots
 	}
 	return nil
+}
+
+func (x *Presence) GetSeasoned() bool {
+	if x != nil {
+		return x.Seasoned
+	}
+	return false
 }
 
 // Ask goes to a shard's leader.
@@ -557,7 +566,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x9c\b\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb8\b\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -583,7 +592,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +
 	"\bfindings\x18! \x03(\v2&.tessel.cluster.Presence.FindingsEntryR\bfindings\x129\n" +
 	"\x05boots\x18\" \x03(\v2#.tessel.cluster.Presence.BootsEntryR\x05boots\x12%\n" +
-	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x1a8\n" +
+	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x12\x1a\n" +
+	"\bseasoned\x18$ \x01(\bR\bseasoned\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -38,6 +38,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Recovered = m.Recovered
 	r.DiskFull = m.DiskFull
 	r.FlushLagMs = m.FlushLagMs
+	r.Seasoned = m.Seasoned
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -249,6 +250,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Seasoned {
+		i--
+		if m.Seasoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.ReplacedBoots) > 0 {
 		for iNdEx := len(m.ReplacedBoots) - 1; iNdEx >= 0; iNdEx-- {
@@ -915,6 +928,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if len(m.ReplacedBoots) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReplacedBoots)*8)) + len(m.ReplacedBoots)*8
+	}
+	if m.Seasoned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1985,6 +2001,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBoots", wireType)
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seasoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seasoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3715,6 +3751,26 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBoots", wireType)
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seasoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seasoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

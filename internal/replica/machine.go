@@ -29,6 +29,9 @@ func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
 	if m.Paused(m.shard) {
 		return nil, nil
 	}
+	if m.comparison.due.Load() != nil {
+		return pb.Encode(&pb.Batch{Format: batchFormat, Compare: m.comparison.due.Swap(nil)}), nil
+	}
 	if data, p := m.nextBatch(t); p != nil {
 		return data, p
 	}
@@ -47,6 +50,20 @@ func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error 
 		}
 		m.commands.Add(uint64(len(batches[i].Commands)))
 	}
+	done := 0
+	for i, batch := range batches {
+		if batch.Compare != nil {
+			if err := m.apply(entries[done:i+1], batches[done:i+1], entries[i].Through); err != nil {
+				return err
+			}
+			m.digest(entries[i].Index, batch.Compare)
+			done = i + 1
+		}
+	}
+	return m.apply(entries[done:], batches[done:], through)
+}
+
+func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through consensus.Mark) error {
 	applied, err := m.state.Apply(batches, store.Mark(through))
 	if err != nil {
 		return err

@@ -22,10 +22,11 @@ type Replica struct {
 	// has also applied everything from earlier terms.
 	elected, ready wait.Bell
 	// tenure is nil unless this replica leads and is ready.
-	tenure    atomic.Pointer[tenure]
-	followers followers
-	commands  atomic.Uint64
-	tasks     *wait.Group
+	tenure     atomic.Pointer[tenure]
+	followers  followers
+	comparison comparison
+	commands   atomic.Uint64
+	tasks      *wait.Group
 
 	mu          sync.Mutex
 	queue       proposal
@@ -84,7 +85,7 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.wakePending, r.carryParcels} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.wakePending, r.carryParcels, r.compareSlices} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)

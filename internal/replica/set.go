@@ -27,6 +27,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Wake finds a host for a subject that has work pending. It must not block for long.
 	Wake func(subject string)
+	// Digested takes the replica's digest of a slice, with the lap of the comparison.
+	Digested func(digest *pb.Digest, lap uint64)
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
 	Paused func(shard uint32) bool
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.

@@ -18,4 +18,5 @@ const (
 	// These two carry a nonce, there and back.
 	RollCallChannel
 	PresentChannel
+	DigestChannel
 )

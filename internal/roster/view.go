@@ -19,6 +19,9 @@ type Link struct {
 	generation uint64
 }
 
+// Boot names the lifetime of the process at the other end.
+func (l Link) Boot() uint64 { return l.boot }
+
 // Member is a process that is heard.
 type Member struct {
 	Link Link

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/jury"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// rebuildSpread keeps servers that are outvoted at one time from giving up their stores at one time.
+const rebuildSpread = 3 * time.Second
+
+// compareReplicas has this server's digests weighed against the others'.
+func (g *groups) compareReplicas() {
+	n, outvoted := g.node, wait.NewBell()
+	g.jury = jury.New(jury.Config{
+		Others: g.otherReplicas,
+		Found:  func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
+		Outvoted: func(shard uint32) {
+			g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
+			outvoted.Ring()
+		},
+	})
+	n.mesh.Handle(roster.DigestChannel, func(from string, frame []byte) {
+		if digest := new(pb.Digest); digest.UnmarshalVT(frame) == nil && g.shards.Get(digest.Shard) != nil {
+			g.jury.Theirs(from, digest)
+		}
+	})
+	n.spawn(func(ctx context.Context) {
+		select {
+		case <-outvoted:
+			g.rebuildWhenSpared(ctx)
+		case <-ctx.Done():
+		}
+	})
+}
+
+// otherReplicas is empty unless this server is one of the shard's three.
+func (g *groups) otherReplicas(shard uint32) []string {
+	m := g.node.maps.Map()
+	names := m.Names(m.Groups[shard].Want)
+	if i := slices.Index(names, g.node.cfg.Name); i >= 0 {
+		return slices.Delete(names, i, i+1)
+	}
+	return nil
+}
+
+func (g *groups) digested(digest *pb.Digest, lap uint64) {
+	for _, server := range g.otherReplicas(digest.Shard) {
+		g.node.mesh.Send(server, roster.DigestChannel, pb.Encode(digest))
+	}
+	g.jury.Own(digest, lap)
+}
+
+// rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
+func (g *groups) rebuildWhenSpared(ctx context.Context) {
+	for wait.Sleep(ctx, rand.N(rebuildSpread)) {
+		view, spared := g.node.roster.View(), true
+		for shard := range uint32(g.node.cfg.Shards) {
+			for _, server := range g.otherReplicas(shard) {
+				spared = spared && view.Heard[server].GetRecovered()
+			}
+		}
+		if spared {
+			g.node.fail(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
+			return
+		}
+	}
+}

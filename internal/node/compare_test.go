@@ -1,0 +1,83 @@
+package node_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/store"
+)
+
+// mislead gives a stopped server's replica of shard 0 a row that its log never held, under sound checksums.
+func mislead(t *testing.T, s *nodetest.Site, server string, run uint64) {
+	stored, err := store.Open(store.Config{FS: s.Disks[server], Dir: "/data/store", Site: s.Name})
+	require.NoError(t, err)
+	replica, err := stored.Shard(0)
+	require.NoError(t, err)
+	mark := replica.Mark()
+	require.NotZero(t, mark.Index)
+	fence := pb.Encode(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run, Reason: "stray"}}})
+	_, err = replica.Apply([]*pb.Batch{{Format: 1, Commands: [][]byte{fence}}}, mark)
+	require.NoError(t, err)
+	require.NoError(t, stored.Close())
+	// Opened without the server's guard, the manifest has moved on from its seal.
+	require.NoError(t, s.Disks[server].Remove("/data/store/manifest-seal"))
+}
+
+func TestAReplicaThatDiffersFromTheOtherTwoIsRebuilt(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		s.Kill("s1")
+		mislead(t, s, "s1", 7)
+		s.Start("s1")
+		require.Empty(t, nodetest.Host(s.AwaitHealth(), "s1").SetAside, "no checksum should show it")
+		s.Await("the rebuild", func(status *tesselv1.SiteStatus) bool { return len(nodetest.Host(status, "s1").SetAside) > 0 })
+		verifyThrough(t, s, load, "s1")
+		time.Sleep(30 * time.Second)
+		for _, host := range s.AwaitHealth().Hosts {
+			require.Len(t, host.SetAside, map[string]int{"s1": 1}[host.Name])
+		}
+	})
+}
+
+func TestReplicasThatAllDifferAreReportedAndKept(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		for i, server := range []string{"s1", "s2"} {
+			s.Kill(server)
+			mislead(t, s, server, uint64(7+i))
+			s.Start(server)
+			s.AwaitHealth()
+		}
+		for _, host := range awaitProblem(s, "s3: shard 0: its replica differs").Hosts {
+			require.Empty(t, host.SetAside)
+		}
+		load.Verify()
+	})
+}
+
+// Replicas write checkpoints at different times, and that must not pass for a difference.
+func TestSoundReplicasAgreeUnderLoadAndRestarts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.LogBudget = 16 << 10 }
+		load := s.Found().StartLoad(30, time.Second)
+		for _, server := range s.Servers() {
+			s.Kill(server)
+			time.Sleep(3 * time.Second)
+			s.Start(server)
+			time.Sleep(15 * time.Second)
+		}
+		status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+		require.Empty(t, status.Problems)
+		for _, host := range status.Hosts {
+			require.Empty(t, host.SetAside)
+		}
+		load.Verify()
+	})
+}

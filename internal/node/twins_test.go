@@ -1,0 +1,82 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// startTwin starts s1 a second time, from a copy of its disk, on the machine "twin".
+func startTwin(s *nodetest.Site) {
+	s.Adjust = func(cfg *node.Config) {
+		if cfg.Name == "twin" {
+			cfg.Name = "s1"
+		}
+	}
+	s.Disks["twin"] = s.Copy("s1")
+	s.Start("twin")
+}
+
+func TestASecondCopyOfARunningServerIsRefused(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		load, c := s.StartLoad(12, 200*time.Millisecond), s.Client()
+		time.Sleep(time.Second)
+		before := describeAll(t, c, load.Subjects)
+		startTwin(s)
+		time.Sleep(5 * time.Second)
+		for i, now := range describeAll(t, c, load.Subjects) {
+			require.Equal(t, before[i].Epoch, now.Epoch)
+		}
+		require.Less(t, load.Verify(), 100*time.Millisecond)
+	})
+}
+
+// The original never restarted, so nothing of its own tells it that it has missed what its twin promised.
+func TestAnOriginalThatWasAwayDoesNotOutvoteWhatItsTwinSaved(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		const subject = "s/log/precious"
+		caller := s.Client()
+		s.Net.CutBoth("s1", fault.Anyone)
+		startTwin(s)
+		time.Sleep(3 * time.Second)
+		s.Net.CutBoth("s3", fault.Anyone)
+		saved, err := trySend(t, caller, subject, "precious", time.Minute)
+		require.NoError(t, err)
+
+		s.Kill("twin", "s2")
+		s.Net.HealAll()
+		receipt, err := trySend(t, caller, subject, "usurper", 10*time.Second)
+		require.Error(t, err, "both copies of a saved event are away, yet: %v", receipt)
+		s.Start("s2")
+		s.AwaitHealth()
+		require.Equal(t, "precious", nodetest.Events(t, caller, subject)[saved.Position])
+	})
+}
+
+// Neither of the other servers has ever heard both copies.
+func TestTwinsThatEachReachPartOfTheSiteAreHarmless(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		load := s.StartLoad(12, 200*time.Millisecond)
+		for round := range 3 {
+			s.Kill("s2", "s3")
+			s.Net.CutBoth("s1", "s3")
+			s.Net.CutBoth("twin", "s2")
+			if round == 0 {
+				startTwin(s)
+			}
+			s.Start("s2", "s3")
+			time.Sleep(time.Duration(1+round) * time.Second)
+			s.Net.CutBoth("s2", "s3")
+			time.Sleep(3 * time.Second)
+			s.Net.HealAll()
+		}
+		s.Kill("twin")
+		s.AwaitHealth()
+		load.Verify()
+	})
+}

@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// DigestFormat must rise whenever one log may give other rows, or other digests of them.
+const DigestFormat = 1
+
+// What a slice takes in, of rows and again of entries. The last one may take it over the bytes.
+const (
+	sliceRows     = 512
+	sliceJournals = 256
+	sliceEntries  = 4096
+	sliceBytes    = 512 << 10
+	// sliceGrowth bounds what a replica reads when rows have come in since the slice was chosen.
+	sliceGrowth = 4
+)
+
+// Catalogue is a shard's state at one moment, with a way to find its subjects.
+type Catalogue interface {
+	Reader
+	// SubjectAfter returns the next subject in order, or "". It may miss one that is not on disk yet.
+	SubjectAfter(subject string) (string, error)
+}
+
+func endOfRows() rowKey { return rowKey{'z' + 1} }
+
+// NextSlice chooses what to compare after a bookmark, which is nil at first.
+// A scan may miss rows that are only ever looked up, so the slice names those that it met.
+func NextSlice(tables Catalogue, from *pb.Bookmark) (*pb.Slice, error) {
+	from = cmp.Or(from, new(pb.Bookmark))
+	slice := &pb.Slice{From: from, To: from.CloneVT()}
+	err := guard(func() {
+		v := newView(tables)
+		v.sliceRows(slice)
+		sliceEntriesOf(tables, slice)
+	})
+	if to := slice.To; to.RowsLapped && to.JournalsLapped {
+		to.Lap, to.RowsLapped, to.JournalsLapped = to.Lap+1, false, false
+	}
+	return slice, err
+}
+
+func (v *view) sliceRows(slice *pb.Slice) {
+	rows, size := 0, 0
+	slice.To.Row = nil
+	v.scan(slice.From.Row, endOfRows(), func(key, value []byte) bool {
+		if rows == sliceRows || size >= sliceBytes {
+			slice.To.Row = bytes.Clone(key)
+			return false
+		}
+		rows, size = rows+1, size+len(value)
+		if !Scanned(key) {
+			slice.Keys = append(slice.Keys, bytes.Clone(key))
+		} else if table(key[0]) == heldTable {
+			_, subject := cutNumber(key[1:])
+			slice.Keys = append(slice.Keys, subjectTable.key().last(string(subject)))
+		}
+		return true
+	})
+	slice.To.RowsLapped = slice.To.RowsLapped || slice.To.Row == nil
+}
+
+// sliceEntriesOf reads a journal only as far as it went at first, or a busy one would never end.
+func sliceEntriesOf(tables Catalogue, slice *pb.Slice) {
+	left := cmp.Or(slice.To.Journal, new(pb.Stretch))
+	for entries, size, journals := 0, 0, 0; entries < sliceEntries && size < sliceBytes && journals < sliceJournals; journals++ {
+		if left.After >= left.Through {
+			if left = journalAfter(tables, left.Subject); left == nil {
+				slice.To.JournalsLapped = true
+				break
+			}
+			slice.Keys = append(slice.Keys, subjectTable.key().last(left.Subject))
+		}
+		stretch := &pb.Stretch{Subject: left.Subject, After: left.After, Through: left.Through}
+		must(tables.Links(left.Subject, left.After, func(link Link) bool {
+			entries, size, stretch.Through = entries+1, size+len(link.Entry), link.Position
+			return link.Position < left.Through && entries < sliceEntries && size < sliceBytes
+		}))
+		slice.Stretches, left.After = append(slice.Stretches, stretch), stretch.Through
+	}
+	slice.To.Journal = left
+}
+
+func journalAfter(tables Catalogue, subject string) *pb.Stretch {
+	next, err := tables.SubjectAfter(subject)
+	if must(err); next == "" {
+		return nil
+	}
+	head, _, err := tables.Head(next)
+	must(err)
+	return &pb.Stretch{Subject: next, Through: head}
+}
+
+// Digest sums up a slice, and checks its entries against their chains. Replicas
+// that have applied the same log give the same digest.
+func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
+	d := digester{sum: xxhash.New()}
+	err := guard(func() {
+		d.view = newView(tables)
+		d.scanRows(slice.GetFrom().GetRow(), slice.GetTo().GetRow())
+		for _, key := range slice.Keys {
+			d.lookUp(key)
+		}
+		for _, stretch := range slice.Stretches {
+			d.reread(stretch)
+		}
+	})
+	return &pb.Digest{Format: DigestFormat, Sum: d.sum.Sum64(), Broken: d.broken}, err
+}
+
+type digester struct {
+	*view
+	sum    *xxhash.Digest
+	broken string
+}
+
+func (d *digester) add(fields ...[]byte) {
+	for _, field := range fields {
+		_, _ = d.sum.Write(encodeNumber(uint64(len(field))))
+		_, _ = d.sum.Write(field)
+	}
+}
+
+func (d *digester) scanRows(from, to rowKey) {
+	if len(to) == 0 {
+		to = endOfRows()
+	}
+	rows, size := 0, 0
+	within := func() bool { return rows < sliceGrowth*sliceRows && size < sliceGrowth*sliceBytes }
+	for t := table('A'); t <= 'z' && within(); t++ {
+		start, end := max(string(t.key()), string(from)), min(string(t.key().end()), string(to))
+		if start >= end || !Scanned(t.key()) {
+			continue
+		}
+		d.scan(rowKey(start), rowKey(end), func(key, value []byte) bool {
+			d.add(key, value)
+			rows, size = rows+1, size+len(value)
+			return within()
+		})
+	}
+}
+
+func (d *digester) lookUp(key rowKey) {
+	switch table(key[0]) {
+	case requestTable:
+		if decodeNumber(key[1:])+1 < generation(d.clock) {
+			return // It was discarded, and may linger on any replica.
+		}
+	case subjectTable:
+		position, hash, err := d.tables.Head(string(key[1:]))
+		must(err)
+		d.add(encodeNumber(position), hash[:])
+	default:
+	}
+	// A subject's row reads the same empty as absent.
+	if value, found := d.get(key); len(value) > 0 || found && table(key[0]) != subjectTable {
+		d.add(key, value)
+	}
+}
+
+func (d *digester) reread(stretch *pb.Stretch) {
+	position, hash, sound := stretch.After, chain.Origin(stretch.Subject), true
+	must(d.tables.Links(stretch.Subject, max(stretch.After, 1)-1, func(link Link) bool {
+		if link.Position != stretch.After {
+			if sound = link.Position == position+1 && link.Hash == chain.Next(hash, link.Entry); !sound {
+				return false
+			}
+		}
+		position, hash = link.Position, link.Hash
+		return position < stretch.Through
+	}))
+	d.add(encodeNumber(position), hash[:])
+	if d.broken == "" && (!sound || position < stretch.Through) {
+		d.broken = fmt.Sprintf("entry %d of %q is missing, or does not extend its chain", position+1, stretch.Subject)
+	}
+}
