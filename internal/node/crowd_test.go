@@ -1,0 +1,6 @@
+//go:build !long
+
+package node_test
+
+// crowd is how many subjects start cold at once.
+const crowd = 3000
