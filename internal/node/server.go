@@ -25,8 +25,10 @@ func (n *Node) startServer() error {
 		return err
 	}
 	n.onClose(data.Close)
+	// Pebble spins for ever if it finds no room while it opens. The folder had some a moment ago.
+	stopWaiting := files.SetPatient()
 	state, err := n.openStore(files, data)
-	if err != nil {
+	if stopWaiting(); err != nil {
 		return err
 	}
 	n.onClose(state.Close)
