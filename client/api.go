@@ -57,6 +57,9 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 	if decides {
 		patience = decisionPatience
 	}
+	if method == tesselv1.Admin_AbandonServers_FullMethodName {
+		patience = longPatience // It watches the shards for seconds before it answers.
+	}
 	t := a.client.newTour(req)
 	for {
 		stay, err := t.next(ctx)

@@ -17,5 +17,6 @@ http:
     - {selector: tessel.v1.Admin.DrainServer, post: /v1/servers/drain, body: "*"}
     - {selector: tessel.v1.Admin.UndrainServer, post: /v1/servers/undrain, body: "*"}
     - {selector: tessel.v1.Admin.RemoveServer, post: /v1/servers/remove, body: "*"}
+    - {selector: tessel.v1.Admin.AbandonServers, post: /v1/servers/abandon, body: "*"}
     - {selector: tessel.v1.Admin.MoveSubject, post: /v1/moves, body: "*"}
     - {selector: tessel.v1.Admin.TakeOverSubject, post: /v1/takeovers, body: "*"}

@@ -173,6 +173,219 @@ func (x *ServerRequest) GetServer() string {
 	return ""
 }
 
+type AbandonRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Servers that are stopped, and whose disks are gone for good.
+	Servers       []string `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	Yes           bool     `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonRequest) Reset() {
+	*x = AbandonRequest{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonRequest) ProtoMessage() {}
+
+func (x *AbandonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonRequest.ProtoReflect.Descriptor instead.
+func (*AbandonRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AbandonRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *AbandonRequest) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *AbandonRequest) GetYes() bool {
+	if x != nil {
+		return x.Yes
+	}
+	return false
+}
+
+// Abandonment lists the shards that are stuck.
+type Abandonment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardLoss           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abandonment) Reset() {
+	*x = Abandonment{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandonment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandonment) ProtoMessage() {}
+
+func (x *Abandonment) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
+func (*Abandonment) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Abandonment) GetShards() []*ShardLoss {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// It is the control group, which holds no subjects.
+	Control bool `protobuf:"varint,2,opt,name=control,proto3" json:"control,omitempty"`
+	// The server with the latest copy that is left.
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// The last index of the shard's log that survives. Whatever was saved after it is lost.
+	Kept uint64 `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	// If not 0, a witness knows that the log reached this index. If 0, entries may still be lost.
+	Witnessed uint64 `protobuf:"varint,5,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The replicas that go on.
+	Survivors []string `protobuf:"bytes,6,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// It has gone on.
+	Forced bool `protobuf:"varint,7,opt,name=forced,proto3" json:"forced,omitempty"`
+	// Why it cannot go on.
+	Obstacle      string `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoss) Reset() {
+	*x = ShardLoss{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoss) ProtoMessage() {}
+
+func (x *ShardLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoss.ProtoReflect.Descriptor instead.
+func (*ShardLoss) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardLoss) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardLoss) GetControl() bool {
+	if x != nil {
+		return x.Control
+	}
+	return false
+}
+
+func (x *ShardLoss) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ShardLoss) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+func (x *ShardLoss) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *ShardLoss) GetSurvivors() []string {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *ShardLoss) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
+func (x *ShardLoss) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 type MoveSubjectRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -187,7 +400,7 @@ type MoveSubjectRequest struct {
 
 func (x *MoveSubjectRequest) Reset() {
 	*x = MoveSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[2]
+	mi := &file_tessel_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +412,7 @@ func (x *MoveSubjectRequest) String() string {
 func (*MoveSubjectRequest) ProtoMessage() {}
 
 func (x *MoveSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[2]
+	mi := &file_tessel_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +425,7 @@ func (x *MoveSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSubjectRequest.ProtoReflect.Descriptor instead.
 func (*MoveSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MoveSubjectRequest) GetSubject() string {
@@ -260,7 +473,7 @@ type TakeOverSubjectRequest struct {
 
 func (x *TakeOverSubjectRequest) Reset() {
 	*x = TakeOverSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[3]
+	mi := &file_tessel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +485,7 @@ func (x *TakeOverSubjectRequest) String() string {
 func (*TakeOverSubjectRequest) ProtoMessage() {}
 
 func (x *TakeOverSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[3]
+	mi := &file_tessel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +498,7 @@ func (x *TakeOverSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverSubjectRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TakeOverSubjectRequest) GetSubject() string {
@@ -349,7 +562,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[4]
+	mi := &file_tessel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +574,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[4]
+	mi := &file_tessel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +587,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -454,7 +667,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	mi := &file_tessel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +679,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	mi := &file_tessel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +692,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostStatus) GetName() string {
@@ -598,7 +811,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +823,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +836,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -677,7 +890,22 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\"r\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\"P\n" +
+	"\x0eAbandonRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
+	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
+	"\x03yes\x18\x03 \x01(\bR\x03yes\";\n" +
+	"\vAbandonment\x12,\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\xd3\x01\n" +
+	"\tShardLoss\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\acontrol\x18\x02 \x01(\bR\acontrol\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\x04R\x04kept\x12\x1c\n" +
+	"\twitnessed\x18\x05 \x01(\x04R\twitnessed\x12\x1c\n" +
+	"\tsurvivors\x18\x06 \x03(\tR\tsurvivors\x12\x16\n" +
+	"\x06forced\x18\a \x01(\bR\x06forced\x12\x1a\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\"r\n" +
 	"\x12MoveSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\"\n" +
@@ -735,12 +963,13 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\x9b\x03\n" +
+	"\aREMOVED\x10\x042\xe0\x03\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
 	"\rUndrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12?\n" +
-	"\fRemoveServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12D\n" +
+	"\fRemoveServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
+	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x12D\n" +
 	"\vMoveSubject\x12\x1d.tessel.v1.MoveSubjectRequest\x1a\x16.tessel.v1.Description\x12L\n" +
 	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.DescriptionB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
@@ -757,44 +986,50 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(ServerState)(0),               // 0: tessel.v1.ServerState
 	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
 	(*ServerRequest)(nil),          // 2: tessel.v1.ServerRequest
-	(*MoveSubjectRequest)(nil),     // 3: tessel.v1.MoveSubjectRequest
-	(*TakeOverSubjectRequest)(nil), // 4: tessel.v1.TakeOverSubjectRequest
-	(*SiteStatus)(nil),             // 5: tessel.v1.SiteStatus
-	(*HostStatus)(nil),             // 6: tessel.v1.HostStatus
-	(*ShardStatus)(nil),            // 7: tessel.v1.ShardStatus
-	(*TractorStatus)(nil),          // 8: tessel.v1.TractorStatus
-	(HostClass)(0),                 // 9: tessel.v1.HostClass
-	(*Description)(nil),            // 10: tessel.v1.Description
+	(*AbandonRequest)(nil),         // 3: tessel.v1.AbandonRequest
+	(*Abandonment)(nil),            // 4: tessel.v1.Abandonment
+	(*ShardLoss)(nil),              // 5: tessel.v1.ShardLoss
+	(*MoveSubjectRequest)(nil),     // 6: tessel.v1.MoveSubjectRequest
+	(*TakeOverSubjectRequest)(nil), // 7: tessel.v1.TakeOverSubjectRequest
+	(*SiteStatus)(nil),             // 8: tessel.v1.SiteStatus
+	(*HostStatus)(nil),             // 9: tessel.v1.HostStatus
+	(*ShardStatus)(nil),            // 10: tessel.v1.ShardStatus
+	(*TractorStatus)(nil),          // 11: tessel.v1.TractorStatus
+	(HostClass)(0),                 // 12: tessel.v1.HostClass
+	(*Description)(nil),            // 13: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
-	6,  // 0: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	7,  // 1: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	7,  // 2: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	8,  // 3: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	9,  // 4: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	0,  // 5: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	1,  // 6: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 7: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 8: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 9: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 10: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	4,  // 11: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	5,  // 12: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	5,  // 13: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	5,  // 14: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	5,  // 15: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	10, // 16: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	10, // 17: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
+	9,  // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	10, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	10, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	11, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	12, // 5: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	0,  // 6: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	1,  // 7: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 8: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 9: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 10: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 11: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 12: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	7,  // 13: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	8,  // 14: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	8,  // 15: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	8,  // 16: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	8,  // 17: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 18: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	13, // 19: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	13, // 20: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -811,7 +1046,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Admin_DrainServer_FullMethodName     = "/tessel.v1.Admin/DrainServer"
 	Admin_UndrainServer_FullMethodName   = "/tessel.v1.Admin/UndrainServer"
 	Admin_RemoveServer_FullMethodName    = "/tessel.v1.Admin/RemoveServer"
+	Admin_AbandonServers_FullMethodName  = "/tessel.v1.Admin/AbandonServers"
 	Admin_MoveSubject_FullMethodName     = "/tessel.v1.Admin/MoveSubject"
 	Admin_TakeOverSubject_FullMethodName = "/tessel.v1.Admin/TakeOverSubject"
 )
@@ -41,6 +42,9 @@ type AdminClient interface {
 	UndrainServer(ctx context.Context, in *ServerRequest, opts ...grpc.CallOption) (*SiteStatus, error)
 	// RemoveServer drains a server and moves its replicas away, for good.
 	RemoveServer(ctx context.Context, in *ServerRequest, opts ...grpc.CallOption) (*SiteStatus, error)
+	// AbandonServers has the shards that wait for lost servers go on without them,
+	// which may lose saved entries. Without `yes` it only says what that would cost.
+	AbandonServers(ctx context.Context, in *AbandonRequest, opts ...grpc.CallOption) (*Abandonment, error)
 	// MoveSubject asks a subject's holder to hand it over.
 	MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
@@ -95,6 +99,16 @@ func (c *adminClient) RemoveServer(ctx context.Context, in *ServerRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) AbandonServers(ctx context.Context, in *AbandonRequest, opts ...grpc.CallOption) (*Abandonment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Abandonment)
+	err := c.cc.Invoke(ctx, Admin_AbandonServers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Description)
@@ -129,6 +143,9 @@ type AdminServer interface {
 	UndrainServer(context.Context, *ServerRequest) (*SiteStatus, error)
 	// RemoveServer drains a server and moves its replicas away, for good.
 	RemoveServer(context.Context, *ServerRequest) (*SiteStatus, error)
+	// AbandonServers has the shards that wait for lost servers go on without them,
+	// which may lose saved entries. Without `yes` it only says what that would cost.
+	AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error)
 	// MoveSubject asks a subject's holder to hand it over.
 	MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
@@ -154,6 +171,9 @@ func (UnimplementedAdminServer) UndrainServer(context.Context, *ServerRequest) (
 }
 func (UnimplementedAdminServer) RemoveServer(context.Context, *ServerRequest) (*SiteStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveServer not implemented")
+}
+func (UnimplementedAdminServer) AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbandonServers not implemented")
 }
 func (UnimplementedAdminServer) MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveSubject not implemented")
@@ -254,6 +274,24 @@ func _Admin_RemoveServer_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AbandonServers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbandonRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AbandonServers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AbandonServers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AbandonServers(ctx, req.(*AbandonRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_MoveSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MoveSubjectRequest)
 	if err := dec(in); err != nil {
@@ -312,6 +350,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveServer",
 			Handler:    _Admin_RemoveServer_Handler,
+		},
+		{
+			MethodName: "AbandonServers",
+			Handler:    _Admin_AbandonServers_Handler,
 		},
 		{
 			MethodName: "MoveSubject",

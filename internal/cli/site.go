@@ -49,7 +49,8 @@ func (r *remote) site(ctx context.Context, name string) (*tesselv1.SiteStatus, e
 }
 
 func serverCommand() *cobra.Command {
-	return group("server", "Drain and remove servers",
+	return group("server", "Drain, remove and abandon servers",
+		abandonCommand(),
 		serverStateCommand("drain", "Move a server's subjects and leaders away, so that it is safe to stop", tesselv1.AdminClient.DrainServer,
 			func(h *tesselv1.HostStatus) bool { return h.SafeToStop || h.Drained && !h.Heard }),
 		serverStateCommand("undrain", "Put a drained server back to work", tesselv1.AdminClient.UndrainServer,

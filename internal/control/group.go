@@ -137,7 +137,7 @@ func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
 	return p.data, p
 }
 
-// Apply adopts a map only if it was planned from the current one.
+// Apply adopts a map only if it was planned from the current one, or from a later one that was lost.
 func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error {
 	current, adopted := m.load().Map, make([]bool, len(entries))
 	for i, entry := range entries {
@@ -145,7 +145,7 @@ func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error 
 		if err := next.UnmarshalVT(entry.Data); err != nil {
 			return err
 		}
-		if adopted[i] = next.Version == max(current.GetVersion(), placement.Founding)+1; adopted[i] {
+		if adopted[i] = next.Version > max(current.GetVersion(), placement.Founding); adopted[i] {
 			current = next
 		}
 	}

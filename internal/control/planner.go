@@ -66,12 +66,13 @@ func (r *Replica) run(ctx context.Context) {
 	}
 }
 
-// current returns the map to plan from. The first map is not in the log.
+// current returns the map to plan from. The first map is not in the log, and
+// nor are those that a forced recovery lost.
 func (r *Replica) current() (_ *pb.SiteMap, leads bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.state.Map == nil {
-		return r.Maps.Map(), r.term != 0
+	if spread := r.Maps.Map(); spread.GetVersion() > r.state.Map.GetVersion() {
+		return spread, r.term != 0
 	}
 	return r.state.Map, r.term != 0
 }

@@ -56,6 +56,15 @@ func (a admin) RemoveServer(ctx context.Context, req *tesselv1.ServerRequest) (*
 	return a.setState(ctx, req, tesselv1.ServerState_LEAVING)
 }
 
+// AbandonServers has the shards that wait for lost servers go on without them.
+func (a admin) AbandonServers(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
+	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
+	if refused != nil {
+		return nil, refused
+	}
+	return at.Operator.Abandon(ctx, req.Servers, req.Yes)
+}
+
 func (a admin) setState(ctx context.Context, req *tesselv1.ServerRequest, state tesselv1.ServerState) (*tesselv1.SiteStatus, error) {
 	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
 	if refused = firstRefusal(refused, checkName("server", req.Server)); refused != nil {

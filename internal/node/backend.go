@@ -45,6 +45,10 @@ func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteSt
 	return status
 }
 
+func (b backend) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
+	return b.node.rescuer.Abandon(ctx, servers, yes)
+}
+
 func (b backend) Choose(id, except string) string {
 	parsed, _ := subject.Parse(id)
 	return b.node.roster.View().Choose(id, parsed.Kind, except)

@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
+	"github.com/tessel-freight/tessel/internal/rescue"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/sitemap"
@@ -51,6 +52,7 @@ type Node struct {
 	dispatcher *dispatch.Dispatcher
 	gateway    *gateway.Gateway
 	visits     visits
+	rescuer    *rescue.Rescuer
 	room       room
 
 	failed chan error
@@ -159,6 +161,8 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 	n.onStop(n.maps.Close)
 	n.fleet = fleet.New(n.mesh, n.roster, cfg.Env.Clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
+	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Raft: n.groups.Raft})
+	n.onStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	n.host = host.New(host.Config{
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},

@@ -562,6 +562,120 @@ func (x *Return) GetPlace() string {
 	return ""
 }
 
+// Rescue asks a server to assess its replicas without some servers, or to force some of them.
+type Rescue struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Without []uint64               `protobuf:"varint,2,rep,packed,name=without,proto3" json:"without,omitempty"`
+	// The groups to force. If there are none, all are assessed.
+	Force         []uint32 `protobuf:"varint,3,rep,packed,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rescue) Reset() {
+	*x = Rescue{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rescue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rescue) ProtoMessage() {}
+
+func (x *Rescue) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
+func (*Rescue) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Rescue) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Rescue) GetWithout() []uint64 {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *Rescue) GetForce() []uint32 {
+	if x != nil {
+		return x.Force
+	}
+	return nil
+}
+
+type RescueReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Groups        []*tesselv1.ShardLoss  `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RescueReport) Reset() {
+	*x = RescueReport{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RescueReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RescueReport) ProtoMessage() {}
+
+func (x *RescueReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RescueReport.ProtoReflect.Descriptor instead.
+func (*RescueReport) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RescueReport) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RescueReport) GetGroups() []*tesselv1.ShardLoss {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
@@ -627,7 +741,14 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x06Return\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12,\n" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05place\x18\x03 \x01(\tR\x05placeB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x05place\x18\x03 \x01(\tR\x05place\"N\n" +
+	"\x06Rescue\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
+	"\x05force\x18\x03 \x03(\rR\x05force\"R\n" +
+	"\fRescueReport\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
+	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groupsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_peer_proto_rawDescOnce sync.Once
@@ -641,7 +762,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),             // 0: tessel.cluster.Presence
 	(*Ask)(nil),                  // 1: tessel.cluster.Ask
@@ -649,41 +770,45 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Reply)(nil),                // 3: tessel.cluster.Reply
 	(*Forward)(nil),              // 4: tessel.cluster.Forward
 	(*Return)(nil),               // 5: tessel.cluster.Return
-	nil,                          // 6: tessel.cluster.Presence.LeadsEntry
-	nil,                          // 7: tessel.cluster.Presence.GroupsEntry
-	nil,                          // 8: tessel.cluster.Presence.FindingsEntry
-	nil,                          // 9: tessel.cluster.Presence.BootsEntry
-	(tesselv1.HostClass)(0),      // 10: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),  // 11: tessel.v1.HostStatus
-	(*Query)(nil),                // 12: tessel.cluster.Query
-	(*Result)(nil),               // 13: tessel.cluster.Result
-	(*Answer)(nil),               // 14: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 15: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 16: tessel.v1.Receipt
-	(*GroupReport)(nil),          // 17: tessel.cluster.GroupReport
+	(*Rescue)(nil),               // 6: tessel.cluster.Rescue
+	(*RescueReport)(nil),         // 7: tessel.cluster.RescueReport
+	nil,                          // 8: tessel.cluster.Presence.LeadsEntry
+	nil,                          // 9: tessel.cluster.Presence.GroupsEntry
+	nil,                          // 10: tessel.cluster.Presence.FindingsEntry
+	nil,                          // 11: tessel.cluster.Presence.BootsEntry
+	(tesselv1.HostClass)(0),      // 12: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),  // 13: tessel.v1.HostStatus
+	(*Query)(nil),                // 14: tessel.cluster.Query
+	(*Result)(nil),               // 15: tessel.cluster.Result
+	(*Answer)(nil),               // 16: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil), // 17: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),     // 18: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),   // 19: tessel.v1.ShardLoss
+	(*GroupReport)(nil),          // 20: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	10, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	6,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	7,  // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	11, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	8,  // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	9,  // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	12, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	8,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	9,  // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	13, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	10, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	11, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
 	2,  // 6: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	12, // 7: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	14, // 7: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
 	2,  // 8: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	13, // 9: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
-	14, // 10: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	15, // 9: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	16, // 10: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
 	2,  // 11: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	15, // 12: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	17, // 12: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
 	2,  // 13: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	16, // 14: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	17, // 15: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 14: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	19, // 15: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	20, // 16: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -700,7 +825,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

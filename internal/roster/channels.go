@@ -19,4 +19,6 @@ const (
 	RollCallChannel
 	PresentChannel
 	DigestChannel
+	RescueChannel
+	RescueReportChannel
 )

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+func abandonCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "abandon NAME...", Args: cobra.MinimumNArgs(1),
+		Short: "Last resort: have the shards that wait for a lost server go on without it, which may lose saved steps",
+	}
+	site := cmd.Flags().String("site", "", "the server's site (default: that of the server that is asked)")
+	yes := cmd.Flags().Bool("yes", false, "go ahead: the server is stopped, and its disk is gone for good")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, servers []string) error {
+		result, err := paging.Call(ctx, r.Timeout, r.client.Admin().AbandonServers, &tesselv1.AbandonRequest{Site: *site, Servers: servers, Yes: *yes})
+		if err == nil {
+			err = emit(r, result, show.Abandonment)
+		}
+		switch {
+		case err != nil || len(result.Shards) == 0:
+			return err
+		case !*yes:
+			return errors.New("nothing was changed; to accept the loss, add --yes")
+		case slices.ContainsFunc(result.Shards, func(loss *tesselv1.ShardLoss) bool { return !loss.Forced }):
+			return errors.New("not every shard went on")
+		}
+		return nil
+	})
+}

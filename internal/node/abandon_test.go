@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+func abandon(t *testing.T, s *nodetest.Site, yes bool, servers ...string) ([]*tesselv1.ShardLoss, error) {
+	result, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: servers, Yes: yes})
+	return result.GetShards(), err
+}
+
+func TestAbandoningAServerNeedsAYesAndLosesOnlyWhatNoSurvivorHas(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		t.Run(fmt.Sprint("second copy wiped: ", wiped), func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				const subject = "s/log/a"
+				c := s.Client()
+				_, err := trySend(t, c, subject, "everywhere", time.Minute)
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				s.Net.CutBoth("s3", fault.Anyone)
+				time.Sleep(5 * time.Second) // until its links are closed, so that no frame waits for the cut to heal
+				_, err = trySend(t, c, subject, "on two", time.Minute)
+				require.NoError(t, err)
+				if s.Kill("s1", "s2"); wiped {
+					s.Disks["s2"] = vfs.NewCrashableMem()
+				}
+				s.Start("s2")
+				s.Net.HealAll()
+				awaitProblem(s, "waits for s1")
+
+				for _, yes := range []bool{false, true} {
+					awaitProblem(s, "no leader")
+					losses, err := abandon(t, s, yes, "s1")
+					require.NoError(t, err)
+					require.Len(t, losses, nodetest.Shards+1)
+					for _, loss := range losses {
+						require.Equal(t, yes, loss.Forced, loss)
+						require.ElementsMatch(t, []string{"s2", "s3"}, loss.Survivors)
+					}
+				}
+				_, err = trySend(t, c, subject, "afterwards", time.Minute)
+				require.NoError(t, err)
+				events := nodetest.Events(t, c, subject)
+				require.Equal(t, 1, count(events, "everywhere"))
+				require.Equal(t, !wiped, count(events, "on two") == 1)
+
+				// Even the abandoned disk may return: it is simply behind.
+				s.Start("s1")
+				s.AwaitHealth()
+				s.Kill("s3")
+				require.Equal(t, events, nodetest.Events(t, c, subject))
+			})
+		})
+	}
+}
+
+func TestOnlyStuckShardsAndStoppedServersCanBeAbandoned(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		load := s.StartLoad(12, 500*time.Millisecond)
+		for code, servers := range map[refusal.Code][]string{refusal.WrongState: {"s1"}, refusal.NotFound: {"s9"}, refusal.Invalid: nil} {
+			_, err := abandon(t, s, true, servers...)
+			require.True(t, refusal.Is(err, code), err)
+		}
+		s.Kill("s1")
+		time.Sleep(time.Second)
+		losses, err := abandon(t, s, true, "s1")
+		require.NoError(t, err)
+		require.Empty(t, losses)
+		load.Verify()
+	})
+}
+
+func TestASiteIsRebuiltFromItsLastServer(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		load := s.StartLoad(12, 500*time.Millisecond)
+		time.Sleep(time.Second)
+		load.Verify()
+		time.Sleep(time.Second)
+		s.Kill("s1", "s2")
+		time.Sleep(2 * time.Second)
+		losses, err := abandon(t, s, true, "s1")
+		require.NoError(t, err)
+		require.Contains(t, losses[0].Obstacle, "was not named")
+		_, err = abandon(t, s, true, "s1", "s2")
+		require.NoError(t, err)
+		s.Disks["s1"], s.Disks["s2"] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		s.Start("s1", "s2")
+		verifyThrough(t, s, load, "s1")
+	})
+}

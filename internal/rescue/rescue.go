@@ -1,0 +1,131 @@
+// Package rescue is the operator's last resort: it has the groups that wait for
+// lost servers go on without them. It needs no leader, not even the control group's.
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/sitemap"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// roundTime bounds the wait for a server, which watches its groups for two seconds.
+const roundTime = 4 * time.Second
+
+// Config is a rescuer's surroundings.
+type Config struct {
+	// Mesh must not have started.
+	Mesh   *mesh.Mesh
+	Roster *roster.Roster
+	Maps   *sitemap.Keeper
+	// Raft returns nil if this process has no replica of the group.
+	Raft func(group uint32) *consensus.Group
+}
+
+// Rescuer both leads a rescue and does one server's part in it.
+type Rescuer struct {
+	Config
+	tasks *wait.Group
+
+	mu      sync.Mutex
+	awaited map[uint64]chan *pb.RescueReport
+}
+
+// New returns a rescuer that answers other processes from now on.
+func New(cfg Config) *Rescuer {
+	r := &Rescuer{Config: cfg, tasks: wait.NewGroup(), awaited: map[uint64]chan *pb.RescueReport{}}
+	cfg.Mesh.Handle(roster.RescueChannel, r.serve)
+	cfg.Mesh.Handle(roster.RescueReportChannel, r.receive)
+	return r
+}
+
+// Close ends this server's part in any rescue.
+func (r *Rescuer) Close() { r.tasks.Stop() }
+
+// Abandon says what each stuck group would lose without some servers, and with yes has it go on.
+func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
+	m := r.Maps.Map()
+	without, err := r.lostIDs(m, servers)
+	if err != nil {
+		return nil, err
+	}
+	asks := map[string]*pb.Rescue{}
+	for name, member := range r.Roster.View().Heard {
+		if member.Class == tesselv1.HostClass_SERVER {
+			asks[name] = &pb.Rescue{Without: without}
+		}
+	}
+	losses := r.choose(m, r.askAll(ctx, asks))
+	if yes {
+		r.force(ctx, without, losses)
+	}
+	result := new(tesselv1.Abandonment)
+	for _, group := range slices.Sorted(maps.Keys(losses)) {
+		losses[group].Control = int(group) == len(m.Groups)-1
+		result.Shards = append(result.Shards, losses[group])
+	}
+	return result, nil
+}
+
+func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ error) {
+	if m == nil {
+		return nil, refusal.New(refusal.Unavailable, "this server does not know its site yet")
+	}
+	if len(servers) == 0 || len(servers) > len(m.Servers) {
+		return nil, refusal.New(refusal.Invalid, "name 1 to %d servers", len(m.Servers))
+	}
+	for _, name := range servers {
+		if m.ID(name) == 0 {
+			return nil, refusal.New(refusal.NotFound, "the site has no server %.100q", name)
+		}
+		if _, heard := r.Roster.View().Heard[name]; heard {
+			return nil, refusal.New(refusal.WrongState, "%s is running", name)
+		}
+		ids = append(ids, m.ID(name))
+	}
+	return ids, nil
+}
+
+// choose picks one server for each stuck group. Several may hold equally good
+// copies, and each would begin a history of its own.
+func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]*tesselv1.ShardLoss {
+	// No obstacle sorts first.
+	slices.SortFunc(found, func(a, b *tesselv1.ShardLoss) int {
+		return cmp.Or(cmp.Compare(a.Obstacle, b.Obstacle), cmp.Compare(a.From, b.From))
+	})
+	losses, view := map[uint32]*tesselv1.ShardLoss{}, r.Roster.View()
+	for group := range uint32(len(m.Groups)) {
+		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: "none of its replicas answers"}
+		if i := slices.IndexFunc(found, func(l *tesselv1.ShardLoss) bool { return l.Shard == group }); i >= 0 {
+			loss = found[i]
+		}
+		if loss.Obstacle == "" || view.Leaders[group].Term == 0 {
+			losses[group] = loss
+		}
+	}
+	return losses
+}
+
+func (r *Rescuer) force(ctx context.Context, without []uint64, losses map[uint32]*tesselv1.ShardLoss) {
+	asks := map[string]*pb.Rescue{}
+	for group, loss := range losses {
+		if loss.Obstacle == "" {
+			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group)}
+			loss.Obstacle = loss.From + " did not say whether it went on"
+		}
+	}
+	for _, loss := range r.askAll(ctx, asks) {
+		losses[loss.Shard] = loss
+	}
+}

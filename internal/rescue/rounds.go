@@ -1,0 +1,124 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+// gathering runs tasks at once, and joins their results.
+type gathering struct {
+	tasks  sync.WaitGroup
+	mu     sync.Mutex
+	losses []*tesselv1.ShardLoss
+}
+
+func (g *gathering) run(task func() []*tesselv1.ShardLoss) {
+	g.tasks.Go(func() {
+		found := task()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.losses = append(g.losses, found...)
+	})
+}
+
+func (g *gathering) wait() []*tesselv1.ShardLoss {
+	g.tasks.Wait()
+	return g.losses
+}
+
+// askAll returns what the servers that answer in time say.
+func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) []*tesselv1.ShardLoss {
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	defer cancel()
+	var all gathering
+	for server, ask := range asks {
+		all.run(func() []*tesselv1.ShardLoss { return r.ask(ctx, server, ask) })
+	}
+	return all.wait()
+}
+
+func (r *Rescuer) ask(ctx context.Context, server string, ask *pb.Rescue) []*tesselv1.ShardLoss {
+	if server == r.Roster.Name() {
+		return r.obey(ctx, ask)
+	}
+	reports := make(chan *pb.RescueReport, 1)
+	ask.Nonce = rand.Uint64()
+	r.mu.Lock()
+	r.awaited[ask.Nonce] = reports
+	r.mu.Unlock()
+	defer r.deliver(&pb.RescueReport{Nonce: ask.Nonce})
+	r.Mesh.Send(server, roster.RescueChannel, pb.Encode(ask))
+	select {
+	case report := <-reports:
+		return report.Groups
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (r *Rescuer) receive(_ string, frame []byte) {
+	if report := new(pb.RescueReport); report.UnmarshalVT(frame) == nil {
+		r.deliver(report)
+	}
+}
+
+func (r *Rescuer) deliver(report *pb.RescueReport) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if reports := r.awaited[report.Nonce]; reports != nil {
+		delete(r.awaited, report.Nonce)
+		reports <- report
+	}
+}
+
+func (r *Rescuer) serve(from string, frame []byte) {
+	ask := new(pb.Rescue)
+	if _, ours := r.Roster.View().Heard[from]; !ours || ask.UnmarshalVT(frame) != nil {
+		return
+	}
+	r.tasks.Go(func(ctx context.Context) {
+		r.Mesh.Send(from, roster.RescueReportChannel, pb.Encode(&pb.RescueReport{Nonce: ask.Nonce, Groups: r.obey(ctx, ask)}))
+	})
+}
+
+func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) []*tesselv1.ShardLoss {
+	var all gathering
+	for group := range uint32(len(r.Maps.Map().GetGroups())) {
+		if raft := r.Raft(group); raft != nil && (len(ask.Force) == 0 || slices.Contains(ask.Force, group)) {
+			all.run(func() []*tesselv1.ShardLoss { return r.survey(ctx, group, raft, ask) })
+		}
+	}
+	return all.wait()
+}
+
+// survey says nothing of a group of which another server has a later copy.
+func (r *Rescuer) survey(ctx context.Context, group uint32, raft *consensus.Group, ask *pb.Rescue) []*tesselv1.ShardLoss {
+	var without []consensus.NodeID
+	for _, id := range ask.Without {
+		without = append(without, consensus.NodeID(id))
+	}
+	act, forcing := raft.Assess, len(ask.Force) > 0
+	if forcing {
+		act = raft.Force
+	}
+	loss, err := act(ctx, without)
+	if _, better := errors.AsType[consensus.BetterCopyError](err); better && !forcing {
+		return nil
+	}
+	found := &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Kept: loss.Kept, Witnessed: loss.Witnessed, Forced: forcing && err == nil}
+	if err != nil {
+		found.Obstacle = err.Error()
+	}
+	for _, id := range loss.Voters {
+		found.Survivors = append(found.Survivors, r.Maps.Map().Server(uint64(id)).GetName())
+	}
+	return []*tesselv1.ShardLoss{found}
+}
