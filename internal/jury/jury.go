@@ -73,8 +73,8 @@ func (j *Jury) Theirs(server string, digest *pb.Digest) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	d := j.docket(digest.Shard)
-	kept := append(d.theirs[server], digest)
-	d.theirs[server] = kept[max(0, len(kept)-keptDigests):]
+	kept := d.theirs[server]
+	d.theirs[server] = append(kept[max(0, len(kept)-keptDigests):], digest)
 	j.judge(d, false)
 }
 

@@ -96,6 +96,6 @@ func TestASiteIsRebuiltFromItsLastServer(t *testing.T) {
 		require.NoError(t, err)
 		s.Disks["s1"], s.Disks["s2"] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		s.Start("s1", "s2")
-		verifyThrough(t, s, load, "s1")
+		verifyOnS1(t, s, load)
 	})
 }

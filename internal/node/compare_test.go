@@ -37,7 +37,7 @@ func TestAReplicaThatDiffersFromTheOtherTwoIsRebuilt(t *testing.T) {
 		s.Start("s1")
 		require.Empty(t, nodetest.Host(s.AwaitHealth(), "s1").SetAside, "no checksum should show it")
 		s.Await("the rebuild", func(status *tesselv1.SiteStatus) bool { return len(nodetest.Host(status, "s1").SetAside) > 0 })
-		verifyThrough(t, s, load, "s1")
+		verifyOnS1(t, s, load)
 		time.Sleep(30 * time.Second)
 		for _, host := range s.AwaitHealth().Hosts {
 			require.Len(t, host.SetAside, map[string]int{"s1": 1}[host.Name])

@@ -66,7 +66,8 @@ func (n *Node) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, error)
 	if err != nil {
 		// A store that did not open may have reported that as fatal too.
 		select {
-		case <-n.failed:
+		case again := <-n.failed:
+			n.cfg.Log.Debug("the store did not open", "error", again)
 		default:
 		}
 	}

@@ -98,8 +98,9 @@ func damageStore(t *testing.T, disk vfs.FS) {
 	}
 }
 
-// verifyThrough reads every journal from one server's replicas, by making it their leader.
-func verifyThrough(t *testing.T, s *nodetest.Site, load *nodetest.Load, server string) {
+// verifyOnS1 reads every journal from the replicas on s1, by making it their leader.
+func verifyOnS1(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+	const server = "s1"
 	s.AwaitHealth()
 	for _, other := range s.Servers() {
 		if other != server {
@@ -130,7 +131,7 @@ func TestAServerComesBackFromAnyDamage(t *testing.T) {
 						rewrite(t, s.Disks["s1"], name, change)
 					}
 					s.Start("s1")
-					verifyThrough(t, s, load, "s1")
+					verifyOnS1(t, s, load)
 				})
 			})
 		}
@@ -178,7 +179,7 @@ func TestDamageToEveryCopyStopsTheShards(t *testing.T) {
 		}
 		s.Disks["s3"] = intact
 		s.Start(all...)
-		verifyThrough(t, s, load, "s1")
+		verifyOnS1(t, s, load)
 	})
 }
 

@@ -225,9 +225,10 @@ func TestReadersSeeEachEntryOnceThroughLagCutsAndStalls(t *testing.T) {
 				for _, event := range link.Entry.Events {
 					events[position] += event.Type
 				}
-				if position == stallAt {
+				switch position {
+				case stallAt:
 					time.Sleep(10 * time.Second)
-				} else if position == entries {
+				case entries:
 					return
 				}
 			}

@@ -104,8 +104,9 @@ func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 }
 
 func (b backend) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
-	if refused := b.node.room.refusal(shard); refused != nil {
-		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil
+	refused := b.node.room.refusal(shard)
+	if refused == nil {
+		return b.Router.Command(ctx, shard, c)
 	}
-	return b.Router.Command(ctx, shard, c)
+	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil //nolint:nilerr // An error would mean that the outcome is unknown.
 }

@@ -60,7 +60,7 @@ func TestAnOriginalThatWasAwayDoesNotOutvoteWhatItsTwinSaved(t *testing.T) {
 
 // Neither of the other servers has ever heard both copies.
 func TestTwinsThatEachReachPartOfTheSiteAreHarmless(t *testing.T) {
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+	inSite(t, 3, func(_ *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(12, 200*time.Millisecond)
 		for round := range 3 {
 			s.Kill("s2", "s3")

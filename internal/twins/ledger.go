@@ -105,17 +105,18 @@ func (l *ledger) doubt(name string, d dispute) {
 
 func (l *ledger) settle(heard map[string]server, now time.Duration) {
 	for name, d := range l.disputes {
-		if l.isReplaced(d.own) || l.isReplaced(d.rival) {
-			delete(l.disputes, name)
-		} else if slices.Contains(heard[name].stopped, d.rival) && heard[name].boot == d.own {
+		switch {
+		case l.isReplaced(d.own) || l.isReplaced(d.rival):
+		case heard[name].boot == d.own && slices.Contains(heard[name].stopped, d.rival):
 			l.supersede(d.rival)
-			delete(l.disputes, name)
-		} else if now-d.since >= disputeTime {
+		case now-d.since >= disputeTime:
 			// Nobody can say which came first, and either may have missed something.
 			l.supersede(d.own)
 			l.supersede(d.rival)
-			delete(l.disputes, name)
+		default:
+			continue
 		}
+		delete(l.disputes, name)
 	}
 }
 
