@@ -38,6 +38,7 @@ func TestTractorVerbs(t *testing.T) {
 	tractor.SetWiFi(true)
 	awaitText("event lost", "subject", "rejected", subject)
 	await(t, "the tractor knows", func() bool { return strings.Contains(onBoard("subject", "outcome", subject, "r1"), "rejected") })
+	awaitText("t1, linked to", "subject", "describe", subject)
 	ashore("subject", "move", subject, "t1")
 	awaitText("held by     tractor t1", "subject", "describe", subject)
 	require.NotContains(t, ashore("subject", "journal", subject), "event lost")

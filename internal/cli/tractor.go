@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
-	"slices"
+	"os"
+	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -24,9 +26,20 @@ func edgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		keepSmall()
 		return edge.Run(cmd.Context(), settings)
 	})
 	return cmd
+}
+
+// keepSmall trades some speed, which one subject has no use for, for memory.
+func keepSmall() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
+	}
 }
 
 func hostCommand() *cobra.Command {
@@ -69,7 +82,7 @@ func (r *remote) readProvisional(ctx context.Context, ask *tesselv1.ReadJournalR
 		if follow && ctx.Err() != nil {
 			break
 		}
-		if err == nil && (page.Withdrawn || len(slices.Concat(page.Entries, page.Provisional)) > 0) {
+		if err == nil && (page.Withdrawn || len(page.Entries)+len(page.Provisional) > 0) {
 			err = emit(r, page, show.Page)
 		}
 		if err != nil {

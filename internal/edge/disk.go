@@ -106,7 +106,9 @@ func (l *ledger) recover() (err error) {
 	case checkpoint.Format != checkpointFormat:
 		return fmt.Errorf("%s has format %d, and this version reads format %d", l.data.Path(checkpointFile), checkpoint.Format, checkpointFormat)
 	default:
-		l.restore(checkpoint)
+		if err := l.restore(checkpoint); err != nil {
+			return err
+		}
 	}
 	l.spool, err = spool.Open(l.Env.FS, l.DataDir, l.synced, checkpoint.Offset, func(f spool.Frame) error {
 		// What is kept must not pin the whole segment, so this copies.
@@ -132,7 +134,14 @@ func (l *ledger) recover() (err error) {
 	return err
 }
 
-func (l *ledger) restore(c *pb.Checkpoint) {
+func (l *ledger) restore(c *pb.Checkpoint) error {
+	for _, encoded := range c.Requests {
+		remembered := new(pb.Remembered)
+		if err := remembered.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("%s: %w: %w", checkpointFile, folder.ErrDamaged, err)
+		}
+		l.requests.add(remembered, l.Env.Clock.Uptime())
+	}
 	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
 	if l.mirror != nil {
 		l.mirror.Stock(c.Stock)
@@ -140,6 +149,7 @@ func (l *ledger) restore(c *pb.Checkpoint) {
 	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
 	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
+	return nil
 }
 
 // write queues a record for the spool. then, which may be nil, is told once it is flushed.
@@ -237,7 +247,7 @@ func (l *ledger) checkpointDue() bool {
 func (l *ledger) checkpoint() *pb.Checkpoint {
 	c := &pb.Checkpoint{
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
-		Base: &pb.Base{Requests: l.requests.list(l.Env.Clock.Uptime())}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+		Base: new(pb.Base), Requests: l.requests.list(l.Env.Clock.Uptime()), Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
 	}
 	if l.mirror == nil {
 		return c

@@ -62,7 +62,9 @@ func TestALongSilenceWithARebootSavesEverythingInOrderOnce(t *testing.T) {
 		}
 		require.Equal(t, receipts[0].Position, tr.call("half0-0").Position, "the id has travelled to the shard")
 
+		tr.cut()
 		tr.reboot()
+		require.Equal(t, receipts[0].Position, tr.record(saved, "half0-0").Position, "the checkpoint has the id")
 		require.Equal(t, `{"events":6006}`, string(tr.appendJSON().Data), "the state is restored from the disk")
 	})
 }

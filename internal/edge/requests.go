@@ -119,12 +119,14 @@ func (m *requestMemory) reject(after uint64) {
 	}
 }
 
-func (m *requestMemory) list(now time.Duration) []*pb.Remembered {
-	list := make([]*pb.Remembered, 0, len(m.rows))
+// list returns each request as an encoded pb.Remembered.
+func (m *requestMemory) list(now time.Duration) [][]byte {
+	list := make([][]byte, 0, len(m.rows))
+	rest := &pb.Remembered{Id: new(tesselv1.RequestID)}
 	for key, row := range m.rows {
-		r := row.decode(key)
-		r.AgeSeconds = uint32((now - row.at) / time.Second)
-		list = append(list, r)
+		rest.Id.Name, rest.AgeSeconds = string(key[1:]), uint32((now-row.at)/time.Second)
+		// Encoded messages that are joined decode as one.
+		list = append(list, append(pb.Encode(rest), row.encoded...))
 	}
 	return list
 }

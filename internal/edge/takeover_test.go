@@ -135,6 +135,21 @@ func TestAWipedTractorTakesOverFromItsSilentRun(t *testing.T) {
 	})
 }
 
+func TestAnOperatorCanVouchForAWipedTractor(t *testing.T) {
+	inYard(t, 27, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.released("job")
+		tr.kill()
+		tr.disk = vfs.NewCrashableMem()
+		next := tr.start().awaitHolding().promise(saved, "next")
+		time.Sleep(5 * time.Second)
+		require.Zero(t, y.crane.started("next"))
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true})
+		require.NoError(t, err)
+		tr.awaitState(next, fulfilled)
+	})
+}
+
 func (tr *tractor) clone() *tractor {
 	twin := tr.park(tr.name)
 	twin.machine, twin.disk, twin.lease = tr.machine+"-clone", tr.copyDisk(), tr.lease

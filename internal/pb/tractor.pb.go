@@ -901,14 +901,16 @@ type Checkpoint struct {
 	Format   uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Offset   uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Progress *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	// Without an image if the tractor has no chain.
+	// Only its image, which is absent if the tractor has no chain.
 	Base  *Base  `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
 	Stock *Stock `protobuf:"bytes,5,opt,name=stock,proto3" json:"stock,omitempty"`
 	// The sequence of the last inbox item that was ever stocked.
 	Stocked uint64 `protobuf:"varint,6,opt,name=stocked,proto3" json:"stocked,omitempty"`
 	// The position of the entry with which the tractor took its subject up.
-	ClaimedAt     uint64 `protobuf:"varint,7,opt,name=claimed_at,json=claimedAt,proto3" json:"claimed_at,omitempty"`
-	Ousted        bool   `protobuf:"varint,8,opt,name=ousted,proto3" json:"ousted,omitempty"`
+	ClaimedAt uint64 `protobuf:"varint,7,opt,name=claimed_at,json=claimedAt,proto3" json:"claimed_at,omitempty"`
+	Ousted    bool   `protobuf:"varint,8,opt,name=ousted,proto3" json:"ousted,omitempty"`
+	// Each is an encoded Remembered. Decoded all at once, they would be most of a tractor's memory.
+	Requests      [][]byte `protobuf:"bytes,9,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1001,13 @@ func (x *Checkpoint) GetOusted() bool {
 	return false
 }
 
+func (x *Checkpoint) GetRequests() [][]byte {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
@@ -1064,7 +1073,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\x9a\x02\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xb6\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -1075,7 +1084,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\astocked\x18\x06 \x01(\x04R\astocked\x12\x1d\n" +
 	"\n" +
 	"claimed_at\x18\a \x01(\x04R\tclaimedAt\x12\x16\n" +
-	"\x06ousted\x18\b \x01(\bR\x06ousted2>\n" +
+	"\x06ousted\x18\b \x01(\bR\x06ousted\x12\x1a\n" +
+	"\brequests\x18\t \x03(\fR\brequests2>\n" +
 	"\x06Uplink\x124\n" +
 	"\x04Link\x12\x12.tessel.cluster.Up\x1a\x14.tessel.cluster.Down(\x010\x01B.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 

@@ -130,7 +130,8 @@ func (r *Relay) allLinks(links []*link) []*link {
 }
 
 func (r *Relay) report(ctx context.Context) {
-	for wait.Sleep(ctx, reportPause) {
+	var attachedAt time.Time
+	for ctx.Err() == nil {
 		report, now := new(pb.TractorLinks), r.Clock.Uptime()
 		var fresh []*link
 		for _, l := range r.allLinks(nil) {
@@ -150,7 +151,9 @@ func (r *Relay) report(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-r.attached:
-		case <-time.After(fleet.ReportEvery - reportPause):
+			wait.Sleep(ctx, reportPause-time.Since(attachedAt))
+			attachedAt = time.Now()
+		case <-time.After(fleet.ReportEvery):
 		}
 	}
 }

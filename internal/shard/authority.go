@@ -180,7 +180,11 @@ func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
 		h.Ouster.Takeovers = append(h.Ouster.Takeovers, digest)
 	}
 	if t.Stopped {
-		h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Run == h.Ouster.Run })
+		h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool {
+			// A tractor whose disk was replaced cannot vouch for its earlier runs, but an operator can.
+			host := m.run(b.Run).GetHost()
+			return b.Run == h.Ouster.Run || host.IsTractor() && host.Name == h.Ouster.Tractor
+		})
 	}
 	m.save(h)
 	return nil
