@@ -1,5 +1,5 @@
-# Tractors come back with an old or an empty disk, some while they are offline. One with an empty disk has no
-# action under way when it dies, or it would rightly wait out its earlier run's lease, which outlasts settling.
+# Tractors come back with an old or an empty disk, some while they are offline. None has an action under way
+# when it dies, or it would rightly wait out its earlier run's lease, which outlasts settling.
 seed: 25
 duration: 14s
 
@@ -14,8 +14,7 @@ groups:
 load:
   - {to: tractors, rate: 200, onboard: true, repeat: 10%}
   - {to: tractors, rate: 30, repeat: 10%}
-  - {to: old, rate: 60, onboard: true, commit: 50%, action: 100ms..1s, repeat: 10%}
-  - {to: empty, rate: 60, during: 5s..14s, onboard: true, commit: 50%, action: 100ms..1s, repeat: 10%}
+  - {to: [old, empty], rate: 100, during: 5s..14s, onboard: true, commit: 50%, action: 100ms..1s, repeat: 10%}
 
 readers:
   - {of: [old, empty], count: 10}

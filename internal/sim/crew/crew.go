@@ -31,7 +31,9 @@ type Config struct {
 	// APIs has the API address of each of the plan's servers.
 	APIs           []string
 	OutsideAddress string
-	Log            *slog.Logger
+	// Lease is 0 for the product's default.
+	Lease time.Duration
+	Log   *slog.Logger
 }
 
 // Seat is one tractor's machine.

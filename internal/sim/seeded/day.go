@@ -29,6 +29,8 @@ type Day struct {
 	LogBudget int64
 	// Latency is the slowest trip over the network, and Flush the time of a healthy disk.
 	Latency, Flush time.Duration
+	// Lease is the tractors'.
+	Lease time.Duration
 	// Mischief is the other faults.
 	Mischief []Mischief
 }
@@ -43,7 +45,7 @@ type Mischief struct {
 
 func (d *Day) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s# %d shards, log budget %d, latency %v, flush %v\n", d.Scenario, d.Shards, d.LogBudget, d.Latency, d.Flush)
+	fmt.Fprintf(&text, "%s# %d shards, log budget %d, latency %v, flush %v, lease %v\n", d.Scenario, d.Shards, d.LogBudget, d.Latency, d.Flush, d.Lease)
 	for _, m := range d.Mischief {
 		fmt.Fprintf(&text, "# at %v: %s for %v\n", m.At, m.Kind, m.For)
 	}

@@ -23,9 +23,10 @@ type author struct {
 	// hosts has a group for each process, and servers for each that stores something.
 	hosts, servers []string
 	sites          []string
+	yard           *yard
 }
 
-// Draw returns the day of a seed. Tractors belong in fleet, load and faults.
+// Draw returns the day of a seed.
 func Draw(seed uint64) *Day {
 	a := &author{dice: newDice(seed, 0), day: &Day{Seed: seed}}
 	a.duration = time.Duration(a.between(8, 20)) * time.Second
@@ -37,10 +38,15 @@ func Draw(seed uint64) *Day {
 	a.day.Latency = pick(a.dice, 300*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
 	a.day.Flush = pick(a.dice, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond)
 	a.line("seed: %d\nduration: %v", seed, a.duration)
+	a.yard = newYard(a)
 	a.fleet()
+	a.yard.writeGroups()
 	a.load()
+	a.yard.writeReaders()
 	a.faults()
+	a.yard.writeFaults()
 	a.line("expect:\n  - {in_doubt: 0%%}")
+	a.yard.writeExpectations()
 	slices.SortStableFunc(a.day.Mischief, func(x, y Mischief) int { return cmp.Compare(x.At, y.At) })
 	a.day.Scenario = a.text.String()
 	return a.day
@@ -54,9 +60,10 @@ func (a *author) fleet() {
 	first, subjects := founders+joining+working, a.between(6, 24)
 	if a.sites = []string{"site1"}; a.oneIn(6) {
 		a.sites = append(a.sites, "site2")
-		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], site_rtt: %v}", first, placement.Copies, subjects, a.upTo(40*time.Millisecond))
+		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], tractors: [%d, 0], site_rtt: %v}",
+			first, placement.Copies, subjects, len(a.yard.groups), a.upTo(40*time.Millisecond))
 	} else {
-		a.line("fleet: {servers: %d, subjects: %d}", first, subjects)
+		a.line("fleet: {servers: %d, subjects: %d, tractors: %d}", first, subjects, len(a.yard.groups))
 	}
 	a.line("groups:\n  hot: {subjects: %d, in: site1, history: %d}\n  few: {subjects: 3, history: 0}", a.between(1, 2), pick(a.dice, 1, 1, 300))
 	for i := range founders {
@@ -96,6 +103,7 @@ func (a *author) load() {
 	stream("hot", a.between(5, 30), "")
 	burst := a.upTo(a.duration - time.Second)
 	stream("hot", 300, fmt.Sprintf(", during: %v..%v", burst, burst+a.upTo(time.Second)))
+	a.yard.writeLoad()
 	a.line("readers:\n  - {of: hot, count: 2}\n  - {of: subjects, count: 2, replay: true}")
 }
 

@@ -71,10 +71,12 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
 	}
-	return &machine{
+	m := &machine{
 		fleet: f, cfg: cfg, site: s, dice: newDice(f.day.Seed, uint64(number)+1), disks: map[scenario.Disk]*vfs.MemFS{},
 		installed: !slices.Contains(f.plan.Groups[joiners].Servers, number),
 	}
+	m.program = m.serve
+	return m
 }
 
 func (m *machine) stores() bool { return m.cfg.DataDir != "" }

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/crew"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -24,6 +25,8 @@ type machine struct {
 	*fleet
 	cfg  node.Config
 	site *site
+	// program is called with the mutex held at each start, and returns the work of that life.
+	program func(*life, node.Config) func() error
 	// scarred says that its store may have damage which no one has come across yet.
 	scarred atomic.Bool
 
@@ -50,8 +53,9 @@ type life struct {
 	freezer *freezer
 	ctx     context.Context
 	end     context.CancelFunc
-	// server is nil until it has started. The machine's mutex guards it.
+	// server, or a tractor's crew, is nil until it has started. The machine's mutex guards them.
 	server *behaviour.Server
+	crew   *crew.Crew
 }
 
 func (m *machine) locked(change func()) error {
@@ -169,6 +173,9 @@ func (m *machine) crash() {
 	if l == nil {
 		return
 	}
+	if l.crew != nil {
+		l.crew.Crash()
+	}
 	// The network goes first, so that nothing is acknowledged after the copies are made.
 	pick(m.dice, m.network.Kill, m.network.PowerOff)(m.cfg.Name)
 	if m.dice.oneIn(3) {
@@ -197,22 +204,32 @@ func (m *machine) boot(disk scenario.Disk) {
 	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
 	m.life, m.last = l, l
 	m.setDisk()
-	m.lives.Go(func() { m.live(l, cfg) })
+	work := m.program(l, cfg)
+	m.lives.Go(func() { m.live(l, work) })
 }
 
-func (m *machine) live(l *life, cfg node.Config) {
-	server, err := behaviour.StartServer(cfg, m.plan, outsideAddress)
-	if err == nil {
+func (m *machine) live(l *life, work func() error) {
+	err := work()
+	_ = m.locked(func() {
+		if m.life == l {
+			m.failure = fmt.Errorf("%s ended by itself: %w", m.cfg.Name, err)
+		}
+	})
+}
+
+// serve is the program of a server or a worker.
+func (m *machine) serve(l *life, cfg node.Config) func() error {
+	return func() error {
+		server, err := behaviour.StartServer(cfg, m.plan, outsideAddress)
+		if err != nil {
+			return err
+		}
 		defer server.Close()
 		_ = m.locked(func() { l.server = server })
 		select {
 		case <-l.ctx.Done():
 		case err = <-server.Failed():
 		}
+		return err
 	}
-	_ = m.locked(func() {
-		if m.life == l {
-			m.failure = fmt.Errorf("%s ended by itself: %w", cfg.Name, err)
-		}
-	})
 }

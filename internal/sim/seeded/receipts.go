@@ -30,6 +30,9 @@ func demandReceipts(job *runner.Job) error {
 	}
 	sinceStart := func(at record.Time) time.Duration { return time.Duration(at - manifest.Start) }
 	unsaved := slices.DeleteFunc(sent, func(step record.Sent) bool {
+		if excusedOnBoard(job.Plan, manifest.Start, step, answers[step.Step]) {
+			return true
+		}
 		return sinceStart(step.Meant) < job.Plan.Duration-lastSteps || slices.ContainsFunc(answers[step.Step], func(a record.Answer) bool {
 			return a.Status == record.Saved || a.Code == string(refusal.Expired) && clockWasOut(job.Plan, sinceStart(step.Meant), sinceStart(a.At))
 		})

@@ -26,8 +26,12 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	var endings []*ending
 	var unrecovered error
 	fleet := m.forRunner()
+	m.addTractors(&fleet, job.Record)
 	fleet.Meddle = m.meddle
-	fleet.Inspect = func(ctx context.Context, cluster *reach.Cluster) { endings, unrecovered = m.inspect(ctx, cluster) }
+	fleet.Inspect = func(ctx context.Context, cluster *reach.Cluster) {
+		endings, unrecovered = m.inspect(ctx, cluster)
+		unrecovered = errors.Join(unrecovered, demandSynced(fleet.Crews))
+	}
 	outcome, err := runner.Run(ctx, job, fleet)
 	if m.lives.Wait(); err != nil {
 		return "", err
