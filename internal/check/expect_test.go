@@ -90,6 +90,28 @@ func TestOfflineStepsAreJudgedBySync(t *testing.T) {
 	r.measures("rejected: 24%", "25%", false)
 }
 
+func TestSharesOfAFaultAreJoinedAndItsSubjectsAreNoBystanders(t *testing.T) {
+	r := newRun(t)
+	r.expecting("load: [{to: subjects, rate: 0}]\nexpect: [{of: bystanders, during: 5s..15s, p99: 1s}]")
+	r.add(&record.Fault{Hit: 7, At: at(2 * sec), Verb: "cut", Subjects: []uint32{tractor}}, &record.Lifted{Hit: 7, At: at(4 * sec)})
+	r.add(&record.Fault{Hit: 7, At: at(sec), Verb: "cut", Subjects: []uint32{box}}, &record.Lifted{Hit: 7, At: at(3 * sec)})
+	r.save(box, 6*sec, 900*ms)
+	r.save(crate, sec, 800*ms)
+	r.save(crate, 6*sec, ms)
+	r.save(crate, 11*sec, 2*ms)
+	result := r.check()
+	require.Len(t, result.Faults, 1)
+	f := result.Faults[0]
+	require.Equal(t, []any{check.Span(sec), check.Span(4 * sec), 2}, []any{f.At, f.Until, f.Subjects})
+	require.Equal(t, []check.SiteWaits{{Site: "site1", Steps: 2, P99: check.Span(2 * ms), Window: "10s..15s"}}, result.Bystanders)
+}
+
+func TestARecordWithoutItsTractorsIsIncomplete(t *testing.T) {
+	r := newRun(t)
+	r.expecting("load: [{to: tractors, rate: 5, onboard: true}]")
+	require.Len(t, r.check().Incomplete, 1)
+}
+
 func TestInDoubt(t *testing.T) {
 	r := newRun(t)
 	r.list(r.released(), inDoubt)

@@ -30,7 +30,7 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	fleet.Meddle = m.meddle
 	fleet.Inspect = func(ctx context.Context, cluster *reach.Cluster) {
 		endings, unrecovered = m.inspect(ctx, cluster)
-		unrecovered = errors.Join(unrecovered, demandSynced(fleet.Crews))
+		unrecovered = errors.Join(unrecovered, demandSynced(ctx, cluster, fleet.Crews))
 	}
 	outcome, err := runner.Run(ctx, job, fleet)
 	if m.lives.Wait(); err != nil {

@@ -1,13 +1,17 @@
 package seeded
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/sim/crew"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -104,10 +108,12 @@ func (t *tractor) Standing() crew.Standing {
 }
 
 // demandSynced fails unless every tractor is online, holds its subject and has its verdicts.
-func demandSynced(crews runner.Crews) error {
-	for _, c := range crews {
+func demandSynced(ctx context.Context, cluster *reach.Cluster, crews runner.Crews) error {
+	for number, c := range crews {
 		if busy := c.Standing().Busy; busy != "" {
-			return fmt.Errorf("the tractors did not recover: %s", busy)
+			d, err := cluster.Home(uint32(number)).Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: cluster.IDs[number]})
+			return errors.Join(err, fmt.Errorf("the tractors did not recover: %s; epoch %d is held by %q and pinned to %q, and the site knows %v",
+				busy, d.GetEpoch(), d.GetHolder().GetName(), d.GetPinnedTo(), d.GetTractor()))
 		}
 	}
 	return nil

@@ -66,9 +66,10 @@ func (t *Timeline) insistOnAll(ctx context.Context, what string, subjects []uint
 	}
 }
 
+// move, like oust, waits for its answer though the fault ends. Or it might land after its own undoing.
 func (t *Timeline) move(ctx context.Context, subject uint32, request *tesselv1.MoveSubjectRequest) error {
 	request.Subject, request.By = t.Cluster.IDs[subject], operatorName
-	_, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.MoveSubject, request)
+	_, err := reach.Ask(context.WithoutCancel(ctx), t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.MoveSubject, request)
 	return err
 }
 
@@ -148,7 +149,7 @@ func (t *Timeline) takeover(members scenario.Members) act {
 }
 
 func (t *Timeline) oust(ctx context.Context, subject uint32, epoch uint64) error {
-	if _, err := reach.Ask(ctx, t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.TakeOverSubject, &tesselv1.TakeOverSubjectRequest{
+	if _, err := reach.Ask(context.WithoutCancel(ctx), t.operators[t.plan.SiteOf(subject)], tesselv1.AdminClient.TakeOverSubject, &tesselv1.TakeOverSubjectRequest{
 		Subject: t.Cluster.IDs[subject], Epoch: epoch, By: operatorName, Reason: "the scenario asks for it",
 	}); err != nil {
 		return err

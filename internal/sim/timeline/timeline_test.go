@@ -100,6 +100,29 @@ groups: {lone: {servers: 1, in: site2}, pair: {servers: all, in: site1}}, faults
 	}
 }
 
+func TestWhichLinksOfTractorsACutSeparates(t *testing.T) {
+	const fleet = `{seed: 1, duration: 9s, fleet: {sites: 2, servers: [2, 1], tractors: [1, 1], subjects: 2}, load: [{to: subjects, rate: 1}],
+groups: {lone: {servers: 1, in: site2}, pair: {servers: all, in: site1}, first: {tractors: 1, in: site1}}, faults: [{at: 1s, %s}]}`
+	first, second := []Link{{"server1", "tractor1"}, {"server2", "tractor1"}}, []Link{{"server3", "tractor2"}}
+	for fault, want := range map[string][]Link{
+		"cut: first":                first,
+		"cut: pair":                 first,
+		"cut: tractors, from: lone": second,
+		"cut: lone, from: tractors": second,
+		"cut: lone, from: servers":  nil,
+		"cut: site1":                nil,
+		"cut: [pair, tractors]":     second,
+		"cut: outside":              {{Outside, "tractor1"}, {Outside, "tractor2"}},
+		"cut: first, from: outside": {{Outside, "tractor1"}},
+		"cut: [tractors, outside]":  append(second, first...),
+	} {
+		plan, err := scenario.Parse(fmt.Appendf(nil, fleet, fault))
+		require.NoError(t, err)
+		hit := plan.Hits[0]
+		require.ElementsMatch(t, want, (&Timeline{plan: plan}).sidesOf(t.Context(), hit, hit.Members).tractorLinks(plan), fault)
+	}
+}
+
 func TestHostsAreFoundDespiteJumpsOfTheClock(t *testing.T) {
 	jumps := []jump{{from: 100, to: 200, by: -10_000}, {from: 150, to: 300, by: 50_000}}
 	for _, at := range []record.Time{50, 120, 170, 250, 400} {
