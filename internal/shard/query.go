@@ -78,6 +78,10 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	}
 	share := page{items: describedItems, bytes: limits.PageBytes / 4}
 	d.Inbox = v.inbox(h, 0, share).Items
+	// Where the subject is bound for must show, however long the queue before that wish.
+	if move := v.waiting(h, aboutMove()); move != nil && !slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }) {
+		d.Inbox = append(d.Inbox, move)
+	}
 	owes, timers := share, share
 	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, shown(row)) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })

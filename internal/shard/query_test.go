@@ -152,3 +152,17 @@ func TestMalformedQueries(t *testing.T) {
 		require.EqualValues(t, refusal.Invalid, newRig(t).Query(q).GetRefusal().GetCode())
 	}
 }
+
+func TestADescriptionShowsAMoveBehindALongQueue(t *testing.T) {
+	r := newRig(t)
+	const id, queued = "yard/k/long", 150
+	r.ok(r.begin(id, 1))
+	for i := range queued {
+		r.do(st.Queue(id, &tesselv1.RequestID{Name: fmt.Sprint(i)}, nil))
+	}
+	r.ok(st.Post(id, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "elsewhere"}}}}))
+	d := r.Query(st.Describe(id)).GetDescription()
+	require.EqualValues(t, queued+1, d.InboxCount)
+	require.Less(t, len(d.Inbox), queued)
+	require.Equal(t, "elsewhere", d.Inbox[len(d.Inbox)-1].GetMove().GetHandOver().GetTo())
+}
