@@ -113,3 +113,27 @@ func TestWhatCannotRunIsRefused(t *testing.T) {
 	}
 	require.Contains(t, start(t, "check", t.TempDir()).exits(report.ExitNoRun).errOut(), "no record")
 }
+
+func TestTractorsShareProcessesUnlessTheyAreStopped(t *testing.T) {
+	t.Parallel()
+	file := scenarioFile(t, `seed: 1
+duration: 2s
+fleet: {sites: 1, servers: 3, tractors: 8, subjects: 1}
+groups: {lane: {tractors: all, history: 20}, crashing: {tractors: 1}}
+load: [{to: tractors, rate: 200, onboard: true}]
+faults: [{at: 0s, cut: lane, backlog: 6s}, {at: 1s, kill: crashing, for: 0s}]
+expect: [{saved: 100%, rejected: 0%}]
+`)
+	for flag, processes := range map[string][]int{"--process-per-tractor=false": {2, 3}, "--process-per-tractor": {8}} {
+		spools, kept := t.TempDir(), t.TempDir()
+		r := start(t, "run", file, "--json", "--spools", spools, "--keep", kept, flag).exits(report.ExitPassed).report()
+		require.Greater(t, r.Figures.ProvisionalEvents, 700)
+		require.Positive(t, r.Figures.TractorPeakBytes)
+		logs, err := filepath.Glob(filepath.Join(kept, "logs", "tractor*"))
+		require.NoError(t, err)
+		require.Contains(t, processes, len(logs))
+		left, err := os.ReadDir(spools)
+		require.NoError(t, err)
+		require.Empty(t, left)
+	}
+}
