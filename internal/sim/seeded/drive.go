@@ -14,15 +14,19 @@ import (
 // time stands still while any goroutine waits for a mutex.
 type drive struct {
 	*fault.SlowDisk
-	room *fault.SmallDisk
+	room   *fault.SmallDisk
+	memory *vfs.MemFS
 }
 
 func newDrive(memory *vfs.MemFS) drive {
 	room := fault.NewSmallDisk(memory)
-	return drive{fault.NewSlowDisk(room), room}
+	return drive{fault.NewSlowDisk(room), room, memory}
 }
 
 func (d drive) at(name string) vfs.FS {
+	if path.Ext(name) == ".dbtmp" {
+		return d.memory // Pebble's options, which it would wait for room for with that mutex held.
+	}
 	if name == storeDir || path.Dir(name) == storeDir && path.Ext(name) != ".sst" {
 		return d.room
 	}

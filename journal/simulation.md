@@ -1,0 +1,64 @@
+# Seeded days in one process
+
+## The problem
+
+The faults that matter need two or three events to meet within milliseconds. A run on real processes takes as long as its day, and its
+faults are written by hand. On the fake time of `testing/synctest` a day of 8 to 50 s takes about 2 s of one core, so thousands can be drawn at random.
+
+## What was chosen
+
+**A seed writes a scenario file**, so the load, the timeline, the audit and the checker are those of `tessel-sim`. What the format cannot say
+runs beside it. Each seed has its own process, so that a panic or a hang names its seed.
+
+**Runs are not repeatable.** That would need a scheduler of our own under gRPC, Pebble and Raft. Five runs of one seed on one thread gave five
+different logs. So the whole log of a failure is kept, and the bugs below were traced from such logs.
+
+**Ambushes.** The first 1,200 days had faults at random times only, and found nothing in the runtime. An ambush strikes just after a server logs
+a line, since lines mark elections, copies and changes of members. Ambushes and damaged files came in together, and the first bug followed.
+
+**Nothing may sleep with a mutex held**, or fake time stops. With every flush slow, 15 of the first 16 seeds hung, because Pebble holds its mutex
+while it opens. Its own bookkeeping files are now never slow. For the same reason a freeze stops a process's network and clocks, not its goroutines.
+
+## What 7,520 days found
+
+The simulation and the runtime both changed meanwhile, and none of these days had tractors. 70 ran under the race detector, which reported nothing.
+No day broke a promise. These bugs stopped progress for good. Each has a test that fails without its fix.
+
+| days | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 2 | A group never had a leader again. | A learner alone held its own uncommitted promotion, after the leader lost its disk. Restarted voters took its log end as their floor, but a learner cannot lead. | Only voters set a floor, and answers give the membership as of the commit index. |
+| 1 | A vacant subject was never woken. | It was pinned again to an absent host within one epoch, and the shard took the second unpinning for a repeat of the first. | An unpinning names the pin that it clears. |
+| 1 | The same, with the pinned host alive. | That host was ousted while idle, and still had the subject in memory. Each wake read an empty inbox and did nothing. | A read of the inbox says which epoch has ended. |
+| 7 | A server spun while starting. | Its disk filled as Pebble opened, and Pebble retries a failed manifest for ever. | Writes wait for room while the store opens. |
+
+The logs do not show a host's memory or a pin's history, so the second and third causes were reasoned from the code and then reproduced in tests.
+
+35 more days failed through the simulation's own fault:
+
+- 31 left steps unsaved. A queued request expires by wall clocks, so a jump of a minute expires it at once, and that refusal is a right answer.
+  The shard's clock would not jump, but it stands still in an outage, and stale requests would then run. The demand now excuses only that
+  refusal, and only during a jump, and wants a receipt for every other step. It has not failed since, apart from the leaderless shard above.
+- 1 hung because a write in memory could be reset before its reader saw the end. gRPC then retries without sleeping.
+- 2 hung because Pebble's disk in memory deadlocks if it is copied during `Lock`.
+- 1 hung because the last fix above made Pebble wait for room with its mutex held.
+
+## Can it fail?
+
+Each bug was planted in a scratch copy, and given seeds 1 to 64. The first column is from before ambushes. The second is from the simulation and
+checker as they ended, where it was measured.
+
+| planted bug | days that failed | later |
+| --- | --- | --- |
+| The shard forgets request ids | 35 | |
+| The log is trimmed past what the store has flushed | 12 | |
+| A forgetful follower never raises the term | 9 | |
+| An action with an unknown outcome is sent again | 4 | |
+| A restarted replica has no floor | 3 | |
+| A fenced epoch may write | 1 | 8 |
+| Reads skip the quorum | 1 | 2 |
+| Replicas acknowledge before the flush | 1 | 1 |
+| The leader's sweep wakes no one | 1 | 0 |
+| A leader counts acknowledgements before its own flush | 0 | |
+
+So the four seeds of the ordinary tests prove little, and even 400 may miss a bug that needs a power cut within one flush. The last bug needs
+that and a lost disk as well, and `internal/consensus` has a scripted test for it.
