@@ -7,9 +7,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
-// roundGap is the least time between a busy server's rounds of proposals. A
-// round costs three flushes and some thirty wake-ups, however little it holds.
-const roundGap = time.Millisecond
+// The gap between a busy server's rounds of proposals. A round costs three flushes
+// and dozens of wake-ups, however little it holds. Slow flushes say that the disk
+// or the cores are short, and then fewer rounds get steps saved sooner.
+const (
+	minGap        = time.Millisecond
+	maxGap        = 4 * time.Millisecond
+	flushesPerGap = 2
+)
 
 // pacer says when the next round of proposals may be pulled.
 //
@@ -24,8 +29,11 @@ type pacer struct {
 
 	began time.Time
 	// end is the end of the last round's records.
-	end       wal.Position
-	gathering bool
+	end wal.Position
+	// gatherUntil is set while the work for the next round gathers.
+	gatherUntil time.Time
+	// flushTime is a moving average of how long a round takes to be flushed.
+	flushTime time.Duration
 }
 
 // begin notes a round whose records end at a position.
@@ -42,15 +50,20 @@ func (p *pacer) open(flushed wal.Position, busy func() bool) bool {
 	case flushed < p.end:
 		return false
 	}
-	if left := roundGap - time.Since(p.began); left > 0 && (p.gathering || busy()) {
-		if !p.gathering {
-			p.gathering = true
-			p.timer.Reset(left)
+	now := time.Now()
+	if p.gatherUntil.IsZero() {
+		p.flushTime += (min(now.Sub(p.began), maxGap) - p.flushTime) / 16
+		next := p.began.Add(min(max(flushesPerGap*p.flushTime, minGap), maxGap))
+		if now.Before(next) && busy() {
+			p.gatherUntil = next
+			p.timer.Reset(next.Sub(now))
 		}
+	}
+	if now.Before(p.gatherUntil) {
 		return false
 	}
 	p.timer.Stop()
-	p.gathering = false
+	p.gatherUntil = time.Time{}
 	p.closed.Store(false)
 	return true
 }
