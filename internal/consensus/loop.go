@@ -134,11 +134,13 @@ func (e *Engine) poll() {
 // advance moves every group as far as it can go.
 func (e *Engine) advance() {
 	flushed := e.store.wal.Flushed()
-	mayPull, pulled := e.pacer.open(flushed, e.notified) && !e.logFull(), false
 	for _, g := range e.ordered {
 		g.releaseFlushed(flushed)
 		g.handleReady()
 		g.serveChanges()
+	}
+	mayPull, pulled := e.pacer.open(flushed, e.store.wal.End(), e.notified) && !e.logFull(), false
+	for _, g := range e.ordered {
 		if mayPull && g.pull() {
 			pulled = true
 		}

@@ -43,7 +43,7 @@ func (p *pacer) begin(end wal.Position) {
 }
 
 // open reports whether a round may begin. busy says whether any work waits.
-func (p *pacer) open(flushed wal.Position, busy func() bool) bool {
+func (p *pacer) open(flushed, end wal.Position, busy func() bool) bool {
 	switch {
 	case !p.closed.Load():
 		return true
@@ -59,7 +59,9 @@ func (p *pacer) open(flushed wal.Position, busy func() bool) bool {
 			p.timer.Reset(next.Sub(now))
 		}
 	}
-	if now.Before(p.gatherUntil) {
+	// Joining a flush for other leaders brings the servers into step, so that they share their flushes and frames.
+	join := end > flushed && now.Sub(p.began) >= p.gatherUntil.Sub(now)
+	if now.Before(p.gatherUntil) && !join {
 		return false
 	}
 	p.timer.Stop()
