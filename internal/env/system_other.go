@@ -4,6 +4,7 @@ package env
 
 import (
 	"crypto/rand"
+	"net"
 	"time"
 )
 
@@ -14,3 +15,5 @@ func (systemClock) Uptime() time.Duration { return time.Since(started) }
 
 // machine never claims to be the same machine twice, which is the safe side.
 func machine() string { return rand.Text() }
+
+func quiet(conn net.Conn) net.Conn { return conn }

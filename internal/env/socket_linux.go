@@ -1,0 +1,79 @@
+package env
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is a TCP connection whose reads and writes are not announced to Go's
+// scheduler. They never block, and announcing one wakes the runtime's monitor
+// thread, which then polls every 20 µs and moves the caller's work to other threads.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+}
+
+func quiet(conn net.Conn) net.Conn {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return socket{tcp, raw}
+		}
+	}
+	return conn
+}
+
+// mostAtOnce keeps a call short, since the collector may be waiting for it to end.
+const mostAtOnce = 256 << 10
+
+func transfer(call, fd uintptr, data []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(&data[0])), uintptr(min(len(data), mostAtOnce)))
+		if errno == 0 {
+			return int(n), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func (s socket) Read(into []byte) (n int, _ error) {
+	if len(into) == 0 {
+		return s.TCPConn.Read(into)
+	}
+	var errno syscall.Errno
+	err := s.raw.Read(func(fd uintptr) bool {
+		n, errno = transfer(unix.SYS_READ, fd, into)
+		return errno != unix.EAGAIN
+	})
+	if err == nil && errno == 0 && n == 0 {
+		return 0, io.EOF
+	}
+	return n, s.failure("read", err, errno)
+}
+
+func (s socket) Write(data []byte) (written int, _ error) {
+	var errno syscall.Errno
+	err := s.raw.Write(func(fd uintptr) bool {
+		for errno = 0; errno == 0 && written < len(data); {
+			var n int
+			n, errno = transfer(unix.SYS_WRITE, fd, data[written:])
+			written += n
+		}
+		return errno != unix.EAGAIN
+	})
+	return written, s.failure("write", err, errno)
+}
+
+// failure is the error that package net would give.
+func (s socket) failure(op string, err error, errno syscall.Errno) error {
+	if err != nil || errno == 0 {
+		return err
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError(op, errno)}
+}
