@@ -8,9 +8,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// lazyApplyBytes is how much a follower lets gather between polls. Nobody waits
-// for its machine, and one large call costs far less than many small ones.
-const lazyApplyBytes = 32 << 10
+// A follower lets this much gather, for this long. Nobody waits for its
+// machine, and one large call costs far less than many small ones.
+const (
+	lazyApplyBytes = 32 << 10
+	lazyApplyPolls = 4
+)
 
 type applyJob struct {
 	request *pb.Message
@@ -41,10 +44,19 @@ func (a *applier) enqueue(request *pb.Message, waiters []proposal) {
 	a.mu.Lock()
 	a.queue = append(a.queue, applyJob{request, waiters})
 	a.mu.Unlock()
+	awaited := a.group.leads() || len(waiters) > 0
 	for _, e := range request.GetEntries() {
 		a.unannounced += 1 + len(e.GetData())
+		awaited = awaited || e.GetType() != pb.EntryNormal
 	}
-	if a.group.leads() || len(waiters) > 0 || a.unannounced >= lazyApplyBytes {
+	if awaited || a.unannounced >= lazyApplyBytes {
+		a.announce()
+	}
+}
+
+// poll has the groups take turns, so that their work comes in small bursts.
+func (a *applier) poll() {
+	if g := a.group; (int(g.engine.now/pollInterval)+int(g.log.id))%lazyApplyPolls == 0 || g.leadership.Leader == 0 {
 		a.announce()
 	}
 }

@@ -82,8 +82,9 @@ type peer struct {
 	// nonce is the last one that it asked with.
 	nonce      uint64
 	recovering bool
-	// notice is an append without entries, which waits for the next poll.
-	notice *pb.Message
+	// notice is an append without entries, which is held back until noticeAt.
+	notice   *pb.Message
+	noticeAt time.Duration
 	// copying says that a copy is on its way there, and copyFrom where its log will resume.
 	copying  bool
 	copyFrom uint64
@@ -225,7 +226,7 @@ func (g *Group) call(f func() error) error {
 }
 
 func (g *Group) poll(tick bool) {
-	g.applier.announce()
+	g.applier.poll()
 	g.sendNotices()
 	g.pollRestart()
 	if g.node != nil {

@@ -124,19 +124,24 @@ func (g *Group) send(m *pb.Message) {
 	g.engine.outbox.addRaft(g.log.id, kind, m, g.urgent(m))
 }
 
-// sendAppend holds back mere news of a commit. Under load the next entries bring
-// it sooner than a poll would, and the notice and its reply are saved.
+// sendAppend holds back mere news of a commit for a whole poll. Under load the
+// next entries bring it sooner, and the notice and its reply are saved.
 func (g *Group) sendAppend(m *pb.Message) {
 	p := g.peer(NodeID(m.GetTo()))
-	if p.notice = m; len(m.GetEntries()) > 0 {
+	if len(m.GetEntries()) > 0 {
 		p.notice = nil
 		g.send(m)
+		return
 	}
+	if p.notice == nil {
+		p.noticeAt = g.engine.now + 2*pollInterval
+	}
+	p.notice = m
 }
 
 func (g *Group) sendNotices() {
 	for _, p := range g.peers {
-		if p.notice != nil {
+		if p.notice != nil && g.engine.now >= p.noticeAt {
 			g.send(p.notice)
 			p.notice = nil
 		}
