@@ -1,6 +1,7 @@
 package env
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -72,6 +73,9 @@ func (s socket) Write(data []byte) (written int, _ error) {
 
 // failure is the error that package net would give.
 func (s socket) failure(op string, err error, errno syscall.Errno) error {
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		failed.Op = op
+	}
 	if err != nil || errno == 0 {
 		return err
 	}
