@@ -27,9 +27,12 @@ const (
 // owner is held by the one Tune that is at work in a process.
 var owner sync.Mutex
 
-// Tune spaces collections out until ctx ends. It does nothing if GOGC is set or
-// the program has chosen a percentage. GOMEMLIMIT still bounds the heap.
+var hugePages sync.Once
+
+// Tune asks for huge pages, and spaces collections out until ctx ends, unless GOGC
+// is set or the program has chosen a percentage. GOMEMLIMIT still bounds the heap.
 func Tune(ctx context.Context) {
+	hugePages.Do(askForHugePages)
 	if os.Getenv("GOGC") != "" || !owner.TryLock() {
 		return
 	}
