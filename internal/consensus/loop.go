@@ -134,12 +134,14 @@ func (e *Engine) poll() {
 // advance moves every group as far as it can go.
 func (e *Engine) advance() {
 	flushed := e.store.wal.Flushed()
+	overlaps := false
 	for _, g := range e.ordered {
 		g.releaseFlushed(flushed)
 		g.handleReady()
 		g.serveChanges()
+		overlaps = overlaps || g.leads() && g.log.commit < g.log.lastIndex()
 	}
-	mayPull, pulled := e.pacer.open(flushed, e.store.wal.End(), e.notified) && !e.logFull(), false
+	mayPull, pulled := e.pacer.open(flushed, e.store.wal.End()) && !e.logFull(), false
 	for _, g := range e.ordered {
 		if mayPull && g.pull() {
 			pulled = true
@@ -148,7 +150,7 @@ func (e *Engine) advance() {
 		g.handleReady()
 	}
 	if pulled {
-		e.pacer.begin(e.store.wal.End())
+		e.pacer.begin(e.store.wal.End(), overlaps)
 	}
 	e.flushWaiters = slices.DeleteFunc(e.flushWaiters, func(w flushWaiter) bool {
 		if w.at <= flushed {
@@ -156,11 +158,6 @@ func (e *Engine) advance() {
 		}
 		return w.at <= flushed
 	})
-}
-
-// notified reports whether a group that this server leads has something to propose.
-func (e *Engine) notified() bool {
-	return slices.ContainsFunc(e.ordered, func(g *Group) bool { return g.notified.Load() && g.leads() })
 }
 
 // startHedge makes sure that the timer which all groups share fires within hedgeDelay.

@@ -14,14 +14,16 @@ const (
 	minGap        = time.Millisecond
 	maxGap        = 4 * time.Millisecond
 	flushesPerGap = 2
+	// pacedRounds is how long one overlap marks the server as busy.
+	pacedRounds = 16
 )
 
 // pacer says when the next round of proposals may be pulled.
 //
 // That is never before the last round is flushed: nothing proposed sooner could
-// start its own flush sooner. If more work has come by then, the server is busy,
-// and lets it gather for the rest of the gap. Otherwise the next work goes at
-// once, so a caller who waits for each answer never waits for the gap.
+// start its own flush sooner. If rounds have overlapped of late, the server is
+// busy, and lets work gather for the rest of the gap. Otherwise it goes at once,
+// so a caller who waits for each answer never waits for the gap.
 type pacer struct {
 	// closed tells Notify that the loop will look without being woken.
 	closed atomic.Bool
@@ -34,16 +36,21 @@ type pacer struct {
 	gatherUntil time.Time
 	// flushTime is a moving average of how long a round takes to be flushed.
 	flushTime time.Duration
+	// toPace is how many more rounds count as busy.
+	toPace int
 }
 
-// begin notes a round whose records end at a position.
-func (p *pacer) begin(end wal.Position) {
+// begin notes a round whose records end at a position, and whether an earlier one is unfinished.
+func (p *pacer) begin(end wal.Position, overlaps bool) {
+	if p.toPace = max(p.toPace-1, 0); overlaps {
+		p.toPace = pacedRounds
+	}
 	p.began, p.end = time.Now(), end
 	p.closed.Store(true)
 }
 
-// open reports whether a round may begin. busy says whether any work waits.
-func (p *pacer) open(flushed, end wal.Position, busy func() bool) bool {
+// open reports whether a round may begin. end is where the log ends.
+func (p *pacer) open(flushed, end wal.Position) bool {
 	switch {
 	case !p.closed.Load():
 		return true
@@ -54,7 +61,7 @@ func (p *pacer) open(flushed, end wal.Position, busy func() bool) bool {
 	if p.gatherUntil.IsZero() {
 		p.flushTime += (min(now.Sub(p.began), maxGap) - p.flushTime) / 16
 		next := p.began.Add(min(max(flushesPerGap*p.flushTime, minGap), maxGap))
-		if now.Before(next) && busy() {
+		if now.Before(next) && p.toPace > 0 {
 			p.gatherUntil = next
 			p.timer.Reset(next.Sub(now))
 		}
