@@ -111,8 +111,23 @@ func (a *incarnation) send(f *flight) {
 	}
 	a.table.submit(&f.command, func(result *pb.Result) {
 		f.result.Store(result)
-		a.tell(nil)
+		if result.Verdict != pb.Verdict_ACCEPTED {
+			a.tell(nil)
+		} else if a.table.claimTurn(a) {
+			a.table.endClaim(a, a.landAlone())
+		}
 	})
+}
+
+// landAlone is a short turn on the goroutine that brought a result. For most steps all
+// that is left is the answer, which runs no handler. Anything more gets a turn of its own.
+func (a *incarnation) landAlone() ending {
+	if a.work == nil || a.inFlight.len() != 1 {
+		return endReady
+	}
+	a.land()
+	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes && a.pausedUntil == 0
+	return a.rest(!settled || a.busy())
 }
 
 // land deals with the results that have come, in the order of their steps.

@@ -164,6 +164,19 @@ func (a *incarnation) tell(note func()) {
 	t.schedule(a)
 }
 
+// claimTurn gives the caller a subject's turn, without its mail, if none is due.
+// Otherwise it makes sure that one starts after now.
+func (t *table) claimTurn(a *incarnation) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if a.gone || a.scheduled {
+		a.stirred = true
+		return false
+	}
+	a.scheduled, a.idle = true, false
+	return true
+}
+
 // beginTurn hands a subject its mail. A closed table gives each subject one last turn.
 func (t *table) beginTurn(a *incarnation) (_ mail, last bool) {
 	t.mu.Lock()
@@ -189,6 +202,23 @@ const (
 func (t *table) endTurn(a *incarnation, how ending) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.afterTurn(a, how)
+}
+
+// endClaim ends a claimed turn. If the host has closed meanwhile its pool may be gone, so the last turn runs here.
+func (t *table) endClaim(a *incarnation, how ending) {
+	t.mu.Lock()
+	closed := t.closed
+	if !closed {
+		t.afterTurn(a, how)
+	}
+	t.mu.Unlock()
+	if closed {
+		a.do()
+	}
+}
+
+func (t *table) afterTurn(a *incarnation, how ending) {
 	if a.stirred || how == endReady {
 		t.host.turns.submit(a)
 		return
