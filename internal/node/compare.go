@@ -61,15 +61,20 @@ func (g *groups) digested(digest *pb.Digest, lap uint64) {
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
 func (g *groups) rebuildWhenSpared(ctx context.Context) {
 	for wait.Sleep(ctx, rand.N(rebuildSpread)) {
-		view, spared := g.node.roster.View(), true
-		for shard := range uint32(g.node.cfg.Shards) {
-			for _, server := range g.otherReplicas(shard) {
-				spared = spared && view.Heard[server].GetRecovered()
-			}
-		}
-		if spared {
+		if g.spared() {
 			g.node.fail(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
 			return
 		}
 	}
+}
+
+// spared reports whether every server that shares a shard with this one is heard and up to date.
+func (g *groups) spared() bool {
+	view := g.node.roster.View()
+	for shard := range uint32(len(g.node.maps.Map().GetGroups())) {
+		if slices.ContainsFunc(g.otherReplicas(shard), func(server string) bool { return !view.Heard[server].GetRecovered() }) {
+			return false
+		}
+	}
+	return true
 }

@@ -212,3 +212,20 @@ func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestDamageFoundWhileAnotherServerIsAwayCostsNoStore(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		s.Kill("s1")
+		for _, name := range filesUnder(t, s.Disks["s1"], "/data/store/tapes") {
+			rewrite(t, s.Disks["s1"], name, flipBits)
+		}
+		s.Start("s1")
+		require.Empty(t, nodetest.Host(s.AwaitHealth(), "s1").SetAside, "nothing has read the tapes yet")
+		s.Kill("s2")
+		status := awaitProblem(s, "waits for s2")
+		require.Empty(t, nodetest.Host(status, "s1").SetAside)
+		s.Start("s2")
+		s.Await("the rebuild", func(status *tesselv1.SiteStatus) bool { return len(nodetest.Host(status, "s1").GetSetAside()) > 0 })
+		verifyOnS1(t, s, load)
+	})
+}

@@ -116,7 +116,8 @@ func (p *Process) end(life *Node, cause error) error {
 		return cause
 	}
 	p.cfg.Log.Error("this server restarts itself", "reason", cause)
-	if p.life.Store(nil); storeIsDamaged(cause) {
+	// One bad read that every leader meets in turn must not cost every server its store.
+	if p.life.Store(nil); storeIsDamaged(cause) && life.groups.spared() {
 		p.cfg.damage = cause
 	}
 	if err := life.Close(); errors.Is(err, store.ErrStuck) {
