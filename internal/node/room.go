@@ -108,5 +108,5 @@ func (b backend) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.
 	if refused == nil {
 		return b.Router.Command(ctx, shard, c)
 	}
-	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil //nolint:nilerr // An error would mean that the outcome is unknown.
+	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil
 }

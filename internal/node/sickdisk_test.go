@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -203,10 +206,9 @@ func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 				awaitProblem(s.Site, "nothing can be saved, since the disk is full on "+strings.Join(c.full, ", "))
 				time.Sleep(2 * time.Second)
 
-				// The client tries again until its time is up, and then gives the last answer.
-				_, err := trySend(t, caller, "s/log/late", "refused", 100*time.Millisecond)
-				require.True(t, refusal.Is(err, refusal.DiskFull), err)
-				require.True(t, refusal.From(err).Retryable())
+				for _, server := range s.Servers() {
+					requireRefusedAtOnce(t, s.Site, server)
+				}
 				for _, subject := range load.Subjects {
 					require.NotEmpty(t, nodetest.Events(t, caller, subject))
 				}
@@ -214,9 +216,24 @@ func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 				s.setFree(fault.SmallDiskBytes, c.full...)
 				s.AwaitHealth()
 				load.Verify()
-				_, err = caller.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: "s/log/late"})
+				_, err := caller.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: "s/log/late"})
 				require.True(t, refusal.Is(err, refusal.NotFound), err)
 			})
 		})
 	}
+}
+
+// requireRefusedAtOnce makes one bare attempt, since the client would try again until its deadline.
+func requireRefusedAtOnce(t *testing.T, s *nodetest.Site, server string) {
+	conn, err := grpc.NewClient("passthrough:///"+server+":2",
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(s.Net.Boot("bare").Dial))
+	require.NoError(t, err)
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, err = tesselv1.NewSubjectsClient(conn).Send(ctx, nodetest.Append("s/log/late", "refused"))
+	refused, _ := apiwire.FromStatus(err)
+	require.Equal(t, string(refusal.DiskFull), refused.GetCode(), err)
+	require.Contains(t, refused.Reason, "cannot save, since the disk is full")
+	require.True(t, refused.Retryable())
 }
