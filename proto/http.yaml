@@ -9,6 +9,7 @@ http:
     - {selector: tessel.v1.Subjects.ReadJournal, get: "/v1/journal/{subject=**}"}
     - {selector: tessel.v1.Subjects.FollowJournal, get: "/v1/follow/{subject=**}"}
     - {selector: tessel.v1.Subjects.ListRejected, get: "/v1/rejected/{subject=**}"}
+    - {selector: tessel.v1.Subjects.ListSubjects, get: /v1/subjects}
     - {selector: tessel.v1.Subjects.ListCommitments, get: /v1/commitments}
     - {selector: tessel.v1.Subjects.GetCommitment, get: "/v1/commitments/{id}/of/{subject=**}"}
     - {selector: tessel.v1.Subjects.CancelCommitment, post: /v1/commitments/cancel, body: "*"}

@@ -9,6 +9,7 @@ package tesselv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -833,9 +834,16 @@ type ListCommitmentsRequest struct {
 	// Defaults to the subject's site, or else the server's.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// Empty means every state.
-	States        []CommitmentState `protobuf:"varint,3,rep,packed,name=states,proto3,enum=tessel.v1.CommitmentState" json:"states,omitempty"`
-	Limit         uint32            `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     string            `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	States    []CommitmentState `protobuf:"varint,3,rep,packed,name=states,proto3,enum=tessel.v1.CommitmentState" json:"states,omitempty"`
+	Limit     uint32            `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken string            `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Only those that are unsettled and have a deadline before this.
+	DueBefore *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=due_before,json=dueBefore,proto3" json:"due_before,omitempty"`
+	// Only those that are unsettled and past their deadline, by the server's
+	// clock. Their own `overdue` is set later, once their subject has been told.
+	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Only those with this idempotency key, or for which the application chose this key.
+	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +909,27 @@ func (x *ListCommitmentsRequest) GetLimit() uint32 {
 func (x *ListCommitmentsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListCommitmentsRequest) GetDueBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DueBefore
+	}
+	return nil
+}
+
+func (x *ListCommitmentsRequest) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
+func (x *ListCommitmentsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -1212,7 +1241,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\"}\n" +
@@ -1281,14 +1310,18 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"e\n" +
 	"\fRejectedPage\x12-\n" +
 	"\x05steps\x18\x01 \x03(\v2\x17.tessel.v1.RejectedStepR\x05steps\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xaf\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x96\x02\n" +
 	"\x16ListCommitmentsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x122\n" +
 	"\x06states\x18\x03 \x03(\x0e2\x1a.tessel.v1.CommitmentStateR\x06states\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"q\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x129\n" +
+	"\n" +
+	"due_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tdueBefore\x12\x18\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x10\n" +
+	"\x03key\x18\b \x01(\tR\x03key\"q\n" +
 	"\x0eCommitmentPage\x127\n" +
 	"\vcommitments\x18\x01 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"@\n" +
@@ -1310,7 +1343,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending2\x8c\x06\n" +
+	"\apending\x18\x02 \x01(\bR\apending2\xd4\x06\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -1320,7 +1353,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bDescribe\x12\x1a.tessel.v1.DescribeRequest\x1a\x16.tessel.v1.Description\x12D\n" +
 	"\vReadJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage\x12H\n" +
 	"\rFollowJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage0\x01\x12G\n" +
-	"\fListRejected\x12\x1e.tessel.v1.ListRejectedRequest\x1a\x17.tessel.v1.RejectedPage\x12O\n" +
+	"\fListRejected\x12\x1e.tessel.v1.ListRejectedRequest\x1a\x17.tessel.v1.RejectedPage\x12F\n" +
+	"\fListSubjects\x12\x1e.tessel.v1.ListSubjectsRequest\x1a\x16.tessel.v1.SubjectPage\x12O\n" +
 	"\x0fListCommitments\x12!.tessel.v1.ListCommitmentsRequest\x1a\x19.tessel.v1.CommitmentPage\x12G\n" +
 	"\rGetCommitment\x12\x1f.tessel.v1.GetCommitmentRequest\x1a\x15.tessel.v1.Commitment\x12J\n" +
 	"\x10CancelCommitment\x12\".tessel.v1.CancelCommitmentRequest\x1a\x12.tessel.v1.Decided\x12L\n" +
@@ -1367,6 +1401,9 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*Snapshot)(nil),                 // 24: tessel.v1.Snapshot
 	(*RejectedStep)(nil),             // 25: tessel.v1.RejectedStep
 	(CommitmentState)(0),             // 26: tessel.v1.CommitmentState
+	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
+	(*ListSubjectsRequest)(nil),      // 28: tessel.v1.ListSubjectsRequest
+	(*SubjectPage)(nil),              // 29: tessel.v1.SubjectPage
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	16, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -1383,36 +1420,39 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	19, // 11: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
 	25, // 12: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
 	26, // 13: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	20, // 14: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	26, // 15: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	20, // 16: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	16, // 17: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	0,  // 18: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	3,  // 19: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	4,  // 20: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	6,  // 21: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	6,  // 22: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 23: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	10, // 24: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	12, // 25: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	13, // 26: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	14, // 27: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	17, // 28: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 29: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	17, // 30: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 31: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	7,  // 32: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	7,  // 33: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	9,  // 34: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	11, // 35: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	20, // 36: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	15, // 37: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	15, // 38: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 14: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	20, // 15: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	26, // 16: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	20, // 17: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	16, // 18: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	0,  // 19: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	3,  // 20: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	4,  // 21: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	6,  // 22: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	6,  // 23: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 24: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	28, // 25: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	10, // 26: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	12, // 27: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	13, // 28: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	14, // 29: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	17, // 30: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 31: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	17, // 32: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 33: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	7,  // 34: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	7,  // 35: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	9,  // 36: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	29, // 37: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	11, // 38: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	20, // 39: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	15, // 40: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	15, // 41: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -1423,6 +1463,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_inbox_proto_init()
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_listing_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_tractor_proto_init()
 	type x struct{}

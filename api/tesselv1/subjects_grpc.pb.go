@@ -26,6 +26,7 @@ const (
 	Subjects_ReadJournal_FullMethodName       = "/tessel.v1.Subjects/ReadJournal"
 	Subjects_FollowJournal_FullMethodName     = "/tessel.v1.Subjects/FollowJournal"
 	Subjects_ListRejected_FullMethodName      = "/tessel.v1.Subjects/ListRejected"
+	Subjects_ListSubjects_FullMethodName      = "/tessel.v1.Subjects/ListSubjects"
 	Subjects_ListCommitments_FullMethodName   = "/tessel.v1.Subjects/ListCommitments"
 	Subjects_GetCommitment_FullMethodName     = "/tessel.v1.Subjects/GetCommitment"
 	Subjects_CancelCommitment_FullMethodName  = "/tessel.v1.Subjects/CancelCommitment"
@@ -53,6 +54,8 @@ type SubjectsClient interface {
 	FollowJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[JournalPage], error)
 	// ListRejected lists the steps that a tractor recorded and the shard rejected.
 	ListRejected(ctx context.Context, in *ListRejectedRequest, opts ...grpc.CallOption) (*RejectedPage, error)
+	// ListSubjects lists a site's subjects in order of their ids, and wakes none.
+	ListSubjects(ctx context.Context, in *ListSubjectsRequest, opts ...grpc.CallOption) (*SubjectPage, error)
 	ListCommitments(ctx context.Context, in *ListCommitmentsRequest, opts ...grpc.CallOption) (*CommitmentPage, error)
 	GetCommitment(ctx context.Context, in *GetCommitmentRequest, opts ...grpc.CallOption) (*Commitment, error)
 	// CancelCommitment cancels a commitment unless its action has started.
@@ -151,6 +154,16 @@ func (c *subjectsClient) ListRejected(ctx context.Context, in *ListRejectedReque
 	return out, nil
 }
 
+func (c *subjectsClient) ListSubjects(ctx context.Context, in *ListSubjectsRequest, opts ...grpc.CallOption) (*SubjectPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubjectPage)
+	err := c.cc.Invoke(ctx, Subjects_ListSubjects_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *subjectsClient) ListCommitments(ctx context.Context, in *ListCommitmentsRequest, opts ...grpc.CallOption) (*CommitmentPage, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CommitmentPage)
@@ -212,6 +225,8 @@ type SubjectsServer interface {
 	FollowJournal(*ReadJournalRequest, grpc.ServerStreamingServer[JournalPage]) error
 	// ListRejected lists the steps that a tractor recorded and the shard rejected.
 	ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error)
+	// ListSubjects lists a site's subjects in order of their ids, and wakes none.
+	ListSubjects(context.Context, *ListSubjectsRequest) (*SubjectPage, error)
 	ListCommitments(context.Context, *ListCommitmentsRequest) (*CommitmentPage, error)
 	GetCommitment(context.Context, *GetCommitmentRequest) (*Commitment, error)
 	// CancelCommitment cancels a commitment unless its action has started.
@@ -248,6 +263,9 @@ func (UnimplementedSubjectsServer) FollowJournal(*ReadJournalRequest, grpc.Serve
 }
 func (UnimplementedSubjectsServer) ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRejected not implemented")
+}
+func (UnimplementedSubjectsServer) ListSubjects(context.Context, *ListSubjectsRequest) (*SubjectPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSubjects not implemented")
 }
 func (UnimplementedSubjectsServer) ListCommitments(context.Context, *ListCommitmentsRequest) (*CommitmentPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCommitments not implemented")
@@ -390,6 +408,24 @@ func _Subjects_ListRejected_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Subjects_ListSubjects_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSubjectsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).ListSubjects(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_ListSubjects_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).ListSubjects(ctx, req.(*ListSubjectsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Subjects_ListCommitments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListCommitmentsRequest)
 	if err := dec(in); err != nil {
@@ -488,6 +524,10 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRejected",
 			Handler:    _Subjects_ListRejected_Handler,
+		},
+		{
+			MethodName: "ListSubjects",
+			Handler:    _Subjects_ListSubjects_Handler,
 		},
 		{
 			MethodName: "ListCommitments",

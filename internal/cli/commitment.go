@@ -25,7 +25,14 @@ func listCommand() *cobra.Command {
 	}
 	var request tesselv1.ListCommitmentsRequest
 	states := cmd.Flags().StringSlice("state", nil, "only these of open, in-doubt, fulfilled and cancelled")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
+	cmd.Flags().StringVar(&request.Site, "site", "", "the site (default: that of the server that is asked)")
+	cmd.Flags().StringVar(&request.Key, "key", "", "only those with this idempotency key, or this chosen key")
+	cmd.Flags().BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")
+	dueBefore := cmd.Flags().String("due-before", "", "only those that are unsettled and due before this RFC 3339 time, or within this span, such as 15m")
+	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
+		if request.DueBefore, err = parseMoment("--due-before", *dueBefore); err != nil {
+			return err
+		}
 		for _, name := range *states {
 			state := parseState(name)
 			if state == 0 {
@@ -39,19 +46,7 @@ func listCommand() *cobra.Command {
 		if len(args) > 0 {
 			request.Subject = args[0]
 		}
-		none := true
-		for commitment, err := range r.Commitments(ctx, &request) {
-			if none = false; err == nil {
-				err = emit(r, commitment, show.CommitmentLine)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if none && !r.json {
-			cmd.PrintErrln("No commitments.")
-		}
-		return nil
+		return emitAll(cmd, r, r.Commitments(ctx, &request), show.CommitmentLine, "No commitments.")
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 
 func subjectCommand() *cobra.Command {
 	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
-		sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand())
+		listSubjectsCommand(), sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand())
 }
 
 func sendCommand() *cobra.Command {

@@ -91,7 +91,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running, monitor: config.Monitor,
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor,
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {

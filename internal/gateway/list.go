@@ -16,13 +16,14 @@ import (
 // ListCommitments fills a page from one shard after another.
 func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitmentsRequest) (*tesselv1.CommitmentPage, error) {
 	at, first, last, refused := s.listScope(req)
-	if refused = firstRefusal(refused, checkStates(req.States)); refused != nil {
+	if refused = firstRefusal(refused, checkStates(req.States), checkFilters(req)); refused != nil {
 		return nil, refused
 	}
 	place, refused := parsePlace(req.PageToken, first, last)
 	if refused != nil {
 		return nil, refused
 	}
+	req = s.spellOut(req, at.Name)
 	limit := min(cmp.Or(req.Limit, limits.PageItems), limits.PageItems)
 	page, size := new(tesselv1.CommitmentPage), 0
 	for {

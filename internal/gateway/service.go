@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -18,6 +19,7 @@ type service struct {
 	tesselv1.UnimplementedSubjectsServer
 	home    *Site
 	visit   func(site string) *Site
+	clock   env.Clock
 	lanes   lane.Pool
 	load    load
 	monitor *Monitor

@@ -22,6 +22,8 @@ const (
 	// PageBytes ends a page of a read, once it holds one item.
 	PageBytes = 1 << 20
 	PageItems = 10_000
+	// PageSubjects ends a page of subjects, which every shard has a part in.
+	PageSubjects = 1_000
 )
 
 // What one subject may have waiting.

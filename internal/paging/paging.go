@@ -71,23 +71,3 @@ func (r Reader) VerifiedJournal(ctx context.Context, subject string) ([]*tesselv
 	}
 	return entries, nil
 }
-
-// Commitments yields every commitment that a listing matches.
-func (r Reader) Commitments(ctx context.Context, first *tesselv1.ListCommitmentsRequest) iter.Seq2[*tesselv1.Commitment, error] {
-	return func(yield func(*tesselv1.Commitment, error) bool) {
-		for request := first.CloneVT(); ; {
-			page, err := Call(ctx, r.Timeout, r.API.ListCommitments, request)
-			if err != nil {
-				yield(nil, err)
-			}
-			for _, commitment := range page.GetCommitments() {
-				if !yield(commitment, nil) {
-					return
-				}
-			}
-			if request.PageToken = page.GetNextPageToken(); request.PageToken == "" {
-				return
-			}
-		}
-	}
-}

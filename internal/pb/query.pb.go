@@ -38,6 +38,7 @@ type Query struct {
 	//	*Query_Rejected
 	//	*Query_Standing
 	//	*Query_Base
+	//	*Query_Subjects
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
@@ -184,6 +185,15 @@ func (x *Query) GetBase() *GetBase {
 	return nil
 }
 
+func (x *Query) GetSubjects() *tesselv1.ListSubjectsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Subjects); ok {
+			return x.Subjects
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRelaxed() bool {
 	if x != nil {
 		return x.Relaxed
@@ -247,6 +257,11 @@ type Query_Base struct {
 	Base *GetBase `protobuf:"bytes,22,opt,name=base,proto3,oneof"`
 }
 
+type Query_Subjects struct {
+	// Lists this shard only.
+	Subjects *tesselv1.ListSubjectsRequest `protobuf:"bytes,30,opt,name=subjects,proto3,oneof"`
+}
+
 func (*Query_Describe) isQuery_Query() {}
 
 func (*Query_Journal) isQuery_Query() {}
@@ -269,6 +284,8 @@ func (*Query_Standing) isQuery_Query() {}
 
 func (*Query_Base) isQuery_Query() {}
 
+func (*Query_Subjects) isQuery_Query() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Answer:
@@ -285,6 +302,7 @@ type Answer struct {
 	//	*Answer_Rejected
 	//	*Answer_Standing
 	//	*Answer_Base
+	//	*Answer_Subjects
 	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -435,6 +453,15 @@ func (x *Answer) GetBase() *Base {
 	return nil
 }
 
+func (x *Answer) GetSubjects() *tesselv1.SubjectPage {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Subjects); ok {
+			return x.Subjects
+		}
+	}
+	return nil
+}
+
 type isAnswer_Answer interface {
 	isAnswer_Answer()
 }
@@ -487,6 +514,10 @@ type Answer_Base struct {
 	Base *Base `protobuf:"bytes,22,opt,name=base,proto3,oneof"`
 }
 
+type Answer_Subjects struct {
+	Subjects *tesselv1.SubjectPage `protobuf:"bytes,30,opt,name=subjects,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Answer() {}
 
 func (*Answer_Description) isAnswer_Answer() {}
@@ -510,6 +541,8 @@ func (*Answer_Rejected) isAnswer_Answer() {}
 func (*Answer_Standing) isAnswer_Answer() {}
 
 func (*Answer_Base) isAnswer_Answer() {}
+
+func (*Answer_Subjects) isAnswer_Answer() {}
 
 // Outcome is what a shard remembers of a request id. The zero Outcome means nothing.
 type Outcome struct {
@@ -1450,7 +1483,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xb3\x05\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf1\x05\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1464,10 +1497,11 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\v2\x18.tessel.cluster.ListHeldH\x00R\x04held\x12<\n" +
 	"\brejected\x18\x14 \x01(\v2\x1e.tessel.v1.ListRejectedRequestH\x00R\brejected\x129\n" +
 	"\bstanding\x18\x15 \x01(\v2\x1b.tessel.cluster.GetStandingH\x00R\bstanding\x12-\n" +
-	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x12\x18\n" +
+	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x12<\n" +
+	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\x84\x05\n" +
+	"\x05query\"\xba\x05\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1482,7 +1516,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04held\x18\t \x01(\v2\x14.tessel.cluster.HeldH\x00R\x04held\x125\n" +
 	"\brejected\x18\x14 \x01(\v2\x17.tessel.v1.RejectedPageH\x00R\brejected\x126\n" +
 	"\bstanding\x18\x15 \x01(\v2\x18.tessel.cluster.StandingH\x00R\bstanding\x12*\n" +
-	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04baseB\b\n" +
+	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x124\n" +
+	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjectsB\b\n" +
 	"\x06answer\"o\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -1592,19 +1627,21 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.GetCommitmentRequest)(nil),   // 19: tessel.v1.GetCommitmentRequest
 	(*tesselv1.ListCommitmentsRequest)(nil), // 20: tessel.v1.ListCommitmentsRequest
 	(*tesselv1.ListRejectedRequest)(nil),    // 21: tessel.v1.ListRejectedRequest
-	(*tesselv1.Refusal)(nil),                // 22: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 23: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 24: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 25: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 26: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 27: tessel.v1.RejectedPage
-	(*tesselv1.Receipt)(nil),                // 28: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 29: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 30: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 31: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 32: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 33: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 34: tessel.v1.RequestID
+	(*tesselv1.ListSubjectsRequest)(nil),    // 22: tessel.v1.ListSubjectsRequest
+	(*tesselv1.Refusal)(nil),                // 23: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 24: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 25: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 26: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 27: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 28: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 29: tessel.v1.SubjectPage
+	(*tesselv1.Receipt)(nil),                // 30: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 31: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 32: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 33: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 34: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 35: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 36: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	16, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -1618,41 +1655,43 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	21, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	13, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
-	22, // 11: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	23, // 12: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	24, // 13: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 14: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	25, // 15: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	26, // 16: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 17: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 18: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 19: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	27, // 20: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 21: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	14, // 22: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	28, // 23: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 24: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	29, // 25: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	30, // 26: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	25, // 27: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	31, // 28: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 29: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 30: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	32, // 31: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	33, // 32: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 33: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 34: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	25, // 35: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 36: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 37: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	15, // 38: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	34, // 39: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	28, // 40: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	22, // 11: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	23, // 12: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	24, // 13: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	25, // 14: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 15: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	26, // 16: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	27, // 17: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 18: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 19: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 20: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	28, // 21: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 22: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	14, // 23: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	29, // 24: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	30, // 25: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	5,  // 26: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	31, // 27: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	32, // 28: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	26, // 29: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	33, // 30: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 31: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	6,  // 32: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	34, // 33: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	35, // 34: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 35: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 36: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	26, // 37: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 38: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 39: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	15, // 40: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	36, // 41: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	30, // 42: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -1672,6 +1711,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Rejected)(nil),
 		(*Query_Standing)(nil),
 		(*Query_Base)(nil),
+		(*Query_Subjects)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1686,6 +1726,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Rejected)(nil),
 		(*Answer_Standing)(nil),
 		(*Answer_Base)(nil),
+		(*Answer_Subjects)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

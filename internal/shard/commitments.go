@@ -150,6 +150,7 @@ func (m *Machine) indexCommitment(h *head, e *edit[pb.CommitmentRow]) {
 		m.put(openedTable.of(h.subject).number(e.after.Ordinal), []byte(e.name))
 	}
 	m.reindex(unsettledKey(e.before), unsettledKey(e.after), []byte(e.name))
+	m.indexForLists(e)
 	m.reindex(releaseKey(e.before), releaseKey(e.after), nil)
 	m.moveAlarm(deadlineKey(e.before), deadlineKey(e.after), 0)
 }

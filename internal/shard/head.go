@@ -68,6 +68,9 @@ func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 
 func (m *Machine) save(h *head) {
 	row := m.encode(h.SubjectRow)
 	m.put(subjectTable.key().last(h.subject), row)
+	if h.row.size == 0 && len(row) > 0 {
+		m.put(nameTable.key().last(h.subject), nil)
+	}
 	h.row.set(row)
 	m.heads.keep(h)
 	moved, pending := h.Run != h.indexedRun, h.pending()

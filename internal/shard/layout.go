@@ -19,6 +19,7 @@ const (
 	releaseTable  table = 'R' // run, subject, commitment id →
 
 	subjectTable  table = 's' // subject → SubjectRow
+	nameTable     table = 'n' // subject →
 	pendingTable  table = 'p' // subject → the run in its SubjectRow
 	snapshotTable table = 'z' // subject, position → Snapshot
 
@@ -27,6 +28,10 @@ const (
 	commitmentTable table = 'c' // subject, id → CommitmentRow
 	openedTable     table = 'o' // subject, ordinal → id
 	unsettledTable  table = 'u' // subject, ordinal → id
+
+	doubtTable    table = 'b' // subject, ordinal → id
+	deadlineTable table = 'e' // deadline, subject, ordinal → id
+	keyedTable    table = 'K' // idempotency key, subject, ordinal → id
 
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence

@@ -51,6 +51,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return ask(v, q.Base, v.base)
 	case *pb.Query_Commitments:
 		return v.listCommitments(q.Commitments)
+	case *pb.Query_Subjects:
+		return v.listSubjects(q.Subjects)
 	case *pb.Query_Held:
 		return v.listHeld(q.Held)
 	default:

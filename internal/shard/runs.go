@@ -116,6 +116,7 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 		}
 		found, row.Orphaned = true, reason
 		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
+		m.reindex(nil, doubtKey(row), []byte(row.Commitment.Id))
 	}
 	if !found {
 		return

@@ -45,12 +45,17 @@ const signBit = 1 << 63
 func dueKey(unixMS int64) rowKey { return dueTable.key().number(uint64(unixMS) ^ signBit) }
 func dueTime(key []byte) int64   { return int64(decodeNumber(key[1:]) ^ signBit) }
 
-// alarmKey returns nil if there is no time. It rounds up, so that nothing fires early.
+// unixMSOf rounds up, so that nothing fires early.
+func unixMSOf(at *timestamppb.Timestamp) int64 {
+	return at.Seconds*1000 + (int64(at.Nanos)+999_999)/1_000_000
+}
+
+// alarmKey returns nil if there is no time.
 func alarmKey(at *timestamppb.Timestamp, subject string, alarm byte, name string) rowKey {
 	if at == nil {
 		return nil
 	}
-	return dueKey(at.Seconds*1000 + (int64(at.Nanos)+999_999)/1_000_000).text(subject).tag(alarm).last(name)
+	return dueKey(unixMSOf(at)).text(subject).tag(alarm).last(name)
 }
 
 // moveAlarm replaces one alarm by another. Either may be nil.

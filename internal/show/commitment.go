@@ -8,7 +8,11 @@ import (
 
 // CommitmentLine shows a commitment on one line of a list.
 func CommitmentLine(c *tesselv1.Commitment) string {
-	return fmt.Sprintf("%-9s  %s  %s  %s", State(c.State), Text(c.Subject), Text(c.Id), purpose(c))
+	line := fmt.Sprintf("%-9s  %s  %s  %s", State(c.State), Text(c.Subject), Text(c.Id), purpose(c))
+	if deadline := c.Promise.GetDeadline(); deadline != nil {
+		line += "  due " + moment(deadline)
+	}
+	return line
 }
 
 func purpose(c *tesselv1.Commitment) string {

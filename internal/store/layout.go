@@ -13,7 +13,7 @@ import (
 )
 
 // format versions the database and the tapes, the state machine's rows included.
-const format = 2
+const format = 3
 
 // The first byte of a key.
 const (

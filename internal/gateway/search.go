@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/listing"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// shardsAtOnce bounds the queries that one listing has under way.
+const shardsAtOnce = 32
+
+// ListSubjects asks every shard for its share of a page, and merges them.
+func (s *service) ListSubjects(ctx context.Context, req *tesselv1.ListSubjectsRequest) (*tesselv1.SubjectPage, error) {
+	at, refused := s.site(cmp.Or(req.Site, s.home.Name))
+	if refused = firstRefusal(refused, checkSearch(req)); refused != nil {
+		return nil, refused
+	}
+	// Subjects are spread by hash, so a shard seldom has much more than an even share. If one has, the page is short.
+	limit, share := listing.Limit(req), req.CloneVT()
+	share.Limit = uint32(min(limit, 3*limit/(2*at.Shards)+8))
+	parts := make([]*tesselv1.SubjectPage, at.Shards)
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(shardsAtOnce)
+	for i := range parts {
+		asking.Go(func() error {
+			answer, err := shard{at.Backend, uint32(i)}.query(ctx, &pb.Query{Query: &pb.Query_Subjects{Subjects: share}})
+			parts[i] = answer.GetSubjects()
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return listing.Merge(parts, limit), nil
+}
+
+func checkSearch(req *tesselv1.ListSubjectsRequest) *tesselv1.Refusal {
+	if err := cmp.Or(subject.CheckLabel("kind", cmp.Or(req.Kind, "any")), subject.CheckLabel("host", cmp.Or(req.Host, "any"))); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	if _, valid := listing.After(req.PageToken); !valid {
+		return refusal.New(refusal.Invalid, "page_token did not come from this listing")
+	}
+	return checkFilterText("name_prefix", req.NamePrefix)
+}
+
+func checkFilters(req *tesselv1.ListCommitmentsRequest) *tesselv1.Refusal {
+	if req.DueBefore != nil && !req.DueBefore.IsValid() {
+		return refusal.New(refusal.Invalid, "due_before is not a valid time")
+	}
+	return checkFilterText("key", req.Key)
+}
+
+// checkFilterText allows as much as a subject's id may have, which is more than a key in full.
+func checkFilterText(field, text string) *tesselv1.Refusal {
+	if len(text) > limits.SubjectBytes {
+		return refusal.New(refusal.Invalid, "%s has %d bytes; the limit is %d", field, len(text), limits.SubjectBytes)
+	}
+	if err := subject.CheckText(field, text); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return nil
+}
+
+// spellOut puts a listing's filters as a shard takes them: a key in full, and overdue as a time.
+func (s *service) spellOut(req *tesselv1.ListCommitmentsRequest, site string) *tesselv1.ListCommitmentsRequest {
+	req = req.CloneVT()
+	if chosen := site + "/k/"; req.Key != "" && !strings.HasPrefix(req.Key, chosen) && !strings.HasPrefix(req.Key, site+"/c/") {
+		req.Key = chosen + req.Key
+	}
+	if req.Overdue {
+		if now := s.clock.Now(); req.DueBefore == nil || now.Before(req.DueBefore.AsTime()) {
+			req.DueBefore = timestamppb.New(now)
+		}
+	}
+	return req
+}

@@ -1,0 +1,48 @@
+package paging
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Commitments yields every commitment that a listing matches.
+func (r Reader) Commitments(ctx context.Context, first *tesselv1.ListCommitmentsRequest) iter.Seq2[*tesselv1.Commitment, error] {
+	return items(first.PageToken, func(token string) ([]*tesselv1.Commitment, string, error) {
+		request := first.CloneVT()
+		request.PageToken = token
+		page, err := Call(ctx, r.Timeout, r.API.ListCommitments, request)
+		return page.GetCommitments(), page.GetNextPageToken(), err
+	})
+}
+
+// Subjects yields every subject that a listing matches.
+func (r Reader) Subjects(ctx context.Context, first *tesselv1.ListSubjectsRequest) iter.Seq2[*tesselv1.SubjectSummary, error] {
+	return items(first.PageToken, func(token string) ([]*tesselv1.SubjectSummary, string, error) {
+		request := first.CloneVT()
+		request.PageToken = token
+		page, err := Call(ctx, r.Timeout, r.API.ListSubjects, request)
+		return page.GetSubjects(), page.GetNextPageToken(), err
+	})
+}
+
+func items[T any](first string, read func(token string) (page []*T, next string, err error)) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		for token := first; ; {
+			page, next, err := read(token)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, item := range page {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if token = next; token == "" {
+				return
+			}
+		}
+	}
+}

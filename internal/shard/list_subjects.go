@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/listing"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// listSubjects reads the narrowest index that its filters allow.
+func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
+	after, valid := listing.After(q.GetPageToken())
+	if !valid {
+		return Refused(invalid("the page token is not from this list"))
+	}
+	var indexes []rowKey
+	switch {
+	case q.GetRejected():
+		indexes = append(indexes, rejectedTable.key())
+	case q.GetHost() == "":
+		indexes = append(indexes, nameTable.key())
+	default:
+		v.scanUnder(liveRunTable.key(), func(id, row []byte) bool {
+			if decode[pb.RunRow](row).Host.GetName() == q.Host {
+				indexes = append(indexes, heldTable.key().number(decodeNumber(id)))
+			}
+			return true
+		})
+	}
+	var parts []*tesselv1.SubjectPage
+	for _, index := range indexes {
+		parts = append(parts, v.pageOfIndex(index, q, after))
+	}
+	return &pb.Answer{Answer: &pb.Answer_Subjects{Subjects: listing.Merge(parts, listing.Limit(q))}}
+}
+
+// pageOfIndex lists an index whose keys go on with a subject. It seeks past whatever the
+// kind and name prefix rule out, so its cost does not depend on how many subjects there are.
+func (v *view) pageOfIndex(index rowKey, q *tesselv1.ListSubjectsRequest, after string) *tesselv1.SubjectPage {
+	list := new(tesselv1.SubjectPage)
+	for seeks, from := 0, beyond(after); from != ""; seeks++ {
+		id := v.subjectFrom(index, from)
+		if id == "" {
+			break
+		}
+		if len(list.Subjects) == listing.Limit(q) || seeks == limits.PageItems {
+			list.NextPageToken = listing.Token(after)
+			break
+		}
+		if after, from = id, nextMatch(id, q); from == id {
+			if s := v.summary(id); q.GetHost() == "" || s.Holder.GetName() == q.Host {
+				list.Subjects = append(list.Subjects, s)
+			}
+			from = beyond(id)
+		}
+	}
+	return list
+}
+
+// beyond sorts after every key of a subject and before the next subject, since no id has a control character.
+func beyond(subject string) string { return subject + "\x01" }
+
+// subjectFrom returns an index's first subject at or after a place, or "".
+func (v *view) subjectFrom(index rowKey, from string) (subject string) {
+	v.scan(slices.Clone(index).last(from), index.end(), func(key, _ []byte) bool {
+		subject, _ = cutText(key[len(index):])
+		return false
+	})
+	return subject
+}
+
+// nextMatch returns id if it has the kind and name prefix. Otherwise it returns
+// where the next subject that has them may be, or "" if none can follow.
+func nextMatch(id string, q *tesselv1.ListSubjectsRequest) string {
+	site, rest, _ := strings.Cut(id, "/")
+	kind := q.GetKind()
+	if kind == "" {
+		kind, _, _ = strings.Cut(rest, "/")
+	}
+	switch wanted := site + "/" + kind + "/" + q.GetNamePrefix(); {
+	case strings.HasPrefix(id, wanted):
+		return id
+	case id < wanted:
+		return wanted
+	case q.GetKind() == "":
+		return string(rowKey(site + "/" + kind + "/").end())
+	default:
+		return ""
+	}
+}
+
+func (v *view) summary(subject string) *tesselv1.SubjectSummary {
+	h := v.head(subject)
+	return &tesselv1.SubjectSummary{
+		Subject: subject, Epoch: h.Epoch, Holder: v.authority(h.SubjectRow).Holder.GetHost(), Position: h.position,
+		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps,
+	}
+}
