@@ -42,6 +42,8 @@ The logs do not show a host's memory or a pin's history, so the second and third
 - 2 hung because Pebble's disk in memory deadlocks if it is copied during `Lock`.
 - 1 hung because the last fix above made Pebble wait for room with its mutex held.
 
+A further 300 days ran once tractors had been added, and none failed.
+
 ## Can it fail?
 
 Each bug was planted in a scratch copy, and given seeds 1 to 64. The first column is from before ambushes. The second is from the simulation and
