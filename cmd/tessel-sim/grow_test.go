@@ -42,7 +42,7 @@ expect: [{saved: 100%, in_doubt: 0%}]
 		server := start(t, "server", file, "--name", name(i), "--founders", fmt.Sprint(founders), "--peers", strings.Join(peers, ","),
 			"--api-listen", apis[i], "--outside", outsideAddress, "--data", disks+"/"+name(i))
 		go func() {
-			for server.progress.Scan() { //nolint:revive // Its log is only kept from filling the pipe.
+			for server.progress.Scan() { // Its log is only kept from filling the pipe.
 			}
 		}()
 		running[i] = server
@@ -59,7 +59,6 @@ expect: [{saved: 100%, in_doubt: 0%}]
 	operator, err := client.New(apis[:founders])
 	require.NoError(t, err)
 	defer operator.Close()
-	began := time.Now()
 	await := func(what string, ok func(*tesselv1.SiteStatus) bool) {
 		require.Eventually(t, func() bool {
 			status, err := operator.Admin().GetSite(t.Context(), new(tesselv1.GetSiteRequest))
@@ -75,7 +74,7 @@ expect: [{saved: 100%, in_doubt: 0%}]
 	}
 	part("setup").exits(0)
 	load := part("load")
-	began = time.Now()
+	began := time.Now()
 	for i := founders; i < servers; i++ {
 		boot(i)
 	}
