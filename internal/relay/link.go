@@ -62,14 +62,25 @@ func (l *link) heartbeat(up *pb.Up) error {
 	l.heardAt = l.Clock.Uptime()
 	earlier := l.tractor
 	l.mu.Unlock()
+	down := new(pb.Down)
 	if up.Link != nil {
 		if err := l.use(earlier, up.Link); err != nil {
 			return err
 		}
+		down.Leader = new(l.otherLeader())
 	}
 	l.budget.want(l, up.WantsCredit)
-	l.send(new(pb.Down))
+	l.send(down)
 	return nil
+}
+
+// otherLeader returns the address of the shard's leader, or "" if that is this server or none.
+func (l *link) otherLeader() string {
+	routes := l.Roster.View().Routes
+	if leader := routes.Leaders[l.shard]; leader >= 0 && leader != routes.Self {
+		return routes.Servers[leader]
+	}
+	return ""
 }
 
 func (l *link) use(earlier, tractor *pb.TractorLink) error {

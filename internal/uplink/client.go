@@ -57,6 +57,9 @@ type Client struct {
 	lastTag     uint64
 	patience    int
 	ticks       int
+	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
+	leader string
+	seekAt int
 }
 
 // Start begins to dial.
@@ -117,9 +120,9 @@ func (c *Client) addLink(ctx context.Context) *link {
 	l := &link{client: c, ready: wait.NewBell()}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	for range 2 {
-		c.nextServer = (c.nextServer + 1) % len(c.cfg.Servers)
 		l.address = c.cfg.Servers[c.nextServer]
-		if !slices.ContainsFunc(c.links, func(other *link) bool { return other.address == l.address }) {
+		c.nextServer = (c.nextServer + 1) % len(c.cfg.Servers)
+		if c.linkTo(l.address) == nil {
 			break
 		}
 	}
@@ -147,7 +150,7 @@ func (c *Client) choose() {
 	}
 	if i := slices.IndexFunc(c.links, func(l *link) bool { return l.lively && l.ctx.Err() == nil }); i >= 0 {
 		c.attachments++
-		c.session = newSession(c.links[i], c.attachments)
+		c.session, c.leader = newSession(c.links[i], c.attachments), ""
 		c.links[i].heartbeat()
 		c.changed.Fire()
 	}

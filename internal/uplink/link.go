@@ -161,8 +161,11 @@ func (l *link) receive(down *pb.Down) {
 	c.choose()
 	var done func(*pb.Down)
 	if l.inUse() {
-		done = c.session.receive(down)
+		if done = c.session.receive(down); down.Leader != nil {
+			c.leader = *down.Leader
+		}
 	}
+	c.follow()
 	c.mu.Unlock()
 	if done != nil {
 		done(down)

@@ -15,15 +15,16 @@ const (
 	sessionBytes = MaxCallBytes / 2
 )
 
-// Session is one unbroken spell on one link. When it ends, its open calls get
+// Session is one unbroken spell online. When it ends, its open calls get
 // no answer, and may or may not take effect.
 type Session struct {
-	link       *link
-	attachment uint64
-	ctx        context.Context
-	end        context.CancelFunc
+	client *Client
+	ctx    context.Context
+	end    context.CancelFunc
 
 	// Guarded by the client's lock.
+	link        *link
+	attachment  uint64
 	calls       map[uint64]openCall
 	bytes       int
 	wantsCredit bool
@@ -36,8 +37,8 @@ type openCall struct {
 }
 
 func newSession(l *link, attachment uint64) *Session {
-	s := &Session{link: l, attachment: attachment, calls: map[uint64]openCall{}}
-	s.ctx, s.end = context.WithCancel(l.ctx)
+	s := &Session{client: l.client, link: l, attachment: attachment, calls: map[uint64]openCall{}}
+	s.ctx, s.end = context.WithCancel(l.client.tasks.Context())
 	return s
 }
 
@@ -56,8 +57,8 @@ func (s *Session) receive(down *pb.Down) (done func(*pb.Down)) {
 
 // Announce tells the server how the tractor stands, without waiting for the next heartbeat.
 func (s *Session) Announce() {
-	s.link.client.mu.Lock()
-	defer s.link.client.mu.Unlock()
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
 	if s.ctx.Err() == nil {
 		s.link.heartbeat()
 	}
@@ -65,8 +66,8 @@ func (s *Session) Announce() {
 
 // WantCredit joins the line for credit, or leaves it.
 func (s *Session) WantCredit(wanted bool) {
-	s.link.client.mu.Lock()
-	defer s.link.client.mu.Unlock()
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
 	if s.wantsCredit != wanted && s.ctx.Err() == nil {
 		s.wantsCredit, s.credit = wanted, 0
 		s.link.heartbeat()
@@ -75,8 +76,8 @@ func (s *Session) WantCredit(wanted bool) {
 
 // TakeCredit takes one credit, if there is any.
 func (s *Session) TakeCredit() bool {
-	s.link.client.mu.Lock()
-	defer s.link.client.mu.Unlock()
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
 	if s.credit == 0 {
 		return false
 	}
@@ -92,7 +93,7 @@ func (s *Session) Upload(upload *pb.Upload, onCredit bool, done func(*pb.Result)
 
 // start reports false if the call counts for bytes, and there is no room.
 func (s *Session) start(pieces []*pb.Up, bytes int, done func(*pb.Down)) bool {
-	c := s.link.client
+	c := s.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.ctx.Err() != nil || bytes > 0 && (len(s.calls) >= sessionCalls || s.bytes+bytes > sessionBytes) {
