@@ -75,9 +75,7 @@ func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal fun
 		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
 		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(),
 	}
-	if err := l.recover(); errors.Is(err, spool.ErrDamaged) || errors.Is(err, folder.ErrDamaged) {
-		return nil, fmt.Errorf("%w; to go on without what is not yet synced, move %s aside", err, cfg.DataDir)
-	} else if err != nil {
+	if err := l.recoverOrSalvage(); err != nil {
 		return nil, err
 	}
 	if l.mirror != nil && l.mirror.Holder() != 0 {

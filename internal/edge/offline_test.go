@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -279,32 +277,6 @@ func TestAFleetSyncsAFewAtATime(t *testing.T) {
 		for _, tr := range fleet {
 			require.EqualValues(t, steps+1, tr.describe().Position)
 		}
-	})
-}
-
-func TestTheSpoolIsTrimmedAndDamageIsRefused(t *testing.T) {
-	inYard(t, 10, func(t *testing.T, y *yard) {
-		tr := y.tractor("t1")
-		for i := range 60 {
-			req := tr.request(fmt.Sprint("e", i))
-			req.Data = largeAppend(100_000)
-			_, err := tr.Send(y.ctx, req)
-			require.NoError(t, err)
-		}
-		tr.awaitHolding().goOffline()
-		tr.recordMany(provisional, "p", 3)
-		tr.kill()
-		names, err := tr.disk.List("/data")
-		require.NoError(t, err)
-		segments := slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".spool") })))
-		require.LessOrEqual(t, len(segments), 3)
-
-		file, err := tr.disk.OpenReadWrite("/data/"+segments[len(segments)-1], vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("damage"), 30)
-		require.NoError(t, errors.Join(err, file.Close()))
-		_, err = edge.Start(tr.config())
-		require.ErrorContains(t, err, "the spool is damaged")
 	})
 }
 

@@ -55,7 +55,11 @@ func (t *Tractor) Await(ctx context.Context, receipt *tesselv1.Receipt) (*tessel
 		return receipt, nil
 	}
 	l := t.ledger
-	if !l.await(ctx, func() bool { return l.saved >= receipt.Position || l.backlogSteps() == 0 }) {
+	decided := func() bool {
+		// Without a chain, the spool may hold salvaged steps that will yet be saved.
+		return l.saved >= receipt.Position || l.backlog() == 0 || l.mirror != nil && l.backlogSteps() == 0
+	}
+	if !l.await(ctx, decided) {
 		return nil, ctx.Err()
 	}
 	ask := &tesselv1.ReadJournalRequest{Subject: t.cfg.Subject, After: receipt.Position - 1, Limit: 1}

@@ -26,6 +26,8 @@ type uploader struct {
 	// next is the offset of the first frame that is not yet sent.
 	next     uint64
 	underWay []*batch
+	// rejected says that the last verdict was a rejection.
+	rejected bool
 }
 
 // batch is one upload.
@@ -69,7 +71,7 @@ func (u *uploader) send() error {
 			return err
 		}
 		// Once one entry is rejected, all that follow it are.
-		b.Anchored = len(u.underWay) == 0 || lost
+		b.Anchored = len(u.underWay) == 0 || lost && u.rejected
 		u.next, u.underWay = b.end, append(u.underWay, b)
 		landed := func(result *pb.Result) {
 			b.result.Store(result)
@@ -85,7 +87,7 @@ func (u *uploader) send() error {
 	return nil
 }
 
-// read makes a batch of the next frames, up to an offset. A frame after that may be of a later chain.
+// read makes a batch of the next frames, up to an offset or a loss. A frame after that may be of a later chain.
 func (u *uploader) read(end uint64) (*batch, error) {
 	frames, err := u.ledger.spool.Read(u.next, int(min(uplink.CreditBytes, end-u.next)))
 	if err != nil {
@@ -97,10 +99,14 @@ func (u *uploader) read(end uint64) (*batch, error) {
 		if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil {
 			return nil, err
 		}
+		ends := false
 		for _, record := range spooled.Records {
 			b.add(record)
+			ends = ends || record.GetLoss() != nil
 		}
-		b.end = frame.End
+		if b.end = frame.End; ends {
+			break
+		}
 	}
 	return b, nil
 }
@@ -131,6 +137,7 @@ func (u *uploader) land() {
 			return
 		}
 		u.underWay[0], u.underWay = nil, u.underWay[1:]
+		u.rejected = result.Verdict != pb.Verdict_ACCEPTED
 		lost, release := u.ledger.advance(b, result)
 		if lost {
 			u.cfg.Log.Warn("the site rejected this tractor's steps", "from", b.first+uint64(result.SavedEntries), "reason", result.Refusal)

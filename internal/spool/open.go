@@ -23,17 +23,9 @@ func (s *Spool) damaged(start, offset uint64) error {
 // The caller knows that the spool must cover the offsets from first to flushed.
 func Open(fs vfs.FS, dir string, first, flushed uint64, visit func(Frame) error) (*Spool, error) {
 	s := &Spool{fs: fs, dir: dir}
-	names, err := fs.List(dir)
-	if err != nil {
+	if err := s.list(); err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		number, isSegment := strings.CutSuffix(name, suffix)
-		if start, err := strconv.ParseUint(number, 16, 64); isSegment && err == nil {
-			s.starts = append(s.starts, start)
-		}
-	}
-	slices.Sort(s.starts)
 	if len(s.starts) > 0 && s.starts[0] > first {
 		return nil, fmt.Errorf("%w: a segment before %s is missing", ErrDamaged, s.path(s.starts[0]))
 	}
@@ -47,6 +39,21 @@ func Open(fs vfs.FS, dir string, first, flushed uint64, visit func(Frame) error)
 	}
 	// A new segment leaves any torn frame behind, past the end of its own.
 	return s, s.beginSegment()
+}
+
+func (s *Spool) list() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, suffix)
+		if start, err := strconv.ParseUint(number, 16, 64); isSegment && err == nil {
+			s.starts = append(s.starts, start)
+		}
+	}
+	slices.Sort(s.starts)
+	return nil
 }
 
 func (s *Spool) recover(i int, visit func(Frame) error) error {

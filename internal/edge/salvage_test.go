@@ -1,0 +1,89 @@
+package edge_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func (tr *tractor) files(match func(name string) bool) []string {
+	names, err := tr.disk.List("/data")
+	require.NoError(tr.T, err)
+	return slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !match(name) })))
+}
+
+func (tr *tractor) segments() []string {
+	return tr.files(func(name string) bool { return strings.HasSuffix(name, ".spool") })
+}
+
+// spoil overwrites the first place where a file holds some text.
+func (tr *tractor) spoil(name, text string) {
+	file, err := tr.disk.OpenReadWrite("/data/"+name, vfs.WriteCategoryUnspecified)
+	require.NoError(tr.T, err)
+	content, err := io.ReadAll(file)
+	require.NoError(tr.T, err)
+	require.Contains(tr.T, string(content), text)
+	_, err = file.WriteAt([]byte("#"), int64(bytes.Index(content, []byte(text))))
+	require.NoError(tr.T, errors.Join(err, file.Sync(), file.Close()))
+}
+
+func TestADamagedSpoolLosesOnlyTheDamagedStep(t *testing.T) {
+	for damaged, want := range map[string]struct{ saved, rejected []string }{
+		"unsynced1": {[]string{"synced0", "synced1", "synced2", "unsynced0"}, []string{"unsynced2", "unsynced3"}},
+		"synced1":   {[]string{"synced0", "synced1", "synced2", "unsynced0", "unsynced1", "unsynced2", "unsynced3"}, nil},
+	} {
+		t.Run(damaged, func(t *testing.T) {
+			inYard(t, 10, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.recordMany(tesselv1.Status_SAVED, "synced", 3)
+				tr.goOffline()
+				first := tr.record(provisional, "unsynced0")
+				for i := range 3 {
+					tr.record(provisional, fmt.Sprint("unsynced", i+1))
+				}
+				tr.kill()
+				tr.spoil(tr.segments()[0], damaged)
+				require.False(t, tr.start().Status().Holds)
+				tr.reboot()
+				tr.heal()
+				verdict, err := tr.Await(y.ctx, first)
+				require.NoError(t, err)
+				require.Equal(t, tesselv1.Status_SAVED, verdict.Status)
+				tr.awaitHolding().record(tesselv1.Status_SAVED, "after")
+				require.Equal(t, append(want.saved, "after"), tr.events())
+				require.Equal(t, want.rejected, tr.rejectedEvents())
+				require.Len(t, tr.files(func(name string) bool { return strings.HasPrefix(name, "damaged-") }), 1)
+			})
+		})
+	}
+}
+
+func TestTheSpoolIsTrimmedAndADamagedCheckpointLosesNothing(t *testing.T) {
+	inYard(t, 10, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		for i := range 60 {
+			req := tr.request(fmt.Sprint("e", i))
+			req.Data = largeAppend(100_000)
+			_, err := tr.Send(y.ctx, req)
+			require.NoError(t, err)
+		}
+		tr.awaitHolding().goOffline()
+		unsynced := tr.recordMany(provisional, "p", 3)
+		tr.kill()
+		require.LessOrEqual(t, len(tr.segments()), 3)
+
+		tr.spoil("checkpoint", "e1")
+		tr.start().heal()
+		require.Equal(t, unsynced, tr.awaitHolding().events()[60:])
+		require.Empty(t, tr.rejectedEvents())
+	})
+}
