@@ -155,13 +155,3 @@ func signal(ready chan<- struct{}) {
 	default:
 	}
 }
-
-// sleep reports whether all of the time passed before ctx ended.
-func sleep(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-time.After(span):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

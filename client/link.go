@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -76,7 +77,7 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 		if l.conn != nil {
 			_ = l.conn.Close() // It fails only if closed twice.
 		}
-		if !sleep(ctx, jitter(doubling(firstReconnect, failures, longReconnect))) {
+		if !wait.Sleep(ctx, jitter(doubling(firstReconnect, failures, longReconnect))) {
 			return
 		}
 	}

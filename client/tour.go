@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // tour takes one call, other than a Send, from server to server.
@@ -107,7 +108,7 @@ func (t *tour) failed(ctx context.Context, err error) error {
 	t.client.mu.Lock()
 	t.last = t.client.rephrase(refused, t.to.site)
 	t.client.unlock()
-	if !worthRetrying(t.last) || !sleep(ctx, backOff(t.to.attempts, t.last)) {
+	if !worthRetrying(t.last) || !wait.Sleep(ctx, backOff(t.to.attempts, t.last)) {
 		return t.last
 	}
 	return nil

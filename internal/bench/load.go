@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -103,21 +105,11 @@ func (l *Load) apply(ctx context.Context) []*generator {
 			g.drain(ctx)
 		})
 	}
-	if l.Measuring != nil && sleep(ctx, l.start-l.now()) {
+	if l.Measuring != nil && wait.Sleep(ctx, l.start-l.now()) {
 		measured, cancel := context.WithDeadline(ctx, l.origin.Add(l.end))
 		l.Measuring(measured)
 		cancel()
 	}
 	running.Wait()
 	return generators
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(span):
-		return true
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/local"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // Remote loads a running cluster. Its subjects have fresh names, and stay there.
@@ -111,7 +113,7 @@ func (m *meter) measure(ctx context.Context) {
 }
 
 func (m *meter) hit(ctx context.Context, after time.Duration) error {
-	sleep(ctx, after)
+	wait.Sleep(ctx, after)
 	var err error
 	if m.victim, err = m.system.Leader(ctx); m.victim == nil {
 		return errors.Join(errors.New("found no server to hit"), err)

@@ -15,6 +15,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/local"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -117,7 +119,7 @@ func (s *tesselStore) holder(ctx context.Context, subject int) (string, error) {
 		if err != nil || described.Holder != nil {
 			return described.GetHolder().GetName(), err
 		}
-		sleep(ctx, time.Millisecond)
+		wait.Sleep(ctx, time.Millisecond)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // GetCommitment reads one commitment.
@@ -113,7 +114,7 @@ func (s *service) await(ctx context.Context, d decision, c *tesselv1.Commitment)
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
 	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
-		if decided, err := d.judge(c); err != nil || !decided.Pending || !sleep(ctx, pause) {
+		if decided, err := d.judge(c); err != nil || !decided.Pending || !wait.Sleep(ctx, pause) {
 			return decided, err
 		}
 		if latest, err := s.GetCommitment(ctx, d.about); err == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // GetOutcome says how an earlier request stands. A refused one is an answer, not an error.
@@ -92,7 +93,7 @@ func (s shard) nextPage(ctx context.Context, req *tesselv1.ReadJournalRequest) (
 	const pause = 50 * time.Millisecond
 	for {
 		page, err := s.journal(ctx, req, apiwire.FollowHeartbeat)
-		if err == nil || !refusal.From(err).Retryable() || !sleep(ctx, pause) {
+		if err == nil || !refusal.From(err).Retryable() || !wait.Sleep(ctx, pause) {
 			return page, err
 		}
 	}

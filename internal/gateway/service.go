@@ -92,13 +92,3 @@ func (s shard) command(ctx context.Context, c *pb.Command) (*pb.Result, error) {
 	}
 	return nil, refusal.New(refusal.Internal, "shard %d answered %v", s.id, result.Verdict)
 }
-
-// sleep reports whether all of the time passed before ctx ended.
-func sleep(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-time.After(span):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

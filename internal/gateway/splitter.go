@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // http2Start is how an HTTP/2 connection begins, and no HTTP/1 request.
@@ -41,7 +43,7 @@ func (s *splitter) run(ctx context.Context) {
 		}
 		if err != nil { // Most likely out of file descriptors, which passes.
 			s.log.Warn("cannot accept an API connection", "error", err)
-			sleep(ctx, 100*time.Millisecond)
+			wait.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		if c := s.admit(accepted); c != nil {

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // maxInbound bounds the accepted connections that are being served at once.
@@ -20,7 +21,7 @@ func (m *Mesh) accept() {
 				return
 			}
 			m.warn("cannot accept peers", "reason", err)
-			pause(m.ctx, fastDialGap)
+			wait.Sleep(m.ctx, fastDialGap)
 			continue
 		}
 		select {
@@ -60,15 +61,5 @@ func (m *Mesh) serve(conn net.Conn) {
 	m.report(err)
 	if run != nil {
 		run()
-	}
-}
-
-// pause sleeps, and reports false if ctx ended first.
-func pause(ctx context.Context, span time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(span):
-		return true
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // ErrSilent is why Dial fails for a peer that is not heard.
@@ -42,7 +44,7 @@ func (m *Mesh) Dial(ctx context.Context, to string) (io.ReadWriteCloser, error) 
 				err = nil // the link is changing
 			}
 		}
-		if err == nil && !pause(ctx, fastDialGap) {
+		if err == nil && !wait.Sleep(ctx, fastDialGap) {
 			err = ctx.Err()
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-# The brief's whole load on one site of three, which loses a server: the worst case for time away.
+# The whole fleet's peak load on one site of three, which loses a server: the worst case for time away.
 seed: 25
 duration: 30s
 fleet: {sites: 1, servers: 3, subjects: 203000}
