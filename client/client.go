@@ -103,7 +103,8 @@ func (s *settings) check(addresses []string) error {
 			return fmt.Errorf("server address %q is not host:port", address)
 		}
 	}
-	return nil
+	_, err := s.loadKeys()
+	return err
 }
 
 // Close ends every call, as UNKNOWN if it may have run. A callback must not call it.

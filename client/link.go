@@ -65,9 +65,11 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 		if l.routes != nil {
 			failures = 0
 		}
-		s.link, s.tried = nil, true
+		refused, _ := apiwire.FromStatus(context.Cause(l.ctx))
+		if s.link, s.tried, s.denied = nil, true, nil; deniesAccess(refused) {
+			s.denied = refused
+		}
 		if s.given() {
-			refused, _ := apiwire.FromStatus(context.Cause(l.ctx))
 			c.linkErr = fmt.Errorf("%s: %s", s.address, refused.Reason)
 		}
 		c.linksChanged()
@@ -109,13 +111,7 @@ func (c *Client) runLink(l *link) (err error) {
 
 func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+l.server.address,
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			conn, err := c.dial(ctx, l.server.address)
-			if err != nil {
-				return nil, err
-			}
-			return heardConn{conn, &l.heard}, nil
-		}),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.open(ctx, l) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithIdleTimeout(0),
 		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes),

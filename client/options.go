@@ -13,6 +13,7 @@ type Option func(*settings)
 type settings struct {
 	dial        func(ctx context.Context, address string) (net.Conn, error)
 	observe     func(Attempt)
+	credential  string
 	givenOnly   bool
 	maxInFlight int
 }
@@ -20,6 +21,12 @@ type settings struct {
 // WithDialer replaces TCP as the way to reach a server.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
 	return func(s *settings) { s.dial = dial }
+}
+
+// WithCredential connects with TLS, as the holder of a credential file. The file
+// is read for each new connection, so it can be replaced. An empty path means no TLS.
+func WithCredential(path string) Option {
+	return func(s *settings) { s.credential = path }
 }
 
 // WithGivenAddressesOnly keeps the client from connecting to servers that it learns of.

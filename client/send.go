@@ -147,7 +147,11 @@ func (c *Client) dispatch(k *call) {
 	}
 	to := k.destination()
 	if k.link = c.pick(to); k.link == nil {
-		c.parked = append(c.parked, k)
+		if denied := c.denial(); denied != nil {
+			c.end(k, refusal.Receipt(denied))
+		} else {
+			c.parked = append(c.parked, k)
+		}
 		return
 	}
 	if k.attempts > 0 && !k.req.Retry {

@@ -29,6 +29,8 @@ type server struct {
 	routes *tesselv1.Routes
 	// tried is set once the server has spoken, or a link to it has failed.
 	tried bool
+	// denied is set if its last link ended because it refused the credential.
+	denied *tesselv1.Refusal
 }
 
 func (s *server) given() bool { return s.learnedFrom == nil }

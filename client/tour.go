@@ -76,7 +76,7 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	}
 	l := c.pick(t.to)
 	if l == nil || (t.sited && l.routes.Site != t.to.site) {
-		return nil, c.changed, nil
+		return nil, c.changed, c.denial()
 	}
 	t.to.avoid = l.server
 	t.to.attempts++
@@ -116,7 +116,7 @@ func (t *tour) failed(ctx context.Context, err error) error {
 
 // conclude keeps a call that changes something from being reported as not run when it may have.
 func (t *tour) conclude(err error, changes bool) error {
-	if refused := refusal.From(err); changes && t.mayHaveRun && (refused.Retryable() || blamesServer(refused)) {
+	if refused := refusal.From(err); changes && t.mayHaveRun && (refused.Retryable() || blamesServer(refused) || deniesAccess(refused)) {
 		return refusal.New(refusal.Unknown, "the decision may have been saved, and is safe to repeat: %s", refused.Reason)
 	}
 	return err

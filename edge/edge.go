@@ -50,7 +50,7 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 	return edge.Start(edge.Config{
 		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen,
 		Kinds: launch.Hosted(launch.WithLog(cfg.Targets, kinds)), Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
-		Env: env.Real(), Log: cfg.Logger(),
+		TLS: cfg.TLSFiles(), Env: env.Real(), Log: cfg.Logger(),
 	})
 }
 

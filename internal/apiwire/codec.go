@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 )
 
@@ -68,6 +70,9 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
+	if _, isBatch := v.(*tesselv1.SendBatch); isBatch && buffer.Len() > BatchBytes && !fewFields(buffer.ReadOnlyData()) {
+		return fmt.Errorf("the batch is malformed, or has over %d requests", BatchItems)
+	}
 	switch m := v.(type) {
 	case fastMessage:
 		return m.UnmarshalVT(buffer.ReadOnlyData())
@@ -75,4 +80,16 @@ func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 		return proto.Unmarshal(buffer.ReadOnlyData(), m)
 	}
 	return fmt.Errorf("%T is not a protobuf message", v)
+}
+
+// fewFields looks at a large batch before it is decoded, since an empty request grows from 2 bytes to over 100.
+func fewFields(batch []byte) bool {
+	for fields := 0; len(batch) > 0; fields++ {
+		_, _, size := protowire.ConsumeField(batch)
+		if size < 0 || fields > 2*BatchItems {
+			return false
+		}
+		batch = batch[size:]
+	}
+	return true
 }

@@ -40,6 +40,8 @@ func Statuses(refused *tesselv1.Refusal) (codes.Code, int) {
 		return codes.InvalidArgument, http.StatusRequestEntityTooLarge
 	case refusal.NotFound, refusal.UnknownSite:
 		return codes.NotFound, http.StatusNotFound
+	case refusal.Unauthenticated:
+		return codes.Unauthenticated, http.StatusUnauthorized
 	case refusal.Forbidden:
 		return codes.PermissionDenied, http.StatusForbidden
 	case refusal.IDConflict:

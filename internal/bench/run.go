@@ -13,8 +13,8 @@ import (
 )
 
 // Remote loads a running cluster. Its subjects have fresh names, and stay there.
-func Remote(ctx context.Context, shape Shape, addresses []string) (Figures, error) {
-	store, err := dial(ctx, addresses, rand.Uint64(), shape.Subjects)
+func Remote(ctx context.Context, shape Shape, addresses []string, credential string) (Figures, error) {
+	store, err := dial(ctx, addresses, credential, rand.Uint64(), shape.Subjects)
 	if err != nil {
 		return Figures{}, err
 	}
@@ -29,6 +29,7 @@ type Rig struct {
 	// KillAt or FreezeAt, if set, is how far into the measured time the
 	// hottest subject's server is hit. It does not come back.
 	KillAt, FreezeAt time.Duration
+	TLS              bool
 	// MaxBacklog is passed to the Load.
 	MaxBacklog int
 }
@@ -53,7 +54,7 @@ func Local(ctx context.Context, shape Shape, rig Rig) (Figures, error) {
 	if err != nil {
 		return Figures{}, err
 	}
-	system, err := StartTessel(ctx, shape, cores)
+	system, err := startLocal(ctx, shape, local.Options{Cores: cores, TLS: rig.TLS})
 	if err != nil {
 		return Figures{}, err
 	}

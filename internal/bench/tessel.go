@@ -7,15 +7,14 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/local"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
-
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -32,8 +31,8 @@ type tesselStore struct {
 }
 
 // dial connects to a cluster. run keeps this run's subjects apart from those of others.
-func dial(ctx context.Context, addresses []string, run uint64, subjects int) (*tesselStore, error) {
-	site, err := findSite(ctx, addresses)
+func dial(ctx context.Context, addresses []string, credential string, run uint64, subjects int) (*tesselStore, error) {
+	site, err := findSite(ctx, addresses, credential)
 	if err != nil {
 		return nil, err
 	}
@@ -41,13 +40,17 @@ func dial(ctx context.Context, addresses []string, run uint64, subjects int) (*t
 	for i := range s.subjects {
 		s.subjects[i] = fmt.Sprintf("%s/log/bench-%016x-%d", site, run, i)
 	}
-	s.client, err = client.New(addresses, client.WithMaxInFlight(MaxInFlight))
+	s.client, err = client.New(addresses, client.WithMaxInFlight(MaxInFlight), client.WithCredential(credential))
 	return s, err
 }
 
-func findSite(ctx context.Context, addresses []string) (site string, err error) {
+func findSite(ctx context.Context, addresses []string, credential string) (site string, err error) {
+	keys, err := trust.Load(env.Real(), trust.Files{Credential: credential})
+	if err != nil {
+		return "", err
+	}
 	for _, address := range addresses {
-		if site, err = siteOf(ctx, address); err == nil {
+		if site, err = siteOf(ctx, keys, address); err == nil {
 			return site, nil
 		}
 	}
@@ -55,8 +58,8 @@ func findSite(ctx context.Context, addresses []string) (site string, err error) 
 }
 
 // siteOf reads the routes with which a server opens a stream.
-func siteOf(ctx context.Context, address string) (string, error) {
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+func siteOf(ctx context.Context, keys *trust.Keys, address string) (string, error) {
+	conn, err := apiwire.Dial(env.Real().Net, keys, address)
 	if err != nil {
 		return "", err
 	}
@@ -131,11 +134,15 @@ type tesselSystem struct {
 
 // StartTessel starts three servers with default settings, as local.Start does.
 func StartTessel(ctx context.Context, shape Shape, cores [local.Size][]int) (System, error) {
-	cluster, err := local.Start(ctx, local.Options{Cores: cores})
+	return startLocal(ctx, shape, local.Options{Cores: cores})
+}
+
+func startLocal(ctx context.Context, shape Shape, options local.Options) (System, error) {
+	cluster, err := local.Start(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	store, err := dial(ctx, cluster.Addresses(), shape.Seed, shape.Subjects)
+	store, err := dial(ctx, cluster.Addresses(), cluster.Credential, shape.Seed, shape.Subjects)
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}

@@ -32,9 +32,10 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&shape.Duration, "duration", time.Minute, "how long to measure")
 	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
 	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
-	servers := serverFlag(flags)
+	servers, credential := serverFlag(flags), credentialFlag(flags)
 	own := flags.Bool("local", false, "start three servers in a temporary folder, and measure them too")
 	flags.IntVar(&rig.ServerCores, "server-cores", 0, "with --local: pin each server to this many cores, and the load to the rest")
+	flags.BoolVar(&rig.TLS, "tls", false, "with --local: use mutual TLS on every connection")
 	flags.DurationVar(&rig.KillAt, "kill-at", 0, "with --local: kill a server this far into the measured time")
 	flags.DurationVar(&rig.FreezeAt, "freeze-at", 0, "with --local: freeze a server this far into the measured time")
 	cmd.MarkFlagsMutuallyExclusive("rate", "concurrency")
@@ -45,7 +46,7 @@ func benchCommand() *cobra.Command {
 			shape.Rate = 0
 		}
 		if !*own && rig != (bench.Rig{}) {
-			return errors.New("--server-cores, --kill-at and --freeze-at need --local")
+			return errors.New("--server-cores, --tls, --kill-at and --freeze-at need --local")
 		}
 		if err := shape.Check(); err != nil {
 			return err
@@ -59,7 +60,7 @@ func benchCommand() *cobra.Command {
 		if *own {
 			figures, err = bench.Local(cmd.Context(), shape, rig)
 		} else {
-			figures, err = bench.Remote(cmd.Context(), shape, addresses)
+			figures, err = bench.Remote(cmd.Context(), shape, addresses, credential())
 		}
 		if err != nil {
 			return err

@@ -48,7 +48,8 @@ func Main(args []string) int {
 // Run is Main on given streams.
 func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
-		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), subjectCommand(), commitmentCommand(),
+		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
+		subjectCommand(), commitmentCommand(),
 		statusCommand(), hostCommand(), serverCommand(), benchCommand())
 	root.Version = version
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -112,5 +112,5 @@ func byFlag(cmd *cobra.Command) *string {
 	if me, err := user.Current(); err == nil {
 		name = me.Username
 	}
-	return cmd.Flags().String("by", name, "who decides")
+	return cmd.Flags().String("by", name, "who decides; a credential's name replaces it")
 }

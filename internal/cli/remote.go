@@ -56,7 +56,7 @@ type remote struct {
 // remoteCommand completes a command that talks to a cluster.
 func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
 	r := &remote{}
-	servers := serverFlag(cmd.Flags())
+	servers, credential := serverFlag(cmd.Flags()), credentialFlag(cmd.Flags())
 	cmd.Flags().BoolVar(&r.json, "json", false, "print JSON, one object to a line")
 	cmd.Flags().DurationVar(&r.Timeout, "timeout", defaultTimeout, "how long to keep trying each call")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -67,7 +67,7 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 		if r.Timeout <= 0 {
 			return errors.New("--timeout must be above 0")
 		}
-		if r.client, err = client.New(addresses); err != nil {
+		if r.client, err = client.New(addresses, client.WithCredential(credential())); err != nil {
 			return err
 		}
 		defer r.client.Close()

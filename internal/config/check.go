@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 const (
@@ -24,12 +25,13 @@ func CheckWorker(w Worker) error {
 	if w.self() != nil {
 		return errors.Join(w.check(), fmt.Errorf("name %q belongs to a server; a worker needs its own", w.Name))
 	}
-	return w.check()
+	return errors.Join(w.check(), checkTLS(w.TLSFiles(), trust.Identity{Role: trust.Worker, Name: w.Name, Site: w.Site}))
 }
 
 // Complete returns the settings with their defaults filled in, or every mistake in them.
 func (s Server) Complete() (Server, error) {
-	mistakes := []error{s.check()}
+	mistakes := []error{s.check(), checkTLS(s.TLSFiles(), trust.Identity{Role: trust.Server, Name: s.Name, Site: s.Site})}
+	anywhere := s.Credential != "" || s.InsecureNetwork
 	if s.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
@@ -38,7 +40,7 @@ func (s Server) Complete() (Server, error) {
 		s.PeerListen, advertised = cmp.Or(s.PeerListen, self.Address), self.Address
 	}
 	if s.PeerListen != "" {
-		mistakes = append(mistakes, cmp.Or(checkListen("peer_listen", s.PeerListen, s.InsecureNetwork), checkReachable("peer_advertise", cmp.Or(s.PeerAdvertise, advertised))))
+		mistakes = append(mistakes, cmp.Or(checkListen("peer_listen", s.PeerListen, anywhere), checkReachable("peer_advertise", cmp.Or(s.PeerAdvertise, advertised))))
 	} else if s.Name != "" {
 		mistakes = append(mistakes, fmt.Errorf("name %q is not among the servers; to join the site as a new server, set peer_listen", s.Name))
 	}
@@ -51,7 +53,7 @@ func (s Server) Complete() (Server, error) {
 	}
 	s.APIListen = cmp.Or(s.APIListen, DefaultAPI)
 	s.APIAdvertise = cmp.Or(s.APIAdvertise, s.APIListen)
-	mistakes = append(mistakes, cmp.Or(checkListen("api_listen", s.APIListen, s.InsecureNetwork), checkReachable("api_advertise", s.APIAdvertise)))
+	mistakes = append(mistakes, cmp.Or(checkListen("api_listen", s.APIListen, anywhere), checkReachable("api_advertise", s.APIAdvertise)))
 
 	var badTargets error
 	s.Targets, badTargets = completeTargets(s.Targets)
@@ -101,13 +103,13 @@ func checkLabel(key, label string) error {
 	return subject.CheckLabel(key, label)
 }
 
-func checkListen(key, address string, insecure bool) error {
+func checkListen(key, address string, anywhere bool) error {
 	host, err := hostOf(key, address)
-	if err != nil || insecure || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
+	if err != nil || anywhere || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
 		return err
 	}
-	return fmt.Errorf("%s %q reaches beyond loopback, and Tessel neither encrypts nor authenticates its traffic: "+
-		"whoever can connect can read and write everything. To accept that, set insecure_network: true", key, address)
+	return fmt.Errorf("%s %q reaches beyond loopback without TLS, so whoever can connect can read and write everything. "+
+		"A server gets TLS from a credential (see tessel cluster init). To do without, set insecure_network: true", key, address)
 }
 
 func checkReachable(key, address string) error {

@@ -23,6 +23,10 @@ type Process struct {
 	Contacts []Member `yaml:"contacts,omitempty"`
 	// Shards is fixed when the site is founded. 0 means the default.
 	Shards int `yaml:"shards,omitempty"`
+	// Credential is the path of this process's credential, and turns TLS on.
+	// Revocations is that of the cluster's list of revoked ones.
+	Credential  string `yaml:"credential,omitempty"`
+	Revocations string `yaml:"revocations,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.
@@ -52,8 +56,8 @@ type Server struct {
 	APIListen string `yaml:"api_listen"`
 	// APIAdvertise is the address that clients are told. It defaults to APIListen.
 	APIAdvertise string `yaml:"api_advertise"`
-	// InsecureNetwork allows listening beyond loopback, although traffic is
-	// neither encrypted nor authenticated.
+	// InsecureNetwork allows listening beyond loopback with no credential, although
+	// traffic is then neither encrypted nor authenticated.
 	InsecureNetwork bool `yaml:"insecure_network"`
 	// Rack, if set, keeps a shard's replicas in different racks where that can be done.
 	Rack string `yaml:"rack,omitempty"`

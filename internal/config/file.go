@@ -22,19 +22,20 @@ func LoadServer(path string, flags Flags) (Server, error) {
 	if err := read(path, &s); err != nil {
 		return s, err
 	}
-	s.DataDir = beside(path, s.DataDir)
+	resolve(path, &s.DataDir, &s.Credential, &s.Revocations)
 	if err := override(s.settings(), flags); err != nil {
 		return s, err
 	}
 	return s.Complete()
 }
 
-// beside lets a process find the same data whichever folder it is started from.
-func beside(file, dir string) string {
-	if dir == "" || filepath.IsAbs(dir) {
-		return dir
+// resolve lets a process find the same files whichever folder it is started from.
+func resolve(file string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(filepath.Dir(file), *path)
+		}
 	}
-	return filepath.Join(filepath.Dir(file), dir)
 }
 
 // LoadWorker is LoadServer for a worker.
@@ -43,6 +44,7 @@ func LoadWorker(path string, flags Flags) (Worker, error) {
 	if err := read(path, &w); err != nil {
 		return w, err
 	}
+	resolve(path, &w.Credential, &w.Revocations)
 	if err := override(w.settings(), flags); err != nil {
 		return w, err
 	}

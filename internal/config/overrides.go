@@ -32,7 +32,7 @@ type Flags map[string]string
 func ServerSettings() []Setting { return new(Server).settings() }
 
 func (p *Process) settings() []Setting {
-	return []Setting{
+	return append([]Setting{
 		text("cluster", "the cluster's name", &p.Cluster),
 		text("site", "the site's name", &p.Site),
 		text("name", "this process's name", &p.Name),
@@ -43,7 +43,7 @@ func (p *Process) settings() []Setting {
 			return err
 		}},
 		logLevel(&p.LogLevel),
-	}
+	}, tlsSettings(&p.Credential, &p.Revocations)...)
 }
 
 func (s *Server) settings() []Setting {

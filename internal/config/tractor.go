@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 const (
@@ -40,6 +41,10 @@ type Tractor struct {
 	SpoolMiB int `yaml:"spool_mib"`
 	// Targets names the outside systems that the built-in kind may call.
 	Targets map[string]Target `yaml:"targets,omitempty"`
+	// Credential is the path of this process's credential, and turns TLS on.
+	// Revocations is that of the cluster's list of revoked ones.
+	Credential  string `yaml:"credential,omitempty"`
+	Revocations string `yaml:"revocations,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.
@@ -52,7 +57,7 @@ func LoadTractor(path string, flags Flags) (Tractor, error) {
 	if err := read(path, &t); err != nil {
 		return t, err
 	}
-	t.DataDir = beside(path, t.DataDir)
+	resolve(path, &t.DataDir, &t.Credential, &t.Revocations)
 	if err := override(t.settings(), flags); err != nil {
 		return t, err
 	}
@@ -80,6 +85,7 @@ func (t Tractor) Complete() (Tractor, error) {
 	if t.SpoolMiB < 1 || t.SpoolMiB > maxSpoolMiB {
 		mistakes = append(mistakes, fmt.Errorf("spool_mib is %d; it must be from 1 to %d", t.SpoolMiB, maxSpoolMiB))
 	}
+	mistakes = append(mistakes, checkTLS(t.TLSFiles(), trust.Identity{Role: trust.Tractor, Name: t.Name, Subject: t.Subject}))
 	var badTargets error
 	t.Targets, badTargets = completeTargets(t.Targets)
 	return t, errors.Join(append(mistakes, badTargets)...)
@@ -98,7 +104,7 @@ func (t Tractor) Redacted() Tractor {
 func TractorSettings() []Setting { return new(Tractor).settings() }
 
 func (t *Tractor) settings() []Setting {
-	return []Setting{
+	return append([]Setting{
 		text("name", "this tractor's name", &t.Name),
 		text("subject", "the subject that it carries, as SITE/KIND/NAME", &t.Subject),
 		{Key: "uplinks", Help: "API addresses of the site's servers, as HOST:PORT,...", set: func(v string) error {
@@ -117,5 +123,5 @@ func (t *Tractor) settings() []Setting {
 			return err
 		}},
 		logLevel(&t.LogLevel),
-	}
+	}, tlsSettings(&t.Credential, &t.Revocations)...)
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -47,8 +48,10 @@ type Config struct {
 	Lease time.Duration
 	// SpoolBytes bounds what is recorded and not yet synced. Zero means limits.SpoolBytes.
 	SpoolBytes int64
-	Env        env.Env
-	Log        *slog.Logger
+	// TLS names the credential for the links to the site, if there is one.
+	TLS trust.Files
+	Env env.Env
+	Log *slog.Logger
 }
 
 // complete fills in the defaults, checks the result and parses the subject.
@@ -115,6 +118,10 @@ func Start(cfg Config) (*Tractor, error) {
 
 func (t *Tractor) start(site string) (err error) {
 	cfg := &t.cfg
+	keys, err := trust.LoadAs(cfg.Env, cfg.TLS, trust.Identity{Role: trust.Tractor, Name: cfg.Name, Subject: cfg.Subject})
+	if err != nil {
+		return err
+	}
 	owner := folder.Owner{Site: site, Name: cfg.Name, Layout: "the tractor of " + cfg.Subject}
 	if t.data, err = folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, owner, t.self.Boot); err != nil {
 		return err
@@ -125,7 +132,7 @@ func (t *Tractor) start(site string) (err error) {
 	}
 	t.closers = append(t.closers, t.ledger.close)
 	t.uplink = uplink.Start(uplink.Config{
-		Servers: cfg.Servers, Net: cfg.Env.Net, Log: cfg.Log,
+		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring,
 	})
 	t.host = host.New(host.Config{
@@ -138,6 +145,7 @@ func (t *Tractor) start(site string) (err error) {
 		return nil
 	})
 	t.tasks.Go(t.sync)
+	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })
 	if cfg.APIListen == "" {
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 // Backend is one site's cluster.
@@ -65,8 +66,10 @@ type Config struct {
 	Monitor *Monitor
 	// Listener is closed by Close.
 	Listener net.Listener
-	Env      env.Env
-	Log      *slog.Logger
+	// With Keys, callers must use TLS and have the role for each call.
+	Keys *trust.Keys
+	Env  env.Env
+	Log  *slog.Logger
 }
 
 // Gateway is a running API server.
@@ -88,7 +91,7 @@ func Start(config Config) (*Gateway, error) {
 		return nil, errors.New("a gateway needs shards, a backend and a listener")
 	}
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gateway{splitter: newSplitter(config.Listener, log)}
+	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor,

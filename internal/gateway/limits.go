@@ -14,13 +14,19 @@ const (
 	// maxCalls counts gRPC and HTTP calls under way, streams included.
 	maxCalls              = 16384
 	maxCallsPerConnection = 4096
-	maxHeaderBytes        = 32 << 10
-	maxPageTokenBytes     = 4 << 10
+	// The last quarter of maxCalls is kept for connections that have under fewCalls.
+	fewCalls = 16
+	// maxHeldBytes counts the requests that have partly arrived, and the answers that wait for their readers.
+	maxHeldBytes      = 256 << 20
+	maxHeaderBytes    = 32 << 10
+	maxPageTokenBytes = 4 << 10
 
 	headerTimeout = 10 * time.Second
-	// transferTimeout bounds the reading of an HTTP body, and each write of an answer.
+	// transferTimeout bounds the reading of a single request, and each write of an HTTP answer.
 	transferTimeout = 30 * time.Second
-	idleTimeout     = 2 * time.Minute
+	// lingerTimeout is how long the rest of a refused body is waited for, so that its sender can read the refusal.
+	lingerTimeout = time.Second
+	idleTimeout   = 2 * time.Minute
 )
 
 // Requests in flight.
@@ -74,32 +80,34 @@ type gate struct {
 }
 
 // pass runs call, unless there are too many.
-func (g *gate) pass(call func() error) error {
-	if err := g.enter(); err != nil {
+func (g *gate) pass(from *conn, call func() error) error {
+	if err := g.enter(from); err != nil {
 		return err
 	}
-	defer g.leave()
+	defer g.leave(from)
 	return call()
 }
 
-func (g *gate) enter() error {
+func (g *gate) enter(from *conn) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return refusal.New(refusal.Unavailable, "the server is stopping")
 	}
-	if g.count == maxCalls {
-		return refusal.New(refusal.Overloaded, "the server has %d calls under way", maxCalls)
+	if g.count == maxCalls || g.count >= maxCalls*3/4 && from.calls >= fewCalls {
+		return refusal.New(refusal.Overloaded, "the server has %d calls under way, %d of them on this connection", g.count, from.calls)
 	}
 	g.count++
+	from.calls++
 	g.inside.Add(1)
 	return nil
 }
 
-func (g *gate) leave() {
+func (g *gate) leave(from *conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.count--
+	from.calls--
 	g.inside.Done()
 }
 

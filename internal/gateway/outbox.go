@@ -13,11 +13,13 @@ import (
 type outbox struct {
 	// ready wakes the writer.
 	ready chan struct{}
+	conn  *conn
 
 	mu       sync.Mutex
 	drained  sync.Cond
 	batches  []*sizedBatch
 	bytes    int
+	held     int
 	expected int
 	finished bool
 	err      error
@@ -28,8 +30,8 @@ type sizedBatch struct {
 	bytes int
 }
 
-func newOutbox() *outbox {
-	o := &outbox{ready: make(chan struct{}, 1)}
+func newOutbox(c *conn) *outbox {
+	o := &outbox{ready: make(chan struct{}, 1), conn: c}
 	o.drained.L = &o.mu
 	return o
 }
@@ -61,6 +63,21 @@ func (o *outbox) put(tag uint64, receipt *tesselv1.Receipt) {
 	batch.Receipts, batch.Tags = append(batch.Receipts, receipt), append(batch.Tags, tag)
 	batch.bytes += size
 	o.bytes += size
+	o.account()
+}
+
+// account charges the connection for a backlog of receipts, and for the requests that may be waiting behind it.
+func (o *outbox) account() {
+	held := 0
+	if o.bytes > pauseReceiptBytes {
+		held = o.bytes + apiwire.WindowBytes
+	} else if o.bytes > apiwire.BatchBytes {
+		held = o.bytes
+	}
+	if held != o.held {
+		o.conn.hold(held - o.held)
+		o.held = held
+	}
 }
 
 func (o *outbox) openBatch() *sizedBatch {
@@ -91,6 +108,7 @@ func (o *outbox) take() (*tesselv1.ReceiptBatch, error) {
 	batch := o.batches[0]
 	o.batches[0], o.batches = nil, o.batches[1:]
 	o.bytes -= batch.bytes
+	o.account()
 	o.drained.Signal()
 	if len(o.batches) > 0 || over {
 		o.wake()
@@ -116,6 +134,7 @@ func (o *outbox) fail(err error) {
 func (o *outbox) failLocked(err error) {
 	if o.err == nil {
 		o.err, o.batches, o.bytes = err, nil, 0
+		o.account()
 		o.drained.Signal()
 		o.wake()
 	}

@@ -19,7 +19,15 @@ import (
 
 // newRoutes makes the HTTP form of the services, as proto/http.yaml lays it out.
 func newRoutes(subjects *service) (*runtime.ServeMux, error) {
+	handWritten := false
 	mux := runtime.NewServeMux(
+		// This runs as each route is added. A generated one is decided later, as its gRPC method.
+		runtime.WithMiddlewares(func(serve runtime.HandlerFunc) runtime.HandlerFunc {
+			if handWritten {
+				return guardRoute(serve)
+			}
+			return serve
+		}),
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{}),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
@@ -33,9 +41,13 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 	calls := direct{}
 	calls.RegisterService(&tesselv1.Subjects_ServiceDesc, subjects)
 	calls.RegisterService(&tesselv1.Admin_ServiceDesc, admin{service: subjects})
-	return mux, errors.Join(
+	err := errors.Join(
 		tesselv1.RegisterAdminHandlerClient(context.Background(), mux, tesselv1.NewAdminClient(calls)),
 		tesselv1.RegisterSubjectsHandlerClient(context.Background(), mux, tesselv1.NewSubjectsClient(calls)),
+	)
+	handWritten = true
+	return mux, errors.Join(
+		err,
 		// This replaces the generated route, which wraps each page and has errors of its own form.
 		mux.HandlePath(http.MethodGet, "/v1/follow/{subject=**}", subjects.serveFollow),
 		mux.HandlePath(http.MethodGet, "/healthz", serveHealth),
@@ -63,7 +75,11 @@ func (d direct) RegisterService(desc *grpc.ServiceDesc, service any) {
 }
 
 func (d direct) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
+	if refused := allow(ctx, method); refused != nil {
+		return refused
+	}
 	r, req := ctx.Value(requestKey{}).(*http.Request), in.(proto.Message)
+	sign(ctx, req)
 	if err := cmp.Or(checkQuery(r, req), takeIdempotencyKey(r, req)); err != nil {
 		return err
 	}

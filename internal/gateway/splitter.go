@@ -1,14 +1,15 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -19,16 +20,21 @@ const http2Start = "PRI "
 // gRPC through net/http would be simpler, but gives up gRPC's own transport.
 type splitter struct {
 	listener   net.Listener
+	door       *trust.Door
 	log        *slog.Logger
 	grpc, http *branch
 
 	mu   sync.Mutex
 	open map[*conn]struct{} // nil once closed
+	// strangers are the connections that have made no allowed call, the oldest first. They give way to new ones.
+	strangers list.List
+	// held adds up what the connections hold.
+	held int
 }
 
-func newSplitter(listener net.Listener, log *slog.Logger) *splitter {
+func newSplitter(listener net.Listener, door *trust.Door, log *slog.Logger) *splitter {
 	return &splitter{
-		listener: listener, log: log, open: map[*conn]struct{}{},
+		listener: listener, door: door, log: log, open: map[*conn]struct{}{},
 		grpc: newBranch(listener.Addr()), http: newBranch(listener.Addr()),
 	}
 }
@@ -47,35 +53,59 @@ func (s *splitter) run(ctx context.Context) {
 			continue
 		}
 		if c := s.admit(accepted); c != nil {
-			sorting.Go(func() { s.sort(c) })
+			sorting.Go(func() { s.sort(ctx, c) })
 		}
 	}
 }
 
-// admit closes a connection that is past the limit, and returns nil.
+// admit makes room for a connection, or else closes it and returns nil.
 func (s *splitter) admit(accepted net.Conn) *conn {
+	c := &conn{Conn: accepted, raw: accepted, owner: s}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open == nil || len(s.open) == maxConnections {
-		_ = accepted.Close()
+	leaving := c
+	if first := s.strangers.Front(); len(s.open) == maxConnections && first != nil {
+		leaving = first.Value.(*conn)
+		s.forget(leaving)
+	}
+	if s.open != nil && len(s.open) < maxConnections {
+		s.open[c], c.stranger = struct{}{}, s.strangers.PushBack(c)
+		if leaving == c {
+			leaving = nil
+		}
+	}
+	s.mu.Unlock()
+	if leaving != nil {
+		_ = leaving.raw.Close()
+	}
+	if leaving == c {
 		return nil
 	}
-	c := &conn{Conn: accepted, owner: s}
-	s.open[c] = struct{}{}
 	return c
 }
 
-func (s *splitter) sort(c *conn) {
-	c.unread = make([]byte, len(http2Start))
-	_ = c.SetDeadline(time.Now().Add(headerTimeout))
-	if _, err := io.ReadFull(c.Conn, c.unread); err != nil {
+// forget stops counting a connection. The caller holds the lock.
+func (s *splitter) forget(c *conn) {
+	delete(s.open, c)
+	if c.stranger != nil {
+		s.strangers.Remove(c.stranger)
+	}
+	s.release(c)
+}
+
+func (s *splitter) sort(ctx context.Context, c *conn) {
+	_ = c.raw.SetDeadline(time.Now().Add(headerTimeout))
+	start, err := c.peek()
+	if err == nil && s.door != nil {
+		start, err = c.secure(ctx, start)
+	}
+	if err != nil {
 		_ = c.Close()
 		return
 	}
-	_ = c.SetDeadline(time.Time{})
+	_ = c.raw.SetDeadline(time.Time{})
 	to := s.http
-	if string(c.unread) == http2Start {
-		to = s.grpc
+	if start == http2Start {
+		to, c.frames = s.grpc, newFrameMeter()
 	}
 	select {
 	case to.conns <- c:
@@ -94,40 +124,9 @@ func (s *splitter) close() error {
 	}
 	err := s.listener.Close()
 	for c := range open {
-		_ = c.Close()
+		_ = c.raw.Close()
 	}
 	return errors.Join(err, s.grpc.Close(), s.http.Close())
-}
-
-// conn gives back the bytes that were read to sort it.
-type conn struct {
-	net.Conn
-	owner  *splitter
-	unread []byte
-}
-
-func (c *conn) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-// CloseWrite lets net/http deliver its refusal of a body that it has not read.
-func (c *conn) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return nil
-}
-
-func (c *conn) Close() error {
-	c.owner.mu.Lock()
-	delete(c.owner.open, c)
-	c.owner.mu.Unlock()
-	return c.Conn.Close()
 }
 
 // branch is the listener that one of the two servers sees.

@@ -13,7 +13,7 @@ import (
 
 // SendStream runs many requests on two goroutines: one reads, and this one writes.
 func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
-	out := newOutbox()
+	out := newOutbox(connOf(stream.Context()))
 	defer out.fail(context.Canceled)
 	s.running.Go(func() {
 		if err := s.readRequests(stream, out); !errors.Is(err, io.EOF) {
@@ -28,7 +28,7 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 }
 
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
-	inFlight := new(load)
+	inFlight, forbidden := new(load), allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -40,6 +40,12 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 		}
 		if err := out.expect(len(batch.Requests)); err != nil {
 			return err
+		}
+		if forbidden != nil {
+			for _, tag := range batch.Tags {
+				out.put(tag, refusal.Receipt(forbidden))
+			}
+			continue
 		}
 		for i, req := range batch.Requests {
 			tag := batch.Tags[i]

@@ -49,7 +49,7 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	cfg.Cluster, cfg.Site, cfg.Name, cfg.Shards = process.Cluster, process.Site, process.Name, process.Shards
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
-	cfg.Kinds = Hosted(kinds)
+	cfg.Kinds, cfg.TLS = Hosted(kinds), process.TLSFiles()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go collector.Tune(ctx)

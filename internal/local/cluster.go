@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/issuer"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 const (
@@ -34,6 +36,8 @@ type Options struct {
 	Targets   map[string]config.Target
 	// Cores, if set, gives each server's cores.
 	Cores [Size][]int
+	// TLS gives the servers credentials. The cluster must be new, and takes no workers or tractors.
+	TLS bool
 }
 
 // Server is one server of a cluster.
@@ -42,6 +46,7 @@ type Server struct {
 	// API is the address of its public API.
 	API     string
 	dataDir string
+	keys    *trust.Keys
 }
 
 // Cluster is a site's servers on loopback. The running executable must act as
@@ -49,7 +54,11 @@ type Server struct {
 type Cluster struct {
 	Dir     string
 	Servers []*Server
+	// Credential is the path of an operator's, or empty without TLS.
+	Credential string
 
+	issuer    *issuer.Issuer
+	keys      *trust.Keys
 	tractors  []*Tractor
 	temporary bool
 	members   []config.Member
@@ -68,6 +77,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 func (c *Cluster) start(ctx context.Context, options Options) error {
 	if err := c.makeDir(options.Dir); err != nil {
 		return err
+	}
+	if options.TLS {
+		if err := c.secure(); err != nil {
+			return err
+		}
 	}
 	for i := range Size {
 		address, err := c.reserve(0)
@@ -130,12 +144,15 @@ func (c *Cluster) addServer(i int, options Options) error {
 	}
 	name := c.members[i].Name
 	settings := config.Server{Process: c.settings(name), DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: options.Targets}
+	if settings.Credential, settings.Revocations, err = c.enrol(trust.Identity{Role: trust.Server, Name: name, Site: Site}); err != nil {
+		return err
+	}
 	process, err := c.newProcess(name, "serve", settings)
 	if err != nil {
 		return err
 	}
 	process.Cores = options.Cores[i]
-	c.Servers = append(c.Servers, &Server{Process: process, API: api, dataDir: settings.DataDir})
+	c.Servers = append(c.Servers, &Server{Process: process, API: api, dataDir: settings.DataDir, keys: c.keys})
 	return nil
 }
 

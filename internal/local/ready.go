@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/paging"
 )
 
@@ -50,7 +51,7 @@ func (c *Cluster) Obituary() error {
 
 // Dial connects to this server alone, with none of the client's failover.
 func (s *Server) Dial() (*grpc.ClientConn, error) {
-	return grpc.NewClient(s.API, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	return apiwire.Dial(env.Real().Net, s.keys, s.API)
 }
 
 // probe lists the site's commitments in doubt, which takes an answer from every shard.

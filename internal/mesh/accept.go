@@ -37,10 +37,16 @@ func (m *Mesh) accept() {
 	}
 }
 
-func (m *Mesh) serve(conn net.Conn) {
+func (m *Mesh) serve(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
+	conn, err := m.demandProof(ctx, raw)
+	if err != nil {
+		cancel()
+		m.report(err)
+		return
+	}
 	var run func() // once set, it must be called: it cleans up after a failure too
-	err := negotiate(ctx, conn, func() error {
+	err = negotiate(ctx, conn, func() error {
 		h, err := m.welcome(conn)
 		if err != nil {
 			return err

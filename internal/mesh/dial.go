@@ -87,15 +87,16 @@ func (m *Mesh) connect(ctx context.Context, r route, why purpose, finish func(ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := m.cfg.Env.Net.Dial(ctx, r.address)
+	if err == nil {
+		conn, err = m.secure(ctx, conn)
+	}
+	if err == nil && r.via != "" {
+		conn, err = m.tunnel(ctx, conn, r)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return conn, negotiate(ctx, conn, func() error {
-		if r.via != "" {
-			if err := m.askRelay(conn, r); err != nil {
-				return err
-			}
-		}
 		h, err := m.greet(conn, r.to, hello{Purpose: why, Via: r.via})
 		if err != nil {
 			return err

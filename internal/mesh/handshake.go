@@ -41,6 +41,8 @@ type hello struct {
 	Status  []byte  `json:"status,omitempty"`
 	Target  string  `json:"target,omitempty"` // whom a relay is to reach
 	Via     string  `json:"via,omitempty"`    // the relay that this came through
+	// lesser is as in Peer. It comes from the credential, never from the wire.
+	lesser bool
 }
 
 // verdict follows the hellos. One that has neither a refusal nor a decline is a yes.
@@ -114,7 +116,7 @@ func (m *Mesh) introduce(h hello) hello {
 	return h
 }
 
-func (m *Mesh) checkHello(h hello) error {
+func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
 	switch {
 	case h.Cluster != m.cfg.Cluster:
 		return fmt.Errorf("%w: %q belongs to cluster %q, and this process to cluster %q", errRefused, h.Name, h.Cluster, m.cfg.Cluster)
@@ -123,7 +125,7 @@ func (m *Mesh) checkHello(h hello) error {
 	case h.Name == "":
 		return fmt.Errorf("%w: the other end has no name", errRefused)
 	}
-	return nil
+	return m.checkProof(conn, h)
 }
 
 // greet is the dialler's half of the exchange of hellos.
@@ -135,7 +137,7 @@ func (m *Mesh) greet(conn net.Conn, want string, request hello) (hello, error) {
 	if err := readMessage(conn, &h); err != nil {
 		return h, err
 	}
-	if err := m.checkHello(h); err != nil {
+	if err := m.checkHello(conn, &h); err != nil {
 		return h, err
 	}
 	if h.Name != want {
@@ -156,7 +158,7 @@ func (m *Mesh) welcome(conn net.Conn) (hello, error) {
 	if readErr != nil {
 		return h, readErr
 	}
-	if err := m.checkHello(h); err != nil {
+	if err := m.checkHello(conn, &h); err != nil {
 		return h, err
 	}
 	return h, writeErr

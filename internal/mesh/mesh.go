@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 const (
@@ -43,6 +44,11 @@ type Config struct {
 	// Listener is nil on a worker. The mesh closes it.
 	Listener net.Listener
 	Env      env.Env
+	// With Keys, every connection is TLS, and each peer proves its name in Site.
+	Keys *trust.Keys
+	Site string
+	// ServersOnly lists the channels that are closed to a lesser peer, as streams are.
+	ServersOnly []Channel
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -51,6 +57,7 @@ type Config struct {
 type Mesh struct {
 	cfg      Config
 	log      *slog.Logger
+	door     *trust.Door
 	handlers [256]func(from string, frame []byte)
 	onStream func(from string, stream io.ReadWriteCloser)
 	watchers []func(peer string)
@@ -72,7 +79,7 @@ type Mesh struct {
 
 // New returns a mesh that does nothing until Start.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, log: cfg.Log, news: make(chan struct{}, 1), peers: map[string]*peer{}}
+	m := &Mesh{cfg: cfg, log: cfg.Log, door: cfg.Keys.NewDoor(), news: make(chan struct{}, 1), peers: map[string]*peer{}}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}

@@ -31,7 +31,14 @@ func (m *Mesh) relayRoute(to string, turn int) (route, bool) {
 	return route{to: to, via: via, address: m.peers[via].address}, true
 }
 
-// askRelay turns a connection to the relay into one to the route's end.
+// tunnel turns a connection to the relay into one to the route's end.
+func (m *Mesh) tunnel(ctx context.Context, conn net.Conn, r route) (net.Conn, error) {
+	if err := negotiate(ctx, conn, func() error { return m.askRelay(conn, r) }); err != nil {
+		return nil, err
+	}
+	return m.secure(ctx, conn)
+}
+
 func (m *Mesh) askRelay(conn net.Conn, r route) error {
 	if _, err := m.greet(conn, r.via, hello{Purpose: forRelay, Target: r.to}); err != nil {
 		return err

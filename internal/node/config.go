@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/placement"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 const (
@@ -56,6 +57,9 @@ type Config struct {
 	// The advertised addresses default to those listed or listened on.
 	PeerAdvertise, APIAdvertise string
 	Kinds                       []kind.Hosted
+	// TLS names the credential, if there is one. keys are what it holds, for every lifetime and guest.
+	TLS  trust.Files
+	keys *trust.Keys
 	// guest marks a worker that stands for a server of another site.
 	guest bool
 	// damage is what the lifetime before this one found wrong with the store.
@@ -65,6 +69,15 @@ type Config struct {
 }
 
 func (c *Config) isServer() bool { return c.DataDir != "" }
+
+func (c *Config) loadKeys() (err error) {
+	self := trust.Identity{Role: trust.Worker, Name: c.Name, Site: c.Site}
+	if c.isServer() {
+		self.Role = trust.Server
+	}
+	c.keys, err = trust.LoadAs(c.Env, c.TLS, self)
+	return err
+}
 
 // complete fills in the defaults and checks the result.
 func (c *Config) complete() error {

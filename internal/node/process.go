@@ -33,6 +33,9 @@ func Start(cfg Config) (*Process, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
+	if err := cfg.loadKeys(); err != nil {
+		return nil, err
+	}
 	p := &Process{cfg: cfg, tasks: wait.NewGroup(), failed: make(chan error, 1)}
 	if err := p.begin(); err != nil {
 		return nil, err
@@ -47,6 +50,7 @@ func Start(cfg Config) (*Process, error) {
 		}
 		return nil
 	})
+	p.tasks.Go(func(ctx context.Context) { cfg.keys.Follow(ctx, cfg.Log) })
 	p.tasks.Go(func(ctx context.Context) {
 		if err := p.supervise(ctx); err != nil {
 			p.failed <- err

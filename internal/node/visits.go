@@ -27,7 +27,7 @@ func (v *visits) start(home *Config) error {
 		cfg := Config{
 			Cluster: home.Cluster, Site: site, Name: home.Site + "." + home.Name, guest: true,
 			Servers: other.Servers, Contacts: other.Contacts, Shards: other.Shards,
-			Env: home.Env, Log: home.Log.With("visiting", site),
+			keys: home.keys, Env: home.Env, Log: home.Log.With("visiting", site),
 		}
 		if other.Host {
 			cfg.Kinds = home.Kinds

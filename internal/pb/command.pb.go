@@ -454,9 +454,11 @@ type Upload struct {
 	Entries      [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The tractor has a verdict on all earlier entries. So one that the shard
 	// denies has not overtaken any, and is rejected for good, with those after it.
-	Anchored      bool               `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
-	Snapshot      *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Reports       []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	Anchored bool               `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
+	Snapshot *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reports  []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The name in the sender's credential, if it has one. It may speak only for that tractor's runs.
+	Tractor       string `protobuf:"bytes,7,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Upload) GetReports() []*tesselv1.Report {
 		return x.Reports
 	}
 	return nil
+}
+
+func (x *Upload) GetTractor() string {
+	if x != nil {
+		return x.Tractor
+	}
+	return ""
 }
 
 type SaveSnapshot struct {
@@ -641,9 +650,11 @@ func (x *Post) GetItem() *tesselv1.InboxItem {
 // Confirm renews a run's lease, counted from when it asked. With a subject, it
 // is accepted only if the run still holds that subject.
 type Confirm struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// As in Upload.
+	Tractor       string `protobuf:"bytes,3,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,13 +703,22 @@ func (x *Confirm) GetSubject() string {
 	return ""
 }
 
+func (x *Confirm) GetTractor() string {
+	if x != nil {
+		return x.Tractor
+	}
+	return ""
+}
+
 // Fence ends a run for the whole shard, for good.
 type Fence struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The run is known to start nothing more, so successors need not wait.
-	Stopped       bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// As in Upload.
+	Tractor       string `protobuf:"bytes,4,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +772,13 @@ func (x *Fence) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *Fence) GetTractor() string {
+	if x != nil {
+		return x.Tractor
+	}
+	return ""
 }
 
 // Takeover ends one subject's epoch without its holder's help.
@@ -1320,27 +1347,30 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"\xdb\x01\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\"\xf5\x01\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x1a\n" +
 	"\banchored\x18\x04 \x01(\bR\banchored\x12/\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12+\n" +
-	"\areports\x18\x06 \x03(\v2\x11.tessel.v1.ReportR\areports\"Y\n" +
+	"\areports\x18\x06 \x03(\v2\x11.tessel.v1.ReportR\areports\x12\x18\n" +
+	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"J\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
-	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\"5\n" +
+	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\"O\n" +
 	"\aConfirm\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"K\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
+	"\atractor\x18\x03 \x01(\tR\atractor\"e\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"\x9d\x01\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12\x18\n" +
+	"\atractor\x18\x04 \x01(\tR\atractor\"\x9d\x01\n" +
 	"\bTakeover\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +

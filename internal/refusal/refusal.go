@@ -32,6 +32,8 @@ const (
 	Fenced         Code = "fenced"
 	Forbidden      Code = "forbidden"
 	Internal       Code = "internal"
+	// Unauthenticated means that the caller has no good credential, and Forbidden that its role is not enough.
+	Unauthenticated Code = "unauthenticated"
 )
 
 // Retryable codes: only this attempt did not run.

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 // queryTime outlasts an election, and a follower's wait for an entry.
@@ -22,6 +24,12 @@ type caller struct {
 
 // serve starts a call. An error ends the link.
 func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
+	if id, proved := trust.Caller(l.ctx); proved {
+		if refused := confine(call, id); refused != nil {
+			answer(refuse(call, refused))
+			return nil
+		}
+	}
 	switch call := call.Call.(type) {
 	case *pb.Call_Command:
 		return l.command(call.Command, from, answer)
@@ -30,6 +38,8 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 	case *pb.Call_Send:
 		reply := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
 		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
+			reply(refusal.Receipt(refused))
+		} else if refused := gateway.CheckSend(call.Send); refused != nil {
 			reply(refusal.Receipt(refused))
 		} else if call.Send.RequestId == "" {
 			reply(refusal.Receipt(refusal.New(refusal.Invalid, "a forwarded request needs an id")))

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -84,6 +85,9 @@ func (l *link) otherLeader() string {
 }
 
 func (l *link) use(earlier, tractor *pb.TractorLink) error {
+	if id, proved := trust.Caller(l.ctx); proved && (tractor.Name != id.Name || tractor.Subject != id.Subject) {
+		return forbid(id, "stand for another tractor or subject")
+	}
 	shard, refused := l.shardOf(tractor.Subject)
 	if err := subject.CheckLabel("tractor", tractor.Name); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)

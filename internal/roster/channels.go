@@ -22,3 +22,8 @@ const (
 	RescueChannel
 	RescueReportChannel
 )
+
+// ServersOnly lists the channels that carry what only a server of the site may say.
+func ServersOnly() []mesh.Channel {
+	return []mesh.Channel{RaftChannel, ReplyChannel, MapChannel, TractorLinksChannel}
+}

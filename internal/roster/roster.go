@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -118,7 +119,7 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 		}
 		if member.Presence == nil || !bytes.Equal(member.encoded, peer.Status) {
 			member.Presence, member.encoded = new(pb.Presence), peer.Status
-			if member.UnmarshalVT(peer.Status) != nil {
+			if member.UnmarshalVT(peer.Status) != nil || peer.Lesser && posesAsServer(member.Presence) {
 				continue
 			}
 		}
@@ -129,4 +130,9 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 		}
 	}
 	return heard, strangers
+}
+
+// posesAsServer reports whether a presence would get a process replicas, or its shards' traffic.
+func posesAsServer(p *pb.Presence) bool {
+	return p.Class != tesselv1.HostClass_WORKER || len(p.Leads)+len(p.Groups)+len(p.StoppedBoots) > 0 || p.ApiAddress+p.PeerAddress != ""
 }

@@ -140,7 +140,7 @@ func (m *Machine) vacate(h *head, pinTo string) {
 }
 
 func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
-	refused := checkRun(c.Run)
+	refused := cmp.Or(checkRun(c.Run), m.confineRun(c.Tractor, c.Run))
 	if c.Subject != "" {
 		refused = cmp.Or(refused, checkSubject(c.Subject))
 	}

@@ -59,7 +59,7 @@ func (m *Machine) register(id uint64, host *tesselv1.Host) {
 }
 
 func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
-	if refused := cmp.Or(checkRun(f.Run), checkReason(f.Reason)); refused != nil {
+	if refused := cmp.Or(checkRun(f.Run), checkReason(f.Reason), m.confineFence(f)); refused != nil {
 		return refused
 	}
 	switch run := m.run(f.Run); {

@@ -13,7 +13,7 @@ import (
 // upload appends a stretch of a tractor's chain, as far as the shard allows.
 // It differs from other commands in that a denied one may have changed something.
 func (m *Machine) upload(u *pb.Upload) *pb.Result {
-	if refused := checkUpload(u); refused != nil {
+	if refused := cmp.Or(checkUpload(u), m.confineUpload(u)); refused != nil {
 		return refuse(refused)
 	}
 	var result *pb.Result
@@ -41,7 +41,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		}
 	}
 	// A snapshot of rejected steps, or a report that is no longer news, needs no answer.
-	if u.Snapshot != nil {
+	if u.Snapshot != nil && m.maySnapshot(h, u) {
 		_ = m.saveSnapshot(&pb.SaveSnapshot{Subject: u.Subject, Snapshot: u.Snapshot})
 	}
 	for _, report := range u.Reports {

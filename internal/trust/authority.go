@@ -19,8 +19,7 @@ const (
 	authorityLife = 30 * 365 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
-	// serverName is in every server's certificate and no other, so that a server
-	// is recognised at whatever address it has.
+	// serverName is in every server's certificate, for callers that check a name and dial an address that it does not list.
 	serverName = "server.tessel.internal"
 )
 
@@ -81,7 +80,10 @@ func (a *Authority) Issue(id Identity, hosts []string, now time.Time, life time.
 		}
 	}
 	file, err := create(template, a)
-	return append(file, a.Certificate()...), err
+	if err != nil {
+		return nil, err
+	}
+	return append(file, a.Certificate()...), nil
 }
 
 // Revoke returns a list of revocations with the certificates of some credentials added. list may be empty.
@@ -110,6 +112,15 @@ func (a *Authority) Revoke(list []byte, now time.Time, credentials ...[]byte) ([
 	}
 	der, err := x509.CreateRevocationList(rand.Reader, next, a.certificate, a.key)
 	return encode(revocationsBlock, der), err
+}
+
+// Revoked returns the serials in a list of revocations.
+func (a *Authority) Revoked(list []byte) (map[string]bool, error) {
+	parsed, err := parseRevocations(list, []*x509.Certificate{a.certificate})
+	if err != nil {
+		return nil, err
+	}
+	return serialsIn(parsed), nil
 }
 
 // create makes a key and its certificate, which signs itself if there is no issuer.

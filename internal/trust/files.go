@@ -5,7 +5,10 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"math/big"
 	"slices"
+	"strings"
+	"time"
 )
 
 const (
@@ -50,8 +53,47 @@ func parseRevocations(file []byte, authorities []*x509.Certificate) (*x509.Revoc
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(authorities, func(a *x509.Certificate) bool { return list.CheckSignatureFrom(a) == nil }) {
+	if list.Number == nil || !slices.ContainsFunc(authorities, func(a *x509.Certificate) bool { return list.CheckSignatureFrom(a) == nil }) {
 		return nil, errors.New("the list of revocations is not signed by this cluster's authority")
 	}
 	return list, nil
+}
+
+// Summary is what a credential says in public.
+type Summary struct {
+	Identity
+	Cluster, Serial string
+	Expires         time.Time
+	// Hosts are a server's names and addresses.
+	Hosts []string
+	// Certificate holds no secret, and is enough to revoke the credential.
+	Certificate []byte
+}
+
+// Summarize reads a credential or its certificate, without checking who signed it.
+func Summarize(file []byte) (Summary, error) {
+	certificates, err := parseCertificates(file)
+	if err != nil {
+		return Summary{}, err
+	}
+	leaf := certificates[0]
+	s := Summary{
+		Cluster: strings.Join(leaf.Subject.Organization, " "), Serial: serialOf(leaf.SerialNumber), Expires: leaf.NotAfter,
+		Hosts: leaf.DNSNames, Certificate: encode(certificateBlock, leaf.Raw),
+	}
+	for _, ip := range leaf.IPAddresses {
+		s.Hosts = append(s.Hosts, ip.String())
+	}
+	s.Identity, err = identityOf(leaf)
+	return s, err
+}
+
+func serialOf(number *big.Int) string { return number.Text(16) }
+
+func serialsIn(list *x509.RevocationList) map[string]bool {
+	serials := map[string]bool{}
+	for _, entry := range list.RevokedCertificateEntries {
+		serials[serialOf(entry.SerialNumber)] = true
+	}
+	return serials
 }

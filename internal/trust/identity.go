@@ -46,8 +46,22 @@ type Identity struct {
 	Subject string
 }
 
+func (id Identity) String() string {
+	switch id.Role {
+	case Server, Worker:
+		return fmt.Sprintf("the %s %s of site %s", id.Role, id.Name, id.Site)
+	case Tractor:
+		return fmt.Sprintf("the tractor %s of %q", id.Name, id.Subject)
+	}
+	return fmt.Sprintf("%q with the role %s", id.Name, id.Role)
+}
+
 // Check reports what an identity lacks for its role.
 func (id Identity) Check() error {
+	hasSite := id.Role == Server || id.Role == Worker
+	if id.Site != "" && !hasSite || id.Subject != "" && id.Role != Tractor {
+		return errors.New("only a server or worker is tied to a site, and only a tractor to a subject")
+	}
 	switch id.Role {
 	case Read, Send, Operate:
 		if id.Name == "" || len(id.Name) > maxNameBytes {
@@ -85,5 +99,5 @@ func identityOf(certificate *x509.Certificate) (Identity, error) {
 			return id, id.Check()
 		}
 	}
-	return Identity{}, fmt.Errorf("the certificate of %q names no role that this version knows", certificate.Subject.CommonName)
+	return Identity{}, fmt.Errorf("the certificate of %.64q names no role that this version knows", certificate.Subject.CommonName)
 }

@@ -5,43 +5,42 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math/big"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
 	reloadEvery = 2 * time.Second
-	// handshakesPerSecond keeps a fleet that reconnects at once from taking more than about half a core.
-	handshakesPerSecond = 1000
-	// handshakeQueue is how long a handshake may wait its turn. Past that it is refused at once.
-	handshakeQueue = 2 * time.Second
+	// warnBefore is how long before its credential expires a process says so, once a day.
+	warnBefore   = 30 * 24 * time.Hour
+	maxFileBytes = 16 << 20
 )
 
-// Files says where a process's credential is.
+// Files says where a process's credential is. The zero Files means no TLS.
 type Files struct {
 	Credential string
 	// Revocations may be empty.
 	Revocations string
-	// Read returns a file's content.
-	Read func(path string) ([]byte, error)
 }
 
-// Keys is a process's credential, and what it accepts of others'.
+// Keys is a process's credential, and what it accepts of others'. Nil Keys mean no TLS.
 type Keys struct {
-	files      Files
-	current    atomic.Pointer[keyring]
-	handshakes *rate.Limiter
+	files   Files
+	env     env.Env
+	current atomic.Pointer[keyring]
 
 	mu sync.Mutex
-	// open holds the connections whose other end has shown a certificate.
-	open map[*conn]*x509.Certificate
+	// open holds the connections whose other end has proved who it is.
+	open map[*Conn]*x509.Certificate
 }
 
 // keyring is the files as they were read once.
@@ -51,72 +50,128 @@ type keyring struct {
 	identity    Identity
 	authorities *x509.CertPool
 	revoked     map[string]bool
+	// edition numbers the list of revocations.
+	edition big.Int
 }
 
-// Load reads a credential.
-func Load(files Files) (*Keys, error) {
-	k := &Keys{files: files, handshakes: rate.NewLimiter(handshakesPerSecond, handshakesPerSecond/50), open: map[*conn]*x509.Certificate{}}
+// Load reads a credential, or returns nil if the files name none.
+func Load(machine env.Env, files Files) (*Keys, error) {
+	if files.Credential == "" {
+		return nil, nil
+	}
+	k := &Keys{files: files, env: machine, open: map[*Conn]*x509.Certificate{}}
 	ring, err := k.read()
+	if err != nil {
+		return nil, err
+	}
 	k.current.Store(ring)
+	return k, nil
+}
+
+// LoadAs is Load for a process that knows who it must be.
+func LoadAs(machine env.Env, files Files, want Identity) (*Keys, error) {
+	k, err := Load(machine, files)
+	if k != nil && k.current.Load().identity != want {
+		return nil, fmt.Errorf("credential %s is that of %v, and this process is %v", files.Credential, k.current.Load().identity, want)
+	}
 	return k, err
 }
 
-// Identity says whose credential it is.
-func (k *Keys) Identity() Identity { return k.current.Load().identity }
-
-// Expires says when the credential must have been replaced.
-func (k *Keys) Expires() time.Time { return k.current.Load().own.Leaf.NotAfter }
+func (k *Keys) readFile(path string) ([]byte, error) {
+	file, err := k.env.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxFileBytes))
+}
 
 func (k *Keys) read() (*keyring, error) {
-	ring := &keyring{authorities: x509.NewCertPool(), revoked: map[string]bool{}}
-	var authorities []*x509.Certificate
-	file, err := k.files.Read(k.files.Credential)
-	if err == nil {
-		ring.own, authorities, err = parseFile(file)
-	}
-	if err == nil {
-		ring.identity, err = identityOf(ring.own.Leaf)
-	}
-	if err == nil {
-		for _, authority := range authorities {
-			ring.authorities.AddCert(authority)
-		}
-		// A tractor must start offline even if its credential has expired, or its clock is wrong.
-		_, err = ring.own.Leaf.Verify(x509.VerifyOptions{
-			Roots: ring.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: ring.own.Leaf.NotBefore,
-		})
-	}
+	ring := &keyring{authorities: x509.NewCertPool()}
+	authorities, err := k.readCredential(ring)
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", k.files.Credential, err)
 	}
-	if ring.source = file; k.files.Revocations == "" {
+	if k.files.Revocations == "" {
 		return ring, nil
 	}
-	var list *x509.RevocationList
-	if file, err = k.files.Read(k.files.Revocations); err == nil {
-		list, err = parseRevocations(file, authorities)
-	}
-	if err != nil {
+	if err := k.readRevocations(ring, authorities); err != nil {
 		return nil, fmt.Errorf("revocations %s: %w", k.files.Revocations, err)
 	}
-	for _, entry := range list.RevokedCertificateEntries {
-		ring.revoked[entry.SerialNumber.String()] = true
-	}
-	ring.source = append(ring.source, file...)
 	return ring, nil
+}
+
+func (k *Keys) readCredential(ring *keyring) (authorities []*x509.Certificate, err error) {
+	if ring.source, err = k.readFile(k.files.Credential); err != nil {
+		return nil, err
+	}
+	if ring.own, authorities, err = parseFile(ring.source); err != nil {
+		return nil, err
+	}
+	for _, authority := range authorities {
+		ring.authorities.AddCert(authority)
+	}
+	// A tractor must start offline even if its credential has expired, or its clock is wrong.
+	ring.identity, err = ring.check(ring.own.Leaf, ring.own.Leaf.NotBefore)
+	return authorities, err
+}
+
+func (k *Keys) readRevocations(ring *keyring, authorities []*x509.Certificate) error {
+	file, err := k.readFile(k.files.Revocations)
+	if err != nil {
+		return err
+	}
+	list, err := parseRevocations(file, authorities)
+	if err != nil {
+		return err
+	}
+	ring.revoked = serialsIn(list)
+	ring.edition.Set(list.Number)
+	ring.source = append(ring.source, file...)
+	return nil
+}
+
+// check says whose a certificate is, if it is good at some time.
+func (r *keyring) check(certificate *x509.Certificate, now time.Time) (Identity, error) {
+	if err := r.checkStanding(certificate, now); err != nil {
+		return Identity{}, err
+	}
+	options := x509.VerifyOptions{Roots: r.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, CurrentTime: now}
+	if _, err := certificate.Verify(options); err != nil {
+		return Identity{}, fmt.Errorf("the credential of %.64q is not good in this cluster: %w", certificate.Subject.CommonName, err)
+	}
+	return identityOf(certificate)
+}
+
+// checkStanding looks at what can change while a connection is open.
+func (r *keyring) checkStanding(certificate *x509.Certificate, now time.Time) error {
+	switch name := certificate.Subject.CommonName; {
+	case now.After(certificate.NotAfter):
+		return fmt.Errorf("the credential of %.64q expired at %s", name, certificate.NotAfter.Format(time.RFC3339))
+	case len(r.revoked) > 0 && r.revoked[serialOf(certificate.SerialNumber)]:
+		return fmt.Errorf("the credential of %.64q is revoked", name)
+	}
+	return nil
 }
 
 // Follow takes up new files as they appear, until ctx ends, and closes the
 // connections of whoever is revoked or expires. Bad files change nothing.
 func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
-	for complaint := ""; wait.Sleep(ctx, reloadEvery); {
+	var complaint string
+	var warned time.Time
+	for k != nil && wait.Sleep(ctx, reloadEvery) {
 		if err := k.reload(log); err == nil {
 			complaint = ""
 		} else if err.Error() != complaint {
 			complaint = err.Error()
-			log.Error("keeping the earlier credential", "error", err)
+			log.Error("keeping the earlier credential and revocations", "error", err)
 		}
-		k.closeUnwelcome()
+		now, expiry := k.env.Clock.Now(), k.current.Load().own.Leaf.NotAfter
+		if expiry.Sub(now) < warnBefore && now.Sub(warned) > 24*time.Hour {
+			warned = now
+			log.Warn("this process's credential must be replaced", "expires", expiry)
+		}
+		k.closeUnwelcome(now)
 	}
 }
 
@@ -127,6 +182,8 @@ func (k *Keys) reload(log *slog.Logger) error {
 		return err
 	case ring.identity != old.identity:
 		return fmt.Errorf("credential %s is now that of %v, not %v", k.files.Credential, ring.identity, old.identity)
+	case ring.edition.Cmp(&old.edition) < 0:
+		return errors.New("the list of revocations is older than the one in use")
 	case !bytes.Equal(ring.source, old.source):
 		k.current.Store(ring)
 		log.Info("took up a new credential or list of revocations", "expires", ring.own.Leaf.NotAfter, "revoked", len(ring.revoked))
@@ -134,12 +191,12 @@ func (k *Keys) reload(log *slog.Logger) error {
 	return nil
 }
 
-func (k *Keys) closeUnwelcome() {
-	var unwelcome []*conn
-	ring, now := k.current.Load(), time.Now()
+func (k *Keys) closeUnwelcome(now time.Time) {
+	var unwelcome []*Conn
+	ring := k.current.Load()
 	k.mu.Lock()
 	for c, certificate := range k.open {
-		if now.After(certificate.NotAfter) || len(ring.revoked) > 0 && ring.revokes(certificate) {
+		if ring.checkStanding(certificate, now) != nil {
 			unwelcome = append(unwelcome, c)
 		}
 	}
@@ -147,8 +204,4 @@ func (k *Keys) closeUnwelcome() {
 	for _, c := range unwelcome {
 		_ = c.Close()
 	}
-}
-
-func (r *keyring) revokes(certificate *x509.Certificate) bool {
-	return r.revoked[certificate.SerialNumber.String()]
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -37,7 +38,9 @@ type Config struct {
 	// Servers are the API addresses of the site's servers.
 	Servers []string
 	Net     env.Network
-	Log     *slog.Logger
+	// Keys is nil without TLS.
+	Keys *trust.Keys
+	Log  *slog.Logger
 	// Standing says how the tractor stands. Woken and Credited pass on a server's news. None may block.
 	Standing        func() *pb.TractorLink
 	Woken, Credited func()

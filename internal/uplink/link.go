@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -100,7 +101,7 @@ func (l *link) run() error {
 		down, err := stream.Recv()
 		if err != nil {
 			l.end(err)
-			if refused, _ := apiwire.FromStatus(err); refusal.Is(refused, refusal.Invalid) || refusal.Is(refused, refusal.UnknownSite) {
+			if refused, answered := apiwire.FromStatus(err); !refused.Retryable() && (!answered || !refusal.Is(refused, refusal.Internal)) {
 				l.client.cfg.Log.Error("a server refuses this tractor", "server", l.address, "reason", refused)
 			}
 			return err
@@ -114,7 +115,10 @@ func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return heardConn{conn, &l.heard}, nil
+	if conn, err = l.client.cfg.Keys.Greet(ctx, heardConn{conn, &l.heard}); errors.Is(err, trust.ErrRejected) {
+		l.client.cfg.Log.Error("this tractor refuses a server", "server", l.address, "reason", err)
+	}
+	return conn, err
 }
 
 type heardConn struct {

@@ -25,13 +25,17 @@ type Backend struct {
 }
 
 // Serve starts a gateway to site that lasts until the test ends.
-func Serve(t testing.TB, site *Site, routes *tesselv1.Routes, listener net.Listener) (*Backend, *gateway.Gateway) {
+func Serve(t testing.TB, site *Site, routes *tesselv1.Routes, listener net.Listener, adjust ...func(*gateway.Config)) (*Backend, *gateway.Gateway) {
 	b := new(Backend)
 	b.OnSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) { done(site.Run(req)) })
 	b.OnQuery(site.Query)
 	b.OnCommand(func(*pb.Command) (*pb.Result, error) { return &pb.Result{}, nil })
 	b.SetRoutes(routes)
-	g, err := gateway.Start(gateway.Config{Site: routes.Site, Shards: Shards, Backend: b, Listener: listener})
+	config := gateway.Config{Site: routes.Site, Shards: Shards, Backend: b, Listener: listener}
+	for _, change := range adjust {
+		change(&config)
+	}
+	g, err := gateway.Start(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = g.Close() })
 	return b, g

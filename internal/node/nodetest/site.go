@@ -20,6 +20,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/trust/trusttest"
 )
 
 // Shards is few, to keep tests quick.
@@ -32,6 +34,8 @@ type Site struct {
 	Net  *fault.MemNetwork
 	// Adjust, if set, changes each server's config before it starts.
 	Adjust func(*node.Config)
+	// Authority, if set, turns TLS on. Each start gets a new credential, and clients are the operator "ops".
+	Authority *trusttest.Authority
 	// Disks holds each server's disk, which a test may replace while the server is down.
 	Disks map[string]*vfs.MemFS
 
@@ -89,6 +93,9 @@ func (s *Site) TryStart(name string) (*node.Process, error) {
 		Env: env.Env{Machine: name, FS: s.Disks[name], Net: s.Net.Boot(name), Clock: fault.NewFakeClock()},
 		Log: slog.New(slog.NewTextHandler(s.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("server", name),
 	}
+	if s.Authority != nil {
+		cfg.TLS = s.Authority.Install(cfg.Env.FS, s.Authority.Issue(trust.Identity{Role: trust.Server, Name: name, Site: s.Name}))
+	}
 	if s.Adjust != nil {
 		s.Adjust(&cfg)
 	}
@@ -117,6 +124,10 @@ func (s *Site) Client(options ...client.Option) *client.Client {
 	var addresses []string
 	for _, name := range s.Servers() {
 		addresses = append(addresses, name+":2")
+	}
+	if s.Authority != nil {
+		credential := trusttest.File(s.T, s.Authority.Issue(trust.Identity{Role: trust.Operate, Name: "ops"}))
+		options = slices.Insert(options, 0, client.WithCredential(credential))
 	}
 	c, err := client.New(addresses, append(options, client.WithDialer(s.Net.Boot("client").Dial))...)
 	require.NoError(s.T, err)

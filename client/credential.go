@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"net"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/trust"
+)
+
+func (s *settings) loadKeys() (*trust.Keys, error) {
+	if s.credential == "" {
+		return nil, nil
+	}
+	return trust.Load(env.Real(), trust.Files{Credential: s.credential})
+}
+
+// open connects a link to its server, with TLS if there is a credential.
+func (c *Client) open(ctx context.Context, l *link) (net.Conn, error) {
+	keys, err := c.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := c.dial(ctx, l.server.address)
+	if err != nil {
+		return nil, err
+	}
+	return keys.Greet(ctx, heardConn{conn, &l.heard})
+}
+
+func deniesAccess(refused *tesselv1.Refusal) bool {
+	return refusal.Is(refused, refusal.Unauthenticated) || refusal.Is(refused, refusal.Forbidden)
+}
+
+// denial returns a server's refusal of this client's credential, once every given
+// server has been tried and none has a link that works, or that may work again.
+func (c *Client) denial() (denied *tesselv1.Refusal) {
+	for _, s := range c.servers {
+		if s.given() && !s.tried || s.link != nil && s.link.routes != nil {
+			return nil
+		}
+		if s.denied != nil {
+			denied = s.denied
+		}
+	}
+	return denied
+}

@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/issuer"
+	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/trust"
+)
+
+const (
+	credentialVariable = config.EnvPrefix + "CREDENTIAL"
+	day                = 24 * time.Hour
+	maxDays            = 3650
+)
+
+// credentialFlag adds --credential, and returns a function that reads it.
+func credentialFlag(flags *pflag.FlagSet) func() string {
+	path := flags.String("credential", "", "your credential file, for a cluster with TLS [$"+credentialVariable+"]")
+	return func() string { return cmp.Or(*path, os.Getenv(credentialVariable)) }
+}
+
+func dirFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("dir", "tessel-cluster", "the cluster's folder, which holds its authority")
+}
+
+func clusterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "init --site SITE=HOST,HOST,HOST", Short: "Make a new cluster's certificates and config files", Args: cobra.NoArgs,
+		Example: "  tessel cluster init --site north=10.0.0.1,10.0.0.2,10.0.0.3 --site south=a@a.example,b@b.example,c@c.example",
+	}
+	var plan issuer.Plan
+	dir, flags := dirFlag(cmd), cmd.Flags()
+	flags.StringVar(&plan.Cluster, "cluster", "tessel", "the cluster's name, which never changes")
+	flags.StringArrayVar(&plan.Sites, "site", nil, "a site and its servers, as SITE=[NAME@]HOST,...; repeat it for each site")
+	flags.StringVar(&plan.Operator, "operator", "operator", "the name in the first operator's credential")
+	flags.IntVar(&plan.APIPort, "api-port", 7411, "the port for clients and tractors; servers on one host count up from it")
+	flags.IntVar(&plan.PeerPort, "peer-port", 7421, "the port for servers and workers, likewise")
+	cobra.CheckErr(cmd.MarkFlagRequired("site"))
+	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
+		servers, err := issuer.Init(*dir, plan)
+		if err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		fmt.Fprintln(out, "Copy each server's folder to its machine, and start it there:")
+		for _, s := range servers {
+			fmt.Fprintf(out, "  tessel serve --config %s   # %s\n", filepath.Join(*dir, s.Site, s.Name, issuer.ConfigFile), s.APIListen)
+		}
+		fmt.Fprintf(out, "Then:\n  tessel status --server %s --credential %s\n", servers[0].APIListen, filepath.Join(*dir, issuer.OperatorFile))
+		fmt.Fprintf(out, "Keep %s off the servers, and back it up. It makes credentials of every role.\n", filepath.Join(*dir, issuer.AuthorityFile))
+		return nil
+	})
+	return group("cluster", "Set up a cluster", cmd)
+}
+
+func credentialCommand() *cobra.Command {
+	return group("credential", "Issue, revoke and show credentials", issueCommand(), revokeCommand(), showCredentialCommand())
+}
+
+func issueCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "issue read|send|operate|tractor|worker|server NAME", Short: "Write a new credential file", Args: cobra.ExactArgs(2),
+		Example: "  tessel credential issue operate kim\n  tessel credential issue tractor t17 --subject yard/log/t17",
+	}
+	var id trust.Identity
+	dir, flags := dirFlag(cmd), cmd.Flags()
+	flags.StringVar(&id.Site, "site", "", "a server's or worker's site")
+	flags.StringVar(&id.Subject, "subject", "", "the one subject that a tractor may host")
+	hosts := flags.StringSlice("host", nil, "a server's names and addresses, which curl and the like check")
+	days := flags.Int("days", int(issuer.DefaultLife/day), "how long it lasts")
+	out := flags.StringP("out", "o", "", "the file, which must not exist (default NAME.pem)")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if *days < 1 || *days > maxDays {
+			return fmt.Errorf("--days must be from 1 to %d", maxDays)
+		}
+		id.Role, id.Name = trust.Role(args[0]), args[1]
+		return id.Check()
+	}
+	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
+		folder, err := issuer.Open(*dir)
+		if err != nil {
+			return err
+		}
+		path := cmp.Or(*out, strings.ReplaceAll(id.Name, "/", "_")+".pem")
+		summary, err := folder.Issue(path, id, *hosts, time.Duration(*days)*day)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, the credential of %v. It is secret, and expires on %s.\n", path, id, summary.Expires.Format(time.DateOnly))
+		}
+		return err
+	})
+	return cmd
+}
+
+func revokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME|SERIAL", Short: "Revoke all the credentials of a name, or one by its serial", Args: cobra.ExactArgs(1)}
+	dir := dirFlag(cmd)
+	cmd.RunE = action(func(cmd *cobra.Command, args []string) error {
+		folder, records, err := openRecords(*dir)
+		if err != nil {
+			return err
+		}
+		var chosen []trust.Summary
+		for _, record := range records {
+			if record.Name == args[0] || record.Serial == args[0] {
+				chosen = append(chosen, record.Summary)
+			}
+		}
+		switch {
+		case len(chosen) == 0:
+			return fmt.Errorf("no credential has the name or serial %q; `tessel credential show` lists them", args[0])
+		case slices.ContainsFunc(chosen, func(s trust.Summary) bool { return s.Identity != chosen[0].Identity }):
+			return errors.New("that name has several roles, sites or subjects; give a serial from `tessel credential show`")
+		}
+		if err := folder.Revoke(chosen); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %d of the credentials of %v.\nThat takes effect on each server once you copy %s to it. No restart is needed.\n",
+			len(chosen), chosen[0].Identity, folder.Path(issuer.RevocationsFile))
+		return nil
+	})
+	return cmd
+}
+
+func openRecords(dir string) (*issuer.Issuer, []issuer.Record, error) {
+	folder, err := issuer.Open(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := folder.Issued()
+	return folder, records, err
+}
+
+func showCredentialCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show [FILE]", Short: "Say whose a credential is, or list all that the cluster has issued", Args: cobra.MaximumNArgs(1)}
+	dir := dirFlag(cmd)
+	cmd.RunE = action(func(cmd *cobra.Command, args []string) (err error) {
+		records := make([]issuer.Record, 1)
+		if len(args) == 0 {
+			_, records, err = openRecords(*dir)
+		} else {
+			records[0].Summary, err = issuer.Read(args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return listCredentials(cmd.OutOrStdout(), records)
+	})
+	return cmd
+}
+
+func listCredentials(out io.Writer, records []issuer.Record) error {
+	slices.SortFunc(records, func(a, b issuer.Record) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name), a.Expires.Compare(b.Expires))
+	})
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tROLE\tOF\tCLUSTER\tEXPIRES\tSERIAL\tHOSTS")
+	for _, r := range records {
+		expires := r.Expires.Format(time.DateOnly)
+		if r.Revoked {
+			expires = "revoked"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", show.Text(r.Name), r.Role, show.Text(cmp.Or(r.Site, r.Subject, "-")),
+			show.Text(r.Cluster), expires, r.Serial, show.Text(cmp.Or(strings.Join(r.Hosts, ","), "-")))
+	}
+	return table.Flush()
+}

@@ -1,0 +1,39 @@
+package config
+
+import (
+	"errors"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/trust"
+)
+
+// TLSFiles names a server's or worker's credential and revocations.
+func (p Process) TLSFiles() trust.Files {
+	return trust.Files{Credential: p.Credential, Revocations: p.Revocations}
+}
+
+// TLSFiles names a tractor's credential and revocations.
+func (t Tractor) TLSFiles() trust.Files {
+	return trust.Files{Credential: t.Credential, Revocations: t.Revocations}
+}
+
+func tlsSettings(credential, revocations *string) []Setting {
+	return []Setting{
+		text("credential", "this process's credential, which turns TLS on", credential),
+		text("revocations", "the cluster's list of revoked credentials", revocations),
+	}
+}
+
+// checkTLS reads the files, so that a check of the settings finds what a start would.
+func checkTLS(files trust.Files, self trust.Identity) error {
+	switch {
+	case files.Credential == "" && files.Revocations != "":
+		return errors.New("revocations is set, and credential is not")
+	case files.Credential == "":
+		return nil
+	case files.Revocations == "" && self.Role == trust.Server:
+		return errors.New("a server with a credential needs revocations too")
+	}
+	_, err := trust.LoadAs(env.Real(), files, self)
+	return err
+}
