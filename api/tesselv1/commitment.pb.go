@@ -532,8 +532,10 @@ type CommitmentChange struct {
 	// Set if the subject's handler for this settlement or missed deadline failed,
 	// so that the step lacks its decision. It says why.
 	HandlerFailure string `protobuf:"bytes,11,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With cancel_requested: who asked.
+	By            string `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitmentChange) Reset() {
@@ -668,6 +670,13 @@ func (x *CommitmentChange) GetHandlerFailure() string {
 	return ""
 }
 
+func (x *CommitmentChange) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 type isCommitmentChange_Change interface {
 	isCommitmentChange_Change()
 }
@@ -769,7 +778,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xa8\x03\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xb8\x03\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -785,7 +794,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"contradict\x18\n" +
 	" \x01(\v2\x15.tessel.v1.SettlementH\x00R\n" +
 	"contradict\x12'\n" +
-	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailureB\b\n" +
+	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12\x0e\n" +
+	"\x02by\x18\f \x01(\tR\x02byB\b\n" +
 	"\x06change*i\n" +
 	"\x0fCommitmentState\x12 \n" +
 	"\x1cCOMMITMENT_STATE_UNSPECIFIED\x10\x00\x12\b\n" +

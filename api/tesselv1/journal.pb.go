@@ -346,7 +346,9 @@ type Begin struct {
 	Host  *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	// The tractor takes over from an earlier run of its own, and cannot vouch
 	// that this run has stopped, since its disk is new or a copy.
-	Unvouched     bool `protobuf:"varint,2,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,2,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// Set if a takeover ended the epoch before. It says by whom, and why.
+	Takeover      string `protobuf:"bytes,3,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *Begin) GetUnvouched() bool {
 		return x.Unvouched
 	}
 	return false
+}
+
+func (x *Begin) GetTakeover() string {
+	if x != nil {
+		return x.Takeover
+	}
+	return ""
 }
 
 // Host is a process that runs subjects.
@@ -834,10 +843,11 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05Event\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"J\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"f\n" +
 	"\x05Begin\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x1c\n" +
-	"\tunvouched\x18\x02 \x01(\bR\tunvouched\"u\n" +
+	"\tunvouched\x18\x02 \x01(\bR\tunvouched\x12\x1a\n" +
+	"\btakeover\x18\x03 \x01(\tR\btakeover\"u\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x12\n" +

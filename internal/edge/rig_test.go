@@ -43,11 +43,14 @@ type yard struct {
 	crane  *crane
 }
 
-func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard)) {
+func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...func(*yard)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		y := &yard{Site: nodetest.NewSite(t, nodetest.NewNetwork(seed), "yard", 3), ctx: t.Context(), crane: newCrane()}
 		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = y.kinds(), 1 }
+		for _, step := range prepare {
+			step(y)
+		}
 		y.Found()
 		y.client = y.Client()
 		test(t, y)
@@ -138,6 +141,7 @@ type tractor struct {
 	disk                   *vfs.MemFS
 	lease                  time.Duration
 	spoolBytes             int64
+	credential             []byte
 }
 
 // park describes a tractor that has not started.
@@ -159,6 +163,9 @@ func (tr *tractor) config() edge.Config {
 		Name: tr.name, Subject: tr.subject, DataDir: "/data", APIListen: tr.machine + ":2", Kinds: tr.kinds(), Lease: tr.lease, SpoolBytes: tr.spoolBytes,
 		Env: env.Env{Machine: tr.machine, FS: tr.disk, Net: tr.Net.Boot(tr.machine), Clock: fault.NewFakeClock()},
 		Log: slog.New(slog.NewTextHandler(tr.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("tractor", tr.machine),
+	}
+	if tr.Authority != nil {
+		cfg.TLS = tr.Authority.Install(tr.disk, tr.enrol())
 	}
 	for _, server := range tr.Founders {
 		cfg.Servers = append(cfg.Servers, server.Name+":2")

@@ -24,7 +24,9 @@ const anyone trust.Role = "anyone"
 // A generated HTTP route counts as its gRPC method, and a hand-written one as "METHOD pattern".
 var access = map[string]trust.Role{
 	"GET /healthz": anyone,
+	"GET /readyz":  anyone,
 
+	"GET /metrics":                                                     trust.Read,
 	"GET /v1/follow/{subject=**}":                                      trust.Read,
 	tesselv1.Subjects_Describe_FullMethodName:                          trust.Read,
 	tesselv1.Subjects_GetOutcome_FullMethodName:                        trust.Read,
@@ -46,6 +48,7 @@ var access = map[string]trust.Role{
 	tesselv1.Admin_DrainServer_FullMethodName:          trust.Operate,
 	tesselv1.Admin_UndrainServer_FullMethodName:        trust.Operate,
 	tesselv1.Admin_RemoveServer_FullMethodName:         trust.Operate,
+	tesselv1.Admin_AbandonServers_FullMethodName:       trust.Operate,
 	tesselv1.Admin_MoveSubject_FullMethodName:          trust.Operate,
 	tesselv1.Admin_TakeOverSubject_FullMethodName:      trust.Operate,
 

@@ -41,8 +41,8 @@ type hello struct {
 	Status  []byte  `json:"status,omitempty"`
 	Target  string  `json:"target,omitempty"` // whom a relay is to reach
 	Via     string  `json:"via,omitempty"`    // the relay that this came through
-	// lesser is as in Peer. It comes from the credential, never from the wire.
-	lesser bool
+	// rank comes from the credential, never from the wire.
+	rank Rank
 }
 
 // verdict follows the hellos. One that has neither a refusal nor a decline is a yes.

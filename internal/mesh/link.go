@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -16,13 +15,12 @@ import (
 type link struct {
 	peer string
 	boot uint64
+	rank Rank
 	via  string // the server that relays it, if any
 	conn net.Conn
 	ctx  context.Context // ends with the link
 	end  context.CancelFunc
 	out  outbox
-	// lesser is as in Peer.
-	lesser bool
 
 	// What the reader tells the detector.
 	received atomic.Bool // bytes arrived since the last tick
@@ -52,7 +50,7 @@ func (l *link) Read(p []byte) (int, error) {
 func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	p := m.peerNamed(h.Name)
 	m.dropLink(p)
-	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, lesser: h.lesser, born: m.awake, lastBeat: kindHearing}
+	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
 	l.out.ready = make(chan struct{}, 1)
 	l.out.setStatus(m.status) // it may have changed during the handshake
@@ -61,7 +59,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	}
 	earlier, drained := p.drained, make(chan struct{})
 	p.link, p.serial, p.drained, p.met = l, serial, drained, true
-	p.Lesser, p.Silent, p.Silence = h.lesser, false, 0
+	p.Rank, p.Silent, p.Silence = h.rank, false, 0
 	m.raiseGeneration(p)
 	wake(m.news)
 	return func() {
@@ -128,10 +126,9 @@ func (m *Mesh) receive(l *link) error {
 func (m *Mesh) deliver(l *link, f frame) error {
 	switch f.kind {
 	case kindData:
-		if l.lesser && slices.Contains(m.cfg.ServersOnly, f.channel) {
-			return nil
-		}
-		if handle := m.handlers[f.channel]; handle != nil {
+		if l.rank != Server && l.rank > m.cfg.OpenTo[f.channel] {
+			m.warn("dropped a frame that the peer's credential may not send", "peer", l.peer, "channel", f.channel)
+		} else if handle := m.handlers[f.channel]; handle != nil {
 			handle(l.peer, f.body)
 		} else {
 			m.warn("dropped a frame for a channel with no handler", "peer", l.peer, "channel", f.channel)

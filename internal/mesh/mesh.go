@@ -47,8 +47,8 @@ type Config struct {
 	// With Keys, every connection is TLS, and each peer proves its name in Site.
 	Keys *trust.Keys
 	Site string
-	// ServersOnly lists the channels that are closed to a lesser peer, as streams are.
-	ServersOnly []Channel
+	// OpenTo gives the lowest rank that may send on a channel. The rest, and streams, are for a Server alone.
+	OpenTo map[Channel]Rank
 	// Log may be nil.
 	Log *slog.Logger
 }

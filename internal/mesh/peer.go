@@ -13,8 +13,7 @@ type Peer struct {
 	Boot uint64
 	// Status is shared, and must not be changed.
 	Status []byte
-	// Lesser says that its credential is a worker's, or that of another site's server.
-	Lesser bool
+	Rank   Rank
 	Silent bool
 	// Silence is how long the peer has gone unheard. It can be under
 	// SilenceLimit for a silent peer whose process is known to be dead.

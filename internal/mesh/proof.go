@@ -10,6 +10,16 @@ import (
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
+// Rank is what a peer's credential proves it to be, from most trusted to least. Without TLS every peer is a Server.
+type Rank uint8
+
+// The ranks. A Guest is a server of another site.
+const (
+	Server Rank = iota
+	Guest
+	Worker
+)
+
 // secure starts TLS towards a server, if this mesh uses it. Through a relay it is
 // started twice, so that the ends prove themselves to each other and the relay reads nothing.
 func (m *Mesh) secure(ctx context.Context, conn net.Conn) (net.Conn, error) {
@@ -36,17 +46,19 @@ func (m *Mesh) demandProof(ctx context.Context, raw net.Conn) (net.Conn, error) 
 	return conn, nil
 }
 
-// provedName returns the only name that the other end may use. lesser is true unless it is a server of this site.
-func (m *Mesh) provedName(conn *trust.Conn) (name string, lesser bool, err error) {
+// provedName returns the only name that the other end may use.
+func (m *Mesh) provedName(conn *trust.Conn) (string, Rank, error) {
 	switch id, err := conn.Peer(); {
 	case err != nil:
-		return "", true, fmt.Errorf("%w: %w", errRefused, err)
-	case id.Site == m.cfg.Site && (id.Role == trust.Server || id.Role == trust.Worker):
-		return id.Name, id.Role != trust.Server, nil
+		return "", Worker, fmt.Errorf("%w: %w", errRefused, err)
+	case id.Site == m.cfg.Site && id.Role == trust.Server:
+		return id.Name, Server, nil
+	case id.Site == m.cfg.Site && id.Role == trust.Worker:
+		return id.Name, Worker, nil
 	case id.Role == trust.Server:
-		return id.Site + "." + id.Name, true, nil
+		return id.Site + "." + id.Name, Guest, nil
 	default:
-		return "", true, fmt.Errorf("%w: %v may not join site %s", errRefused, id, m.cfg.Site)
+		return "", Worker, fmt.Errorf("%w: %v may not join site %s", errRefused, id, m.cfg.Site)
 	}
 }
 
@@ -55,8 +67,8 @@ func (m *Mesh) checkProof(conn net.Conn, h *hello) error {
 	if m.cfg.Keys == nil {
 		return nil
 	}
-	name, lesser, err := m.provedName(conn.(*trust.Conn))
-	if h.lesser = lesser; err == nil && name != h.Name {
+	name, rank, err := m.provedName(conn.(*trust.Conn))
+	if h.rank = rank; err == nil && name != h.Name {
 		return fmt.Errorf("%w: the other end calls itself %q, and has the credential of %q", errRefused, h.Name, name)
 	}
 	return err

@@ -91,7 +91,7 @@ func (m *Mesh) acceptStream(conn net.Conn, h hello) (func(), error) {
 	l := m.linkTo(h.Name)
 	if m.onStream == nil {
 		v.Refusal = fmt.Sprintf("%q takes no streams", m.cfg.Name)
-	} else if h.lesser {
+	} else if h.rank != Server {
 		v.Refusal = "only a server of the site may open a stream"
 	} else if l == nil || l.boot != h.Boot {
 		v.Decline = "there is no link yet"

@@ -146,7 +146,7 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 	n.mesh = mesh.New(mesh.Config{
 		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
 		Name:    cfg.Name, Boot: n.boot, Listener: peers, Env: cfg.Env, Log: cfg.Log,
-		Keys: cfg.keys, Site: cfg.Site, ServersOnly: roster.ServersOnly(),
+		Keys: cfg.keys, Site: cfg.Site, OpenTo: roster.OpenChannels(),
 	})
 	n.onClose(n.mesh.Close)
 	n.roster = roster.New(roster.Config{

@@ -676,7 +676,9 @@ type Image struct {
 	Timers      []*tesselv1.SetTimer   `protobuf:"bytes,7,rep,name=timers,proto3" json:"timers,omitempty"`
 	Inbox       *Inbox                 `protobuf:"bytes,8,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	// How long from now an earlier run may still start an outside action.
-	QuietMs       uint64 `protobuf:"varint,9,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	QuietMs uint64 `protobuf:"varint,9,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	// As in Begin.
+	Takeover      string `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +774,13 @@ func (x *Image) GetQuietMs() uint64 {
 		return x.QuietMs
 	}
 	return 0
+}
+
+func (x *Image) GetTakeover() string {
+	if x != nil {
+		return x.Takeover
+	}
+	return ""
 }
 
 // Authority says who may write a subject's journal.
@@ -1527,7 +1536,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"superseded\"I\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
-	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xfc\x02\n" +
+	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\x98\x03\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1537,7 +1546,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12+\n" +
 	"\x06timers\x18\a \x03(\v2\x13.tessel.v1.SetTimerR\x06timers\x12+\n" +
 	"\x05inbox\x18\b \x01(\v2\x15.tessel.cluster.InboxR\x05inbox\x12\x19\n" +
-	"\bquiet_ms\x18\t \x01(\x04R\aquietMs\"\x86\x01\n" +
+	"\bquiet_ms\x18\t \x01(\x04R\aquietMs\x12\x1a\n" +
+	"\btakeover\x18\n" +
+	" \x01(\tR\btakeover\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +

@@ -244,7 +244,9 @@ type Ouster struct {
 	// The tractor that lost the subject, if one did.
 	Tractor string `protobuf:"bytes,2,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	// A digest of each takeover, so that a repeat cannot undo a later one.
-	Takeovers     []uint64 `protobuf:"fixed64,3,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
+	Takeovers []uint64 `protobuf:"fixed64,3,rep,packed,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// That of the latest takeover, for the entry that begins the next epoch.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Ouster) GetTakeovers() []uint64 {
 		return x.Takeovers
 	}
 	return nil
+}
+
+func (x *Ouster) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 // Barrier says until when, by the shard's clock, a run may still start an action.
@@ -600,11 +609,12 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\foutbox_items\x18\x12 \x01(\x03R\voutboxItems\x12!\n" +
 	"\foutbox_bytes\x18\x13 \x01(\x03R\voutboxBytes\x12\x19\n" +
 	"\blast_pin\x18\x18 \x01(\tR\alastPin\x12%\n" +
-	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\"R\n" +
+	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
-	"\ttakeovers\x18\x03 \x03(\x06R\ttakeovers\"6\n" +
+	"\ttakeovers\x18\x03 \x03(\x06R\ttakeovers\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"6\n" +
 	"\aBarrier\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"\x98\x01\n" +

@@ -23,7 +23,12 @@ const (
 	RescueReportChannel
 )
 
-// ServersOnly lists the channels that carry what only a server of the site may say.
-func ServersOnly() []mesh.Channel {
-	return []mesh.Channel{RaftChannel, ReplyChannel, MapChannel, TractorLinksChannel}
+// OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.
+func OpenChannels() map[mesh.Channel]mesh.Rank {
+	return map[mesh.Channel]mesh.Rank{
+		AskChannel: mesh.Worker, ForwardChannel: mesh.Worker, ReturnChannel: mesh.Worker,
+		WakeChannel: mesh.Worker, TractorWakeChannel: mesh.Worker, RollCallChannel: mesh.Worker, PresentChannel: mesh.Worker,
+		// A guest passes on the calls of its own site's operators.
+		RescueChannel: mesh.Guest,
+	}
 }

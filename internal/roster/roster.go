@@ -119,7 +119,7 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 		}
 		if member.Presence == nil || !bytes.Equal(member.encoded, peer.Status) {
 			member.Presence, member.encoded = new(pb.Presence), peer.Status
-			if member.UnmarshalVT(peer.Status) != nil || peer.Lesser && posesAsServer(member.Presence) {
+			if member.UnmarshalVT(peer.Status) != nil || peer.Rank != mesh.Server && posesAsServer(member.Presence) {
 				continue
 			}
 		}

@@ -194,6 +194,9 @@ func (m *Machine) oust(h *head, t *pb.Takeover) {
 	if h.Ouster == nil {
 		h.Ouster = &pb.Ouster{Run: h.Run, Tractor: m.oustedTractor(h)}
 	}
+	if t.IfAwaiting == "" {
+		h.Ouster.Reason = strings.Clone(t.Reason)
+	}
 	if run := m.live[h.Run]; run != nil {
 		m.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
 	}

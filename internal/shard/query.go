@@ -151,7 +151,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	image := &pb.Image{
 		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: h.hash[:], QuietMs: v.quiet(h),
 		Snapshot: v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64)),
-		Inbox:    v.inbox(h, 0, pageOf(0)),
+		Inbox:    v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
 	}
 	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)
 	v.unsettled(h, func(row *pb.CommitmentRow) bool {

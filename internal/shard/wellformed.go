@@ -88,7 +88,7 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	}
 	refused := cmp.Or(checkRun(e.Run), checkTime(e.Time), checkHandled(e.Request))
 	if e.Begin != nil {
-		refused = cmp.Or(refused, asInvalid(subject.CheckLabel("host", e.Begin.Host.GetName())))
+		refused = cmp.Or(refused, asInvalid(subject.CheckLabel("host", e.Begin.Host.GetName())), checkReason(e.Begin.Takeover))
 	}
 	if e.HandOver != nil {
 		refused = cmp.Or(refused, checkPin(e.HandOver.To), checkReason(e.HandOver.Reason))
@@ -97,7 +97,7 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkName("an event's type", event.Type))
 	}
 	for _, change := range e.Commitments {
-		refused = cmp.Or(refused, checkCommitmentID(change.Id), checkChange(change), checkReason(change.HandlerFailure))
+		refused = cmp.Or(refused, checkCommitmentID(change.Id), checkChange(change), checkReason(change.HandlerFailure), checkName("who asked", change.By))
 	}
 	for _, message := range e.Messages {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))

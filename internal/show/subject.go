@@ -73,6 +73,9 @@ func Entry(e *tesselv1.Entry) string {
 func Facts(e *tesselv1.Entry) (facts []string) {
 	if e.Begin != nil {
 		facts = append(facts, "epoch begins on "+host(e.Begin.Host))
+		if e.Begin.Takeover != "" {
+			facts = append(facts, Text(e.Begin.Takeover))
+		}
 	}
 	if refused := e.Request.GetRefusal(); refused != nil {
 		facts = append(facts, because("refused "+Text(e.Request.Command), refused.Error()))

@@ -1,5 +1,5 @@
 // Package sitemap keeps a process's copy of its site's map. Maps spread from
-// process to process and are kept on every server's disk, so a site runs and
+// the servers and are kept on every server's disk, so a site runs and
 // restarts without its control group.
 package sitemap
 
@@ -120,7 +120,9 @@ func (k *Keeper) run(ctx context.Context) {
 			k.cfg.Fatal(err)
 			return
 		}
-		told = k.spread(view, told)
+		if k.cfg.Folder != nil { // Only a server is believed.
+			told = k.spread(view, told)
+		}
 		select {
 		case <-ctx.Done():
 			return

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -29,7 +30,7 @@ func parseFile(file []byte) (own tls.Certificate, authorities []*x509.Certificat
 }
 
 func parseCertificates(file []byte) (certificates []*x509.Certificate, _ error) {
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(withoutMark(file)); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == certificateBlock {
 			certificate, err := x509.ParseCertificate(block.Bytes)
 			if err != nil {
@@ -45,7 +46,7 @@ func parseCertificates(file []byte) (certificates []*x509.Certificate, _ error) 
 }
 
 func parseRevocations(file []byte, authorities []*x509.Certificate) (*x509.RevocationList, error) {
-	block, _ := pem.Decode(file)
+	block, _ := pem.Decode(withoutMark(file))
 	if block == nil || block.Type != revocationsBlock {
 		return nil, errors.New("it is not a list of revocations in PEM form")
 	}
@@ -97,3 +98,6 @@ func serialsIn(list *x509.RevocationList) map[string]bool {
 	}
 	return serials
 }
+
+// withoutMark drops the byte order mark that some editors add, which would hide the first block.
+func withoutMark(file []byte) []byte { return bytes.TrimPrefix(file, []byte("\uFEFF")) }

@@ -63,13 +63,13 @@ func (d *Draft) cancel(c *tesselv1.Commitment, by, reason string) {
 	if Waiting(c) {
 		d.settle(c.Id, unstarted(by, reason))
 	} else {
-		d.requestCancel(c)
+		d.requestCancel(c, by)
 	}
 }
 
-func (d *Draft) requestCancel(c *tesselv1.Commitment) {
+func (d *Draft) requestCancel(c *tesselv1.Commitment, by string) {
 	if c != nil && !c.CancelRequested {
-		d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}})
+		d.change(&tesselv1.CommitmentChange{Id: c.Id, By: by, Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}})
 	}
 }
 
@@ -79,7 +79,7 @@ func (d *Draft) cancelUnwanted() {
 	for i := 0; i < len(d.cancels) && d.postponed == nil; i++ {
 		c := d.view.owed[d.cancels[i]]
 		if d.view.spoiled || i >= maxCancels {
-			d.requestCancel(c)
+			d.requestCancel(c, d.host.Self().Name)
 		} else {
 			d.cancel(c, d.host.Self().Name, "cancelled on request")
 		}

@@ -72,8 +72,8 @@ func (d *Draft) Start(step *Step, view *View, host Host, now time.Time) {
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
 	entry.Position, entry.Epoch, entry.Run, entry.Time = view.position+1, view.epoch, view.run, &step.time
-	if view.begins {
-		entry.Begin = &tesselv1.Begin{Host: host.Self()}
+	if view.begins != nil {
+		entry.Begin = &tesselv1.Begin{Host: host.Self(), Takeover: view.begins.Takeover}
 	}
 }
 
@@ -101,7 +101,7 @@ func (d *Draft) Seal() *tesselv1.Refusal {
 	}
 	step.Raw, _ = step.Entry.MarshalVT() // Encoding into a buffer of its own cannot fail.
 	step.Previous = view.hash
-	view.position, view.hash, view.begins = step.Entry.Position, chain.Next(view.hash, step.Raw), false
+	view.position, view.hash, view.begins = step.Entry.Position, chain.Next(view.hash, step.Raw), nil
 	return nil
 }
 

@@ -24,7 +24,7 @@ type View struct {
 	epoch    uint64
 	run      uint64
 	// begins is set until the epoch's first step is decided.
-	begins bool
+	begins *tesselv1.Begin
 	// spoiled means that the view holds changes that no entry records.
 	spoiled bool
 
@@ -43,7 +43,7 @@ func NewView(subject string, run uint64, image *pb.Image) *View {
 		copy(v.hash[:], image.Hash)
 	}
 	if image.Authority.GetHolder() == nil {
-		v.epoch, v.begins = v.epoch+1, true
+		v.epoch, v.begins = v.epoch+1, &tesselv1.Begin{Takeover: image.Takeover}
 	}
 	for _, c := range image.Commitments {
 		v.putCommitment(c)
@@ -96,7 +96,7 @@ func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
 }
 
 // Begins reports whether the next step will begin an epoch.
-func (v *View) Begins() bool { return v.begins }
+func (v *View) Begins() bool { return v.begins != nil }
 
 // Spoiled reports whether the view must be thrown away and loaded again.
 func (v *View) Spoiled() bool { return v.spoiled }

@@ -2,6 +2,7 @@
 package trusttest
 
 import (
+	"io"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -49,6 +50,9 @@ func (a *Authority) Revoke(credentials ...[]byte) {
 	require.NoError(a.t, err)
 }
 
+// List returns the present list.
+func (a *Authority) List() []byte { return a.list }
+
 // Install puts the present list on a disk, and the credential too unless it is nil.
 func (a *Authority) Install(disk vfs.FS, credential []byte) trust.Files {
 	files := trust.Files{Credential: "/credential.pem", Revocations: "/revocations.pem"}
@@ -82,4 +86,14 @@ func Write(t testing.TB, disk vfs.FS, path string, content []byte) {
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	require.NoError(t, disk.Rename(path+".new", path))
+}
+
+// Read returns a file's content.
+func Read(t testing.TB, disk vfs.FS, path string) []byte {
+	file, err := disk.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return content
 }

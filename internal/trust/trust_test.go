@@ -1,0 +1,207 @@
+package trust_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/trust/trusttest"
+)
+
+var (
+	s1  = trust.Identity{Role: trust.Server, Name: "s1", Site: "yard"}
+	kim = trust.Identity{Role: trust.Operate, Name: "Kim Ærø & co?"}
+)
+
+const pastReload = 3 * time.Second
+
+// server follows its files.
+type server struct {
+	*trusttest.Authority
+	t     *testing.T
+	disk  vfs.FS
+	clock *fault.Clock
+	door  *trust.Door
+	files trust.Files
+}
+
+func withServer(t *testing.T, test func(*server)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{Authority: trusttest.New(t), t: t, disk: vfs.NewMem(), clock: fault.NewClock(fault.NewFakeClock())}
+		s.files = s.Install(s.disk, s.Issue(s1))
+		keys, err := trust.LoadAs(env.Env{FS: s.disk, Clock: s.clock}, s.files, s1)
+		require.NoError(t, err)
+		s.door = keys.NewDoor()
+		go keys.Follow(t.Context(), slog.New(slog.DiscardHandler))
+		test(s)
+	})
+}
+
+// meet returns both ends of a connection, or nil for each that failed.
+func meet(t *testing.T, caller *trust.Keys, door *trust.Door) (near net.Conn, far *trust.Conn, err error) {
+	network := fault.NewMemNetwork(1, time.Microsecond, time.Microsecond)
+	listener, _ := network.Boot("far").Listen("far:1")
+	defer listener.Close()
+	var accepting sync.WaitGroup
+	accepting.Go(func() {
+		raw, _ := listener.Accept()
+		far, _ = door.Admit(context.Background(), raw)
+	})
+	raw, _ := network.Boot("near").Dial(t.Context(), "far:1")
+	near, err = caller.Greet(t.Context(), raw)
+	accepting.Wait()
+	return near, far, err
+}
+
+func (s *server) meet(credential []byte) (net.Conn, *trust.Conn) {
+	near, far, err := meet(s.t, s.Keys(credential), s.door)
+	require.NoError(s.t, err)
+	return near, far
+}
+
+func doubt(c *trust.Conn) error {
+	_, err := c.Peer()
+	return err
+}
+
+func works(near, far net.Conn) bool {
+	_, _ = near.Write([]byte{1})
+	_, err := io.ReadFull(far, make([]byte, 1))
+	return err == nil
+}
+
+func serial(c net.Conn) string {
+	return c.(*trust.Conn).ConnectionState().PeerCertificates[0].SerialNumber.Text(16)
+}
+
+func TestEachEndLearnsWhoTheOtherIs(t *testing.T) {
+	withServer(t, func(s *server) {
+		for _, id := range []trust.Identity{kim, s1, {Role: trust.Tractor, Name: "t1", Subject: "yard/log/a b&role=server#港"}} {
+			near, far := s.meet(s.Issue(id))
+			caller, err := far.Peer()
+			require.NoError(s.t, err)
+			require.Equal(s.t, id, caller)
+			called, _ := near.(*trust.Conn).Peer()
+			require.Equal(s.t, s1, called)
+			require.True(s.t, works(near, far))
+		}
+	})
+}
+
+func TestOnlyThisClustersServersAreDialled(t *testing.T) {
+	withServer(t, func(s *server) {
+		caller, other, revoked := s.Issue(kim), trusttest.New(s.t), s.Issue(s1)
+		doors := map[string]*trust.Door{
+			"not good in this cluster": other.Keys(other.Issue(s1)).NewDoor(),
+			"the worker w1":            s.Keys(s.Issue(trust.Identity{Role: trust.Worker, Name: "w1", Site: "yard"})).NewDoor(),
+			"is revoked":               s.Keys(revoked).NewDoor(),
+		}
+		s.Revoke(revoked)
+		for why, door := range doors {
+			_, _, err := meet(s.t, s.Keys(caller), door)
+			require.ErrorIs(s.t, err, trust.ErrRejected)
+			require.ErrorContains(s.t, err, why)
+		}
+	})
+}
+
+func TestRevocationAndExpiryEndOpenConnections(t *testing.T) {
+	withServer(t, func(s *server) {
+		lost, kept := s.Issue(kim), s.Issue(kim)
+		lostKeys := s.Keys(lost)
+		lostNear, lostFar := s.meet(lost)
+		near, far := s.meet(kept)
+		before := trusttest.Read(s.t, s.disk, s.files.Revocations)
+		s.Revoke(lost)
+		s.Install(s.disk, nil)
+		time.Sleep(pastReload)
+		require.False(s.t, works(lostNear, lostFar))
+		require.True(s.t, works(near, far))
+
+		for _, list := range [][]byte{before, nil, []byte("text"), trusttest.New(s.t).List()} {
+			trusttest.Write(s.t, s.disk, s.files.Revocations, list)
+			time.Sleep(pastReload)
+			_, again, _ := meet(s.t, lostKeys, s.door)
+			require.ErrorContains(s.t, doubt(again), "is revoked")
+		}
+
+		s.clock.Jump(trusttest.Life)
+		time.Sleep(pastReload)
+		require.False(s.t, works(near, far))
+		_, far = s.meet(kept)
+		require.ErrorContains(s.t, doubt(far), "expired")
+	})
+}
+
+func TestCredentialIsReplacedWithoutARestart(t *testing.T) {
+	withServer(t, func(s *server) {
+		caller, next := s.Issue(kim), s.Issue(s1)
+		near, far := s.meet(caller)
+		summary, err := trust.Summarize(next)
+		require.NoError(s.t, err)
+		// Only the first is taken up.
+		for _, file := range [][]byte{next, next[:len(next)/2], s.Issue(trust.Identity{Role: trust.Server, Name: "s2", Site: "yard"})} {
+			s.Install(s.disk, file)
+			time.Sleep(pastReload)
+			fresh, _ := s.meet(caller)
+			require.Equal(s.t, summary.Serial, serial(fresh))
+		}
+		require.True(s.t, works(near, far))
+	})
+}
+
+func TestHandshakesPastTheQueueAreRefusedAtOnce(t *testing.T) {
+	withServer(t, func(s *server) {
+		var crowd sync.WaitGroup
+		var refused atomic.Int64
+		keys, began := s.Keys(s.Issue(kim)), time.Now()
+		for range 1100 {
+			crowd.Go(func() {
+				if _, _, err := meet(s.t, keys, s.door); err != nil && time.Since(began) < time.Millisecond {
+					refused.Add(1)
+				}
+			})
+		}
+		crowd.Wait()
+		require.InDelta(s.t, 80, refused.Load(), 2)
+	})
+}
+
+func TestBadFilesAndIdentities(t *testing.T) {
+	a, other := trusttest.New(t), trusttest.New(t)
+	for _, id := range []trust.Identity{
+		{Role: "root", Name: "x"}, {Role: trust.Read}, {Role: trust.Read, Name: "a\nb"}, {Role: trust.Server, Name: "s1"},
+		{Role: trust.Tractor, Name: "t1"}, {Role: trust.Send, Name: "x", Site: "yard"}, {Role: trust.Send, Name: "x", Subject: "yard/log/x"},
+	} {
+		_, err := a.Authority.Issue(id, nil, time.Now(), time.Hour)
+		require.Error(t, err, id)
+	}
+	_, err := trust.ParseAuthority(a.Issue(kim))
+	require.ErrorContains(t, err, "not an authority")
+	_, err = a.Authority.Revoke(nil, time.Now(), other.Issue(kim))
+	require.ErrorContains(t, err, "not a credential of this authority")
+
+	machine := env.Env{FS: vfs.NewMem()}
+	authority, err := trust.NewAuthority("c", time.Now())
+	require.NoError(t, err)
+	for _, file := range [][]byte{{}, a.Certificate(), authority, a.Issue(kim), other.Issue(s1)} {
+		_, err := trust.LoadAs(machine, a.Install(machine.FS, file), s1)
+		require.ErrorContains(t, err, ".pem")
+	}
+	asWindowsSavesIt := append([]byte("\uFEFF"), bytes.ReplaceAll(a.Issue(s1), []byte("\n"), []byte("\r\n"))...)
+	_, err = trust.LoadAs(machine, a.Install(machine.FS, asWindowsSavesIt), s1)
+	require.NoError(t, err)
+}
