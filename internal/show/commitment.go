@@ -105,7 +105,7 @@ func change(c *tesselv1.CommitmentChange) string {
 	case *tesselv1.CommitmentChange_Settle:
 		return settlement(what.Settle)
 	case *tesselv1.CommitmentChange_CancelRequested:
-		return "asked to cancel by " + Text(change.By)
+		return "asked to cancel by " + Text(c.By)
 	case *tesselv1.CommitmentChange_Overdue:
 		return "overdue"
 	case *tesselv1.CommitmentChange_Contradict:
