@@ -32,6 +32,7 @@ var access = map[string]trust.Role{
 	tesselv1.Subjects_GetOutcome_FullMethodName:                        trust.Read,
 	tesselv1.Subjects_ReadJournal_FullMethodName:                       trust.Read,
 	tesselv1.Subjects_FollowJournal_FullMethodName:                     trust.Read,
+	tesselv1.Subjects_ListSubjects_FullMethodName:                      trust.Read,
 	tesselv1.Subjects_ListRejected_FullMethodName:                      trust.Read,
 	tesselv1.Subjects_ListCommitments_FullMethodName:                   trust.Read,
 	tesselv1.Subjects_GetCommitment_FullMethodName:                     trust.Read,

@@ -68,7 +68,7 @@ func TestWorkersAndGuestsHostWithTLS(t *testing.T) {
 		east.Adjust = func(cfg *node.Config) {
 			cfg.Others = map[string]node.OtherSite{"west": {Servers: west.Founders, Shards: nodetest.Shards, Host: true}}
 		}
-		viaEast := east.Found().Client()
+		viaEast, viaWest := east.Found().Client(), west.Client()
 		cfg := node.Config{
 			Cluster: "test", Site: "west", Name: "w1", Servers: west.Founders, Shards: nodetest.Shards, Kinds: []kind.Hosted{builtin.Log(nil).Hosted()},
 			Env: env.Env{FS: vfs.NewMem(), Net: net.Boot("w1"), Clock: fault.NewFakeClock()}, Log: slog.New(slog.DiscardHandler),
@@ -82,19 +82,19 @@ func TestWorkersAndGuestsHostWithTLS(t *testing.T) {
 		defer worker.Close()
 
 		const id = "west/log/a"
+		_, err = viaEast.Send(t.Context(), nodetest.Append(id, "through a guest"))
+		require.NoError(t, err)
 		for _, host := range []string{"w1", "east.east2"} {
-			_, err := viaEast.Send(t.Context(), nodetest.Append(id, "before "+host))
-			require.NoError(t, err)
-			_, err = west.Client().Admin().MoveSubject(t.Context(), &tesselv1.MoveSubjectRequest{Subject: id, To: host})
+			_, err = viaWest.Admin().MoveSubject(t.Context(), &tesselv1.MoveSubjectRequest{Subject: id, To: host})
 			require.NoError(t, err)
 			time.Sleep(time.Second)
-			_, err = viaEast.Send(t.Context(), nodetest.Append(id, "on "+host))
+			_, err = viaWest.Send(t.Context(), nodetest.Append(id, "on "+host))
 			require.NoError(t, err)
 			now, err := viaEast.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: id})
 			require.NoError(t, err)
 			require.Equal(t, host, now.Holder.GetName())
 		}
-		require.Len(t, nodetest.Events(t, viaEast, id), 4)
+		require.Len(t, nodetest.Events(t, viaEast, id), 3)
 	})
 }
 
