@@ -19,7 +19,8 @@ They allocate for every field, and decoding was a quarter of the CPU in one mess
 ## Batching
 
 Machines do not push proposals. The engine pulls them, and only once its previous proposals are flushed, because nothing proposed
-sooner could start its flush sooner. News of a commit, and the reply to it, wait for the next frame or at most 10 ms.
+sooner could start its flush sooner. News of a commit waits for the next entries, or at most 20 ms.
+[step-cost.md](step-cost.md) has the pacing that was added later.
 
 `go test ./internal/consensus -run xxx -bench SteadyLoad -benchtime 3s` runs three engines in one process, with 24 groups, 300 bytes
 a step, one real disk and no network. These are single runs with `GOMAXPROCS=12` on a busy, shared 32-core virtual machine, so the
