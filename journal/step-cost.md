@@ -24,6 +24,7 @@ still had other tenants. Figures from one run are marked so, and show only large
 
 - **`O_DIRECT`, with or without `O_DSYNC`.** A 4 KiB flush cost 90 to 135 µs of CPU against 118 to 128 µs buffered, and 128 KiB cost
   135 to 163 µs against 111 to 115 µs (busy machine, two runs). The cost is the virtual disk's, not the page cache's.
+- **A profile-guided build.** 35.5 and 35.7 µs against 35.0 and 35.2 µs (busy machine). The time goes on memory, not on calls.
 - **No collection at all**, to see what was left to win: 157 µs an event and p99 14 ms, against 113 µs and 6 ms (quiet, one run).
   Touching fresh memory costs more than collecting.
 - **Other gaps**, at 50,000/s on three servers (quiet, one run each): 0.5 ms gave 120 µs and p50 2.9 ms, 1 ms gave 113 µs and 2.4 ms,
