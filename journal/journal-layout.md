@@ -66,7 +66,8 @@ that compress well would widen that. They are worse for a cold subject's history
 - **Shards write checkpoints in turn**, the largest first. Each is half full on average, so a round covers twice the memory.
 - **A head lists its last 16 chunks**, and only a full list becomes a row. A row for each chunk would be one for most entries of a cold
   subject. Back pointers would make a reader walk from the head, one read after another. Neither was built.
-- **Files are not merged.** That would write each entry again to speed up cold reads. Earlier snapshots of slow subjects would shorten loads for less. Neither was tried.
+- **Files are not merged.** That would write each entry again to speed up cold reads. It was not tried. Instead a subject whose tail spans a minute
+  takes a snapshot after 16 entries, not 256, which bounds the reads of a load. Its effect on an uncached load was not measured.
 - **Queues.** A scan used to walk every deleted row of a queue, so one subject that messaged itself took 1.3 s for 10,000 messages and 7 s for 20,000.
   Now rows that come and go between checkpoints never reach Pebble, and a run of dead rows on disk is walked once and noted. On a very busy machine 10,000, 20,000 and
   40,000 messages took 2.8, 5.8 and 13.8 s of CPU. `TestScansDoNotSlowWithTraffic` counts the rows walked.

@@ -67,7 +67,7 @@ func (l *load) replay() error {
 		if err := l.view.Apply(entry.Position, entry.Events); err != nil {
 			return refusal.New(refusal.Stopped, "entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
 		}
-		l.tail.add(entry.SizeVT())
+		l.tail.add(entry, entry.SizeVT())
 	}
 	if l.tail.worthMeasuring() {
 		l.tail.measure(l.view)

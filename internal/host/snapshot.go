@@ -2,7 +2,9 @@ package host
 
 import (
 	"math/bits"
+	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
@@ -14,6 +16,10 @@ const (
 	snapshotEntries = 256
 	snapshotBytes   = 256 << 10
 	maxTailEntries  = 20_000
+	// A slow subject's entries lie far apart on disk, and a restore may need a read
+	// for each. So a tail that spans slowSpan is due at slowEntries.
+	slowEntries = 16
+	slowSpan    = time.Minute
 	// measureBytes is the tail at which a state's size is first worth measuring.
 	measureBytes = 2 << 10
 )
@@ -21,16 +27,24 @@ const (
 // tail is the journal since the last snapshot.
 type tail struct {
 	entries, bytes int
+	// first and last are the Unix times of its ends.
+	first, last int64
 	// stateBytes is the state's encoded size when it was last measured.
 	stateBytes int
 	// snapshotBytes is the last snapshot's size.
 	snapshotBytes int
 }
 
-func (t *tail) add(bytes int) { t.entries, t.bytes = t.entries+1, t.bytes+bytes }
+func (t *tail) add(entry *tesselv1.Entry, bytes int) {
+	if t.last = entry.Time.GetSeconds(); t.entries == 0 {
+		t.first = t.last
+	}
+	t.entries, t.bytes = t.entries+1, t.bytes+bytes
+}
 
 func (t *tail) due() bool {
-	return t.entries >= maxTailEntries || t.bytes >= t.snapshotBytes && (t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
+	slow := t.entries >= slowEntries && time.Duration(t.last-t.first)*time.Second >= slowSpan
+	return t.entries >= maxTailEntries || t.bytes >= t.snapshotBytes && (slow || t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
 }
 
 // worthMeasuring reports whether the tail may have changed the state's size by much.
@@ -46,7 +60,7 @@ func (t *tail) measure(view *decide.View) {
 // is safe: it follows its step to the shard, which checks its hash.
 func (a *incarnation) grow(step *decide.Step) {
 	before := a.tail.bytes
-	a.tail.add(len(step.Raw))
+	a.tail.add(&step.Entry, len(step.Raw))
 	doubled := bits.Len(uint(a.tail.bytes)) > bits.Len(uint(before))
 	if a.tail.due() {
 		a.snapshot()
