@@ -44,6 +44,19 @@ The logs do not show a host's memory or a pin's history, so the second and third
 
 A further 300 days ran once tractors had been added, and none failed.
 
+## With tractors
+
+Seeds 1 to 80 and 100 to 1299 ran as tractors were added, three in five of them with tractors.
+
+| days | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 1 | A subject stayed docked after its undock was answered as done. | The tractor was dead with over 100 requests queued. The dock waited behind them, beyond what a description lists, so the undock saw nothing to undo. | A description always lists a pending move. |
+| 1 | The same. | The simulator gave up on a dock when its time ended, and the request landed after the undock. | An operator's request ends before it is undone. |
+| 1 | The checker found a rejected step in the journal. | A false alarm. A tractor on an old disk used the same position and epoch twice, and a retry met them by chance. | The list of rejected steps is recorded with each entry's run. |
+
+Two days without tractors failed too. Seed 339 spun as Pebble opened on a full disk. In seed 860, after damage and full disks, a shard
+gave no answer for 100 s, until one server came across its damaged store and was sent a copy. Its cause has not been found.
+
 ## Can it fail?
 
 Each bug was planted in a scratch copy, and given seeds 1 to 64. The first column is from before ambushes. The second is from the simulation and

@@ -75,7 +75,9 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"rejected is in the journal": func(r *run) { q := r.provisionalOnly(); r.write(q); r.tell(q, record.Rejected, record.Listed, sec) },
 		"as rejected is in the journal": func(r *run) {
 			q := r.send(tractor, sec)
-			r.receipt(q, r.write(q), record.Rejected, sec).Code = record.Listed
+			e := r.write(q)
+			listed := r.receipt(q, e, record.Rejected, sec)
+			listed.Code, listed.Result = record.Listed, uint32(e.Run)
 		},
 		"cannot be listed": func(r *run) { r.tell(r.provisionalOnly(), record.Rejected, "", sec) },
 		"neither kept to nor withdrawn": func(r *run) {

@@ -65,6 +65,13 @@ var goodRecords = map[string]func(r *run){
 		r.receipt(q, e, record.Provisional, 2*sec)
 		r.receipt(q, e, record.Saved, 3*sec)
 	},
+	"rejected on an old disk, then saved by another run at the same position and epoch": func(r *run) {
+		q := r.send(tractor, sec)
+		e := r.write(q)
+		listed := r.receipt(q, e, record.Rejected, sec)
+		listed.Code, listed.Result = record.Listed, uint32(e.Run)+1
+		r.receipt(q, e, record.Saved, 2*sec)
+	},
 	"provisional on a disk that was lost": func(r *run) { r.provisionalOnly(); r.fault("kill", 2*sec, 3*sec, tractor).LosesDisk = true },
 	"a caller that was killed": func(r *run) {
 		ran := r.draft(tractor, sec, 1)

@@ -129,8 +129,9 @@ func (s *subject) judgeWritten(w *written, st *step) (Promise, string) {
 		return Commitments, "a step opened a commitment that nobody asked for"
 	}
 	var here, provisionalElsewhere bool
+	twin := s.hasRejectedTwin(w, st)
 	for a := range s.answers(w.id, st) {
-		same := a.Position == w.Position && a.Epoch == w.Epoch
+		same := a.Position == w.Position && a.Epoch == w.Epoch && (!twin || a.Status == record.Saved)
 		switch {
 		case a.Status == record.Refused:
 			return SavedOnce, "a request that was refused for good is in the journal"
@@ -149,6 +150,19 @@ func (s *subject) judgeWritten(w *written, st *step) (Promise, string) {
 		}
 	}
 	return s.judgeProvisional(st, here, provisionalElsewhere)
+}
+
+// hasRejectedTwin reports whether only other runs' entries for the step were rejected at this position
+// and epoch. A tractor on an old disk uses both again, and a retry may then meet them by chance.
+func (s *subject) hasRejectedTwin(w *written, st *step) (twin bool) {
+	for a := range s.answers(w.id, st) {
+		if a.Code == record.Listed && a.Position == w.Position && a.Epoch == w.Epoch {
+			if twin = a.Result != uint32(w.Run); !twin {
+				break
+			}
+		}
+	}
+	return twin
 }
 
 func (s *subject) misplaced(w *written, st *step) (Promise, string) {

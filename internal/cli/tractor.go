@@ -2,14 +2,12 @@ package cli
 
 import (
 	"context"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/edge"
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/show"
@@ -26,20 +24,10 @@ func edgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		keepSmall()
+		collector.KeepSmall()
 		return edge.Run(cmd.Context(), settings)
 	})
 	return cmd
-}
-
-// keepSmall trades some speed, which one subject has no use for, for memory.
-func keepSmall() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
-	}
 }
 
 func hostCommand() *cobra.Command {

@@ -1,4 +1,4 @@
-// Package collector sets Go's garbage collector for a server or a worker.
+// Package collector sets Go's garbage collector for a server, a worker or a tractor.
 //
 // By default Go collects whenever the heap has doubled. A busy server keeps
 // little and allocates fast, so that would be many times a second, and each
@@ -8,6 +8,7 @@ package collector
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -61,6 +62,16 @@ func Tune(ctx context.Context) {
 			debug.SetGCPercent(want)
 			chosen = want
 		}
+	}
+}
+
+// KeepSmall trades some speed, which a tractor's one subject has no use for, for memory.
+func KeepSmall() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
 	}
 }
 

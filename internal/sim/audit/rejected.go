@@ -28,7 +28,7 @@ func CopyRejected(part *record.Writer, subject string, at record.Time, list func
 		for _, rejected := range page.GetSteps() {
 			e := rejected.GetEntry()
 			if step, tagged := stepOf(e); tagged {
-				part.Write(&record.Answer{Step: step, At: at, Status: record.Rejected, Position: e.Position, Epoch: e.Epoch, Code: record.Listed})
+				part.Write(&record.Answer{Step: step, At: at, Status: record.Rejected, Position: e.Position, Epoch: e.Epoch, Result: uint32(e.Run), Code: record.Listed})
 			}
 		}
 		if request.PageToken = page.GetNextPageToken(); request.PageToken == "" {

@@ -26,7 +26,9 @@ const (
 
 func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	lone := len(c.Tractors) == 1
-	if !lone { // A lone tractor's memory is measured, so it collects as the product's does.
+	if lone { // Its memory is measured, so it collects as `tessel edge` does.
+		collector.KeepSmall()
+	} else {
 		go collector.Tune(ctx)
 	}
 	cfg := crew.Config{

@@ -60,7 +60,7 @@ type Answer struct {
 	// Position, Epoch and Result are set for Saved and Provisional. Position and
 	// Epoch are also set for Rejected, and for a Refused that has an entry.
 	Position, Epoch uint64
-	// Result is ResultOf the receipt.
+	// Result is ResultOf the receipt or, with Listed, the low half of the entry's run.
 	Result uint32
 	// Code is the refusal's. A Refused or Retry without one has no reason, which breaks a promise.
 	Code string
