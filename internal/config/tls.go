@@ -34,6 +34,10 @@ func checkTLS(files trust.Files, self trust.Identity) error {
 	case files.Revocations == "" && self.Role == trust.Server:
 		return errors.New("a server with a credential needs revocations too")
 	}
-	_, err := trust.LoadAs(env.Real(), files, self)
-	return err
+	keys, err := trust.LoadAs(env.Real(), files, self)
+	// A tractor records on whatever has become of its credential.
+	if err != nil || self.Role == trust.Tractor {
+		return err
+	}
+	return keys.Check()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -29,6 +30,7 @@ type rig struct {
 	*testing.T
 	site    *gatewaytest.Site
 	backend *gatewaytest.Backend
+	gateway *gateway.Gateway
 	net     env.Network
 	conn    *grpc.ClientConn
 	api     tesselv1.SubjectsClient
@@ -40,7 +42,7 @@ func inRig(t *testing.T, test func(*rig)) {
 		listener, err := network.Boot("server").Listen("server:1")
 		require.NoError(t, err)
 		r := &rig{T: t, site: gatewaytest.NewSite(), net: network.Boot("client")}
-		r.backend, _ = gatewaytest.Serve(t, r.site, &tesselv1.Routes{Site: "north"}, listener)
+		r.backend, r.gateway = gatewaytest.Serve(t, r.site, &tesselv1.Routes{Site: "north"}, listener)
 		r.conn, err = grpc.NewClient("passthrough:///server:1", grpc.WithContextDialer(r.net.Dial),
 			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 		require.NoError(t, err)

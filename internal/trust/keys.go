@@ -77,6 +77,12 @@ func LoadAs(machine env.Env, files Files, want Identity) (*Keys, error) {
 	return k, err
 }
 
+// Check reports that the process's own credential is revoked or has expired.
+func (k *Keys) Check() error {
+	ring := k.current.Load()
+	return ring.checkStanding(ring.own.Leaf, k.env.Clock.Now())
+}
+
 func (k *Keys) readFile(path string) ([]byte, error) {
 	file, err := k.env.FS.Open(path)
 	if err != nil {
