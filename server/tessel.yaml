@@ -20,8 +20,8 @@ data_dir: data/s1
 # gRPC and HTTP/JSON, for clients.
 api_listen: 127.0.0.1:7411
 
-# Traffic is neither encrypted nor authenticated, so a server listens only on
-# loopback unless this is true.
+# With no credential (`tessel cluster init` makes them) nobody is checked, so a
+# server listens only on loopback unless this is true.
 insecure_network: false
 
 log_level: info

@@ -32,7 +32,7 @@ func partCommand(name, short string, phase func(context.Context, *runner.Job, *r
 		if len(servers) != job.Plan.Servers {
 			return fmt.Errorf("the scenario has %d servers, and --servers has %d", job.Plan.Servers, len(servers))
 		}
-		cluster, err := reach.Connect(job.Plan, slices.Repeat([]env.Env{env.Real()}, len(job.Plan.Sites)), servers)
+		cluster, err := reach.Connect(job.Plan, slices.Repeat([]env.Env{env.Real()}, len(job.Plan.Sites)), servers, "")
 		if err != nil {
 			return err
 		}

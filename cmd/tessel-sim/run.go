@@ -42,6 +42,7 @@ type runFlags struct {
 	tractorFlags
 	reportFlags
 	keep, disks string
+	tls         bool
 }
 
 func runCommand() *cobra.Command {
@@ -59,6 +60,7 @@ func runCommand() *cobra.Command {
 	f.reportFlags.add(cmd)
 	cmd.Flags().StringVar(&f.keep, "keep", "", "keep the record, the logs and the report in this new `folder`")
 	cmd.Flags().StringVar(&f.disks, "disks", "", "put the servers' disks under this `folder` (default: the temporary folder)")
+	cmd.Flags().BoolVar(&f.tls, "tls", false, "use mutual TLS between servers, tractors and callers")
 	return cmd
 }
 
@@ -82,7 +84,7 @@ func (f *runFlags) run(cmd *cobra.Command, file string) error {
 		return err
 	}
 	defer os.RemoveAll(tractors.Spools)
-	fleet, err := process.NewFleet(job, disks, filepath.Join(kept, "logs"), tractors)
+	fleet, err := process.NewFleet(job, disks, filepath.Join(kept, "logs"), tractors, f.tls)
 	if err != nil {
 		return err
 	}

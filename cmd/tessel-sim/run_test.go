@@ -137,3 +137,16 @@ expect: [{saved: 100%, rejected: 0%}]
 		require.Empty(t, left)
 	}
 }
+
+func TestARunWithTLS(t *testing.T) {
+	t.Parallel()
+	file := scenarioFile(t, `seed: 1
+fleet: {sites: 1, servers: 3, tractors: 2, subjects: 10}
+duration: 2s
+load: [{to: subjects, rate: 50}, {to: tractors, rate: 50, onboard: true, commit: 10%}]
+readers: [{of: subjects, count: 1}]
+faults: [{at: 500ms, cut: tractors, for: 1s}]
+`)
+	got := start(t, "run", file, "--tls", "--json").exits(report.ExitPassed).report()
+	require.Greater(t, got.Figures.SavedSteps, 100)
+}

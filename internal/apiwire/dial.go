@@ -1,9 +1,6 @@
 package apiwire
 
 import (
-	"context"
-	"net"
-
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -13,12 +10,5 @@ import (
 
 // Dial makes a stock connection to one server, with no failover. keys is nil without TLS.
 func Dial(network env.Network, keys *trust.Keys, address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := network.Dial(ctx, address)
-			if err != nil {
-				return nil, err
-			}
-			return keys.Greet(ctx, conn)
-		}))
+	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(keys.Dialer(network)))
 }

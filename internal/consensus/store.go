@@ -107,6 +107,9 @@ func (s *store) replay(ref wal.Ref, record []byte) error {
 		l.term, l.vote, l.founders, l.stateAt = d.number(), d.number(), d.nodes(), ref.At
 	case recordEntry:
 		previousTerm, commit, e := d.entry()
+		if e.GetIndex() == 0 {
+			d.fail(errMalformed)
+		}
 		if d.err != nil {
 			break
 		}

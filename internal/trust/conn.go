@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 const (
@@ -58,6 +60,17 @@ func (k *Keys) Greet(ctx context.Context, raw net.Conn) (net.Conn, error) {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	return c, nil
+}
+
+// Dialer dials servers on a network, and greets them.
+func (k *Keys) Dialer(network env.Network) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		raw, err := network.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return k.Greet(ctx, raw)
+	}
 }
 
 // Door is the listener's side of TLS for one port, so that a crowd at one does not hold up another.

@@ -45,11 +45,11 @@ type Keys struct {
 
 // keyring is the files as they were read once.
 type keyring struct {
-	source      []byte
-	own         tls.Certificate
-	identity    Identity
-	authorities *x509.CertPool
-	revoked     map[string]bool
+	credential, list []byte
+	own              tls.Certificate
+	identity         Identity
+	authorities      *x509.CertPool
+	revoked          map[string]bool
 	// edition numbers the list of revocations.
 	edition big.Int
 }
@@ -92,49 +92,44 @@ func (k *Keys) readFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxFileBytes))
 }
 
-func (k *Keys) read() (*keyring, error) {
+// read returns the present keyring if the files have not changed.
+func (k *Keys) read() (_ *keyring, err error) {
 	ring := &keyring{authorities: x509.NewCertPool()}
-	authorities, err := k.readCredential(ring)
+	if ring.credential, err = k.readFile(k.files.Credential); err == nil && k.files.Revocations != "" {
+		ring.list, err = k.readFile(k.files.Revocations)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the credential or revocations: %w", err)
+	}
+	if old := k.current.Load(); old != nil && bytes.Equal(ring.credential, old.credential) && bytes.Equal(ring.list, old.list) {
+		return old, nil
+	}
+	authorities, err := ring.parseCredential()
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", k.files.Credential, err)
 	}
 	if k.files.Revocations == "" {
 		return ring, nil
 	}
-	if err := k.readRevocations(ring, authorities); err != nil {
+	list, err := parseRevocations(ring.list, authorities)
+	if err != nil {
 		return nil, fmt.Errorf("revocations %s: %w", k.files.Revocations, err)
-	}
-	return ring, nil
-}
-
-func (k *Keys) readCredential(ring *keyring) (authorities []*x509.Certificate, err error) {
-	if ring.source, err = k.readFile(k.files.Credential); err != nil {
-		return nil, err
-	}
-	if ring.own, authorities, err = parseFile(ring.source); err != nil {
-		return nil, err
-	}
-	for _, authority := range authorities {
-		ring.authorities.AddCert(authority)
-	}
-	// A tractor must start offline even if its credential has expired, or its clock is wrong.
-	ring.identity, err = ring.check(ring.own.Leaf, ring.own.Leaf.NotBefore)
-	return authorities, err
-}
-
-func (k *Keys) readRevocations(ring *keyring, authorities []*x509.Certificate) error {
-	file, err := k.readFile(k.files.Revocations)
-	if err != nil {
-		return err
-	}
-	list, err := parseRevocations(file, authorities)
-	if err != nil {
-		return err
 	}
 	ring.revoked = serialsIn(list)
 	ring.edition.Set(list.Number)
-	ring.source = append(ring.source, file...)
-	return nil
+	return ring, nil
+}
+
+func (r *keyring) parseCredential() (authorities []*x509.Certificate, err error) {
+	if r.own, authorities, err = parseFile(r.credential); err != nil {
+		return nil, err
+	}
+	for _, authority := range authorities {
+		r.authorities.AddCert(authority)
+	}
+	// A tractor must start offline even if its credential has expired, or its clock is wrong.
+	r.identity, err = r.check(r.own.Leaf, r.own.Leaf.NotBefore)
+	return authorities, err
 }
 
 // check says whose a certificate is, if it is good at some time.
@@ -190,7 +185,7 @@ func (k *Keys) reload(log *slog.Logger) error {
 		return fmt.Errorf("credential %s is now that of %v, not %v", k.files.Credential, ring.identity, old.identity)
 	case ring.edition.Cmp(&old.edition) < 0:
 		return errors.New("the list of revocations is older than the one in use")
-	case !bytes.Equal(ring.source, old.source):
+	case ring != old:
 		k.current.Store(ring)
 		log.Info("took up a new credential or list of revocations", "expires", ring.own.Leaf.NotAfter, "revoked", len(ring.revoked))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -31,6 +32,8 @@ type Config struct {
 	// APIs has the API address of each of the plan's servers.
 	APIs           []string
 	OutsideAddress string
+	// Operator is the credential with which the tractors are docked and read, or nil without TLS.
+	Operator *trust.Keys
 	// Lease is 0 for the product's default.
 	Lease time.Duration
 	Log   *slog.Logger
@@ -41,6 +44,7 @@ type Seat struct {
 	Number  uint32
 	Env     env.Env
 	DataDir string
+	TLS     trust.Files
 }
 
 // Standing is how a crew's work stands.

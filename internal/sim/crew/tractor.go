@@ -38,8 +38,8 @@ func (c *Crew) startTractor(seat Seat) (t *tractor, err error) {
 	t.pauses, t.outages = c.Plan.Absences(seat.Number)
 	cfg := behaviour.TractorConfig(c.Plan, seat.Number, c.APIs)
 	cfg.DataDir, cfg.Env, cfg.Log = seat.DataDir, seat.Env, c.Log.With("tractor", cfg.Name)
-	cfg.Lease = c.Lease
-	t.servers = (&reach.Site{Env: seat.Env, Addresses: cfg.Servers}).Operator()
+	cfg.Lease, cfg.TLS = c.Lease, seat.TLS
+	t.servers = (&reach.Site{Env: seat.Env, Addresses: cfg.Servers, Keys: c.Operator}).Operator()
 	if t.host, err = behaviour.StartTractor(cfg, c.Plan, c.OutsideAddress); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ type setup struct {
 	Plain          bool
 	Peers, APIs    []string // of every server
 	OutsideAddress string
+	// Trust is the folder of the credentials, or empty without TLS.
+	Trust string
 	// Threads, unless 0, is its GOMAXPROCS.
 	Threads int
 	// Lossy says that a fault may take its unflushed writes.
@@ -105,7 +107,7 @@ func (c *child) serveServer(ctx context.Context, machine env.Env) error {
 	timeline.SetDistances(c.plan, c.wiring.Cuts)
 	cfg := behaviour.ServerConfig(c.plan, c.Number, c.Peers)
 	cfg.DataDir, cfg.APIListen = filepath.Join(c.dir, dataDir), c.APIs[c.Number]
-	cfg.Env, cfg.Log = c.addHost(machine, cfg.Name), c.log
+	cfg.Env, cfg.Log, cfg.TLS = c.addHost(machine, cfg.Name), c.log, c.files(cfg.Name)
 	first, err := c.obey()
 	if err != nil {
 		return err

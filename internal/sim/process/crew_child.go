@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/crew"
 	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -37,7 +38,11 @@ func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	}
 	for _, number := range c.Tractors {
 		name := c.plan.TractorName(number)
-		cfg.Seats = append(cfg.Seats, crew.Seat{Number: number, Env: c.addHost(machine, name), DataDir: filepath.Join(c.dir, dataDir, name)})
+		cfg.Seats = append(cfg.Seats, crew.Seat{Number: number, Env: c.addHost(machine, name), DataDir: filepath.Join(c.dir, dataDir, name), TLS: c.files(name)})
+	}
+	var err error
+	if cfg.Operator, err = trust.Load(env.Real(), c.files(operatorName)); err != nil {
+		return err
 	}
 	first, err := c.obey()
 	if err != nil {

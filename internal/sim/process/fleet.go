@@ -26,7 +26,7 @@ import (
 // NewFleet prepares a job's machines, without starting them. The servers' disks go
 // in folders under disks, and all logs in logs. The running executable must
 // call Serve when it is given ChildCommand.
-func NewFleet(job *runner.Job, disks, logs string, tractors Tractors) (runner.Fleet, error) {
+func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS bool) (runner.Fleet, error) {
 	plan := job.Plan
 	addresses, err := FreeAddresses(2*plan.Servers + 1)
 	if err := errors.Join(err, os.MkdirAll(disks, 0o700), os.MkdirAll(logs, 0o700)); err != nil {
@@ -43,6 +43,11 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors) (runner.Fl
 			return losesUnflushed(f) && len(f.Target.Servers)+len(f.Target.Subjects) > 0
 		}),
 	}
+	if useTLS {
+		if err := fixed.secure(plan, filepath.Join(disks, "trust")); err != nil {
+			return runner.Fleet{}, err
+		}
+	}
 	network := newNetwork()
 	endpoint := func(name string) env.Env {
 		machine := env.Real()
@@ -50,6 +55,7 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors) (runner.Fl
 		return machine
 	}
 	fleet := runner.Fleet{APIs: fixed.APIs, Network: network, Outside: endpoint(timeline.Outside), OutsideAddress: fixed.OutsideAddress}
+	fleet.Credential = fixed.files(operatorName).Credential
 	for _, site := range plan.Sites {
 		fleet.Callers = append(fleet.Callers, endpoint(timeline.CallersOf(site.Name)))
 	}

@@ -40,7 +40,7 @@ func (o *Operator) conn(server int) (conn *grpc.ClientConn, err error) {
 	}
 	redial := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second}
 	conn, err = grpc.NewClient("passthrough:///"+o.site.Addresses[server],
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(o.site.Env.Net.Dial),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(o.site.Keys.Dialer(o.site.Env.Net)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second}))
 	if err == nil {

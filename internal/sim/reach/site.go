@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -25,6 +26,9 @@ type Site struct {
 	Addresses []string
 	// Client fails over between them.
 	Client *client.Client
+	// Keys is nil without TLS. credential is the same as a path, for clients.
+	Keys       *trust.Keys
+	credential string
 }
 
 // Now is the time for the record.
@@ -32,7 +36,7 @@ func (s *Site) Now() record.Time { return record.TimeOf(s.Env.Clock.Now()) }
 
 // Connect makes another client at the site, which the caller closes.
 func (s *Site) Connect(addresses []string, options ...client.Option) (*client.Client, error) {
-	return client.New(addresses, append([]client.Option{client.WithDialer(s.Env.Net.Dial)}, options...)...)
+	return client.New(addresses, append([]client.Option{client.WithDialer(s.Env.Net.Dial), client.WithCredential(s.credential)}, options...)...)
 }
 
 // Cluster is all the sites of a plan.
@@ -44,14 +48,17 @@ type Cluster struct {
 }
 
 // Connect takes the callers' machine at each of the plan's sites, and the API address of each of its servers.
-func Connect(plan *scenario.Plan, machines []env.Env, addresses []string) (*Cluster, error) {
+func Connect(plan *scenario.Plan, machines []env.Env, addresses []string, credential string) (*Cluster, error) {
+	keys, err := trust.Load(env.Real(), trust.Files{Credential: credential})
+	if err != nil {
+		return nil, err
+	}
 	c := &Cluster{Plan: plan, IDs: plan.SubjectIDs()}
 	for i, planned := range plan.Sites {
-		site := &Site{Name: planned.Name, Env: machines[i]}
+		site := &Site{Name: planned.Name, Env: machines[i], Keys: keys, credential: credential}
 		for _, server := range planned.Servers {
 			site.Addresses = append(site.Addresses, addresses[server])
 		}
-		var err error
 		if site.Client, err = site.Connect(site.Addresses); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", site.Name, err), c.Close())
 		}

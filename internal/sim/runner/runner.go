@@ -34,6 +34,8 @@ type Fleet struct {
 	Network  timeline.Network
 	// Callers has, for each site, the machine of its callers.
 	Callers []env.Env
+	// Credential is the path of theirs, or empty without TLS.
+	Credential string
 	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
 	Outside        env.Env
 	OutsideAddress string
@@ -61,7 +63,7 @@ func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error
 	}
 	defer func() { err = errors.Join(err, system.Close()) }()
 	r := &run{Job: job, fleet: fleet, share: load.Whole}
-	if r.cluster, err = reach.Connect(job.Plan, fleet.Callers, fleet.APIs); err != nil {
+	if r.cluster, err = reach.Connect(job.Plan, fleet.Callers, fleet.APIs, fleet.Credential); err != nil {
 		return outcome, err
 	}
 	defer r.cluster.Close()

@@ -1,0 +1,44 @@
+package process
+
+import (
+	"path/filepath"
+
+	"github.com/tessel-freight/tessel/internal/issuer"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/internal/trust"
+)
+
+// operatorName is that of the credential with which callers, readers and operators work.
+const operatorName = "operator"
+
+// secure makes an authority in a new folder, and a credential for everyone in a plan.
+func (s *setup) secure(plan *scenario.Plan, dir string) error {
+	folder, err := issuer.Create(dir, "sim")
+	if err != nil {
+		return err
+	}
+	s.Trust = dir
+	everyone := []trust.Identity{{Role: trust.Operate, Name: operatorName}}
+	for _, site := range plan.Sites {
+		for _, number := range site.Servers {
+			everyone = append(everyone, trust.Identity{Role: trust.Server, Name: plan.ServerName(number), Site: site.Name})
+		}
+		for _, number := range site.Tractors {
+			everyone = append(everyone, trust.Identity{Role: trust.Tractor, Name: plan.TractorName(number), Subject: plan.SubjectID(number)})
+		}
+	}
+	for _, id := range everyone {
+		if _, err := folder.Issue(s.files(id.Name).Credential, id, nil, issuer.DefaultLife); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// files is zero in a run without TLS.
+func (s *setup) files(name string) trust.Files {
+	if s.Trust == "" {
+		return trust.Files{}
+	}
+	return trust.Files{Credential: filepath.Join(s.Trust, name+".pem"), Revocations: filepath.Join(s.Trust, issuer.RevocationsFile)}
+}
