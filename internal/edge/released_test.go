@@ -1,0 +1,140 @@
+package edge_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
+)
+
+var archiveAs = flag.String("archive", "", "write the disks of this version to this new `file` in testdata")
+
+const archivedSteps = 400
+
+// TestArchiveDisks leaves something of every kind on the disks of three servers
+// and a tractor, and cuts their power. Run it when a stored format changes.
+func TestArchiveDisks(t *testing.T) {
+	if *archiveAs == "" {
+		t.Skip("needs -archive")
+	}
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(tesselv1.Status_SAVED, "saved", archivedSteps)
+		done := tr.record(tesselv1.Status_SAVED, "done", &tesselv1.Call{Target: "crane", Key: "k", Data: []byte("done")})
+		tr.awaitState(done.Commitments[0], fulfilled)
+		tr.released("owed")
+		tr.goOffline()
+		tr.recordMany(tesselv1.Status_PROVISIONAL, "offline", 5)
+		queued := tr.request("queued")
+		queued.QueueSeconds = 3600
+		receipt, err := y.client.Send(y.ctx, queued)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+		tr.kill()
+		y.Kill(y.Servers()...)
+		y.Disks[tr.name] = tr.disk
+
+		var archive bytes.Buffer
+		files := zip.NewWriter(&archive)
+		for machine, disk := range y.Disks {
+			pack(t, files, machine, disk, "/data")
+		}
+		require.NoError(t, files.Close())
+		require.NoError(t, os.MkdirAll("testdata", 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join("testdata", *archiveAs), archive.Bytes(), 0o644))
+	}, func(y *yard) {
+		adjust := y.Adjust
+		// A small log is trimmed, so that part of the journal is in the store alone.
+		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.LogBudget = 64 << 10 }
+	})
+}
+
+func pack(t *testing.T, files *zip.Writer, machine string, disk vfs.FS, dir string) {
+	names, err := disk.List(dir)
+	require.NoError(t, err)
+	for _, name := range names {
+		name = path.Join(dir, name)
+		if info, err := disk.Stat(name); err == nil && info.IsDir() {
+			pack(t, files, machine, disk, name)
+			continue
+		}
+		from, err := disk.Open(name)
+		require.NoError(t, err)
+		to, err := files.Create(machine + name)
+		require.NoError(t, err)
+		_, err = io.Copy(to, from)
+		require.NoError(t, err)
+	}
+}
+
+func unpack(t *testing.T, archive string) map[string]*vfs.MemFS {
+	files, err := zip.OpenReader(archive)
+	require.NoError(t, err)
+	defer files.Close()
+	disks := map[string]*vfs.MemFS{}
+	for _, file := range files.File {
+		machine, name, _ := strings.Cut(file.Name, "/")
+		if disks[machine] == nil {
+			disks[machine] = vfs.NewCrashableMem()
+		}
+		data, err := fs.ReadFile(files, file.Name)
+		require.NoError(t, err)
+		require.NoError(t, disks[machine].MkdirAll("/"+path.Dir(name), 0o700))
+		to, err := disks[machine].Create("/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = to.Write(data)
+		require.NoError(t, err)
+	}
+	return disks
+}
+
+// The archives in testdata were written by released versions, and must never be replaced.
+func TestReleasedDisksOpenWhole(t *testing.T) {
+	archives, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			inYard(t, 1, checkReleasedDisks, func(y *yard) { y.Disks = unpack(y.T, archive) })
+		})
+	}
+}
+
+func checkReleasedDisks(t *testing.T, y *yard) {
+	tr := y.park("t1")
+	var want []string
+	for i := range archivedSteps {
+		want = append(want, fmt.Sprint("saved", i))
+	}
+	want = append(want, "done", "owed")
+	require.Equal(t, want, tr.events())
+	repeat, err := y.client.Send(y.ctx, tr.request("saved0"))
+	require.NoError(t, err)
+	require.Equal(t, "saved0", tr.journal()[repeat.Position-1].Events[0].Type, "its request id is remembered")
+	before := tr.describe()
+	require.Len(t, before.Owes, 1)
+	require.Len(t, before.Inbox, 1)
+
+	tr.disk = y.Disks[tr.name]
+	tr.start().awaitHolding()
+	want = append(want, "offline0", "offline1", "offline2", "offline3", "offline4", "queued")
+	y.await("the spool and the inbox are in the journal", func() bool { return len(tr.events()) >= len(want) })
+	require.Equal(t, want, tr.events())
+	tr.awaitState(before.Owes[0].Id, inDoubt)
+	again := tr.record(tesselv1.Status_SAVED, "again", &tesselv1.Call{Target: "crane", Key: "k", Data: []byte("done")})
+	tr.awaitState(again.Commitments[0], cancelled)
+	require.Zero(t, y.crane.started("done")+y.crane.started("owed"))
+}
