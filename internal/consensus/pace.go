@@ -16,14 +16,16 @@ const (
 	flushesPerGap = 2
 	// pacedRounds is how long one overlap marks the server as busy.
 	pacedRounds = 16
+	// maxHold is the longest that a round waits for the flush of the last one. That may be queued
+	// behind another flush, so on a very slow disk a proposal would otherwise wait for three.
+	maxHold = 20 * time.Millisecond
 )
 
 // pacer says when the next round of proposals may be pulled.
 //
-// That is never before the last round is flushed: nothing proposed sooner could
-// start its own flush sooner. If rounds have overlapped of late, the server is
-// busy, and lets work gather for the rest of the gap. Otherwise it goes at once,
-// so a caller who waits for each answer never waits for the gap.
+// That is not before the last round is flushed, or has had maxHold. If rounds have
+// overlapped of late, the server is busy, and lets work gather for the rest of the
+// gap. Otherwise it goes at once, so a caller who waits for each answer never waits for the gap.
 type pacer struct {
 	// closed tells Notify that the loop will look without being woken.
 	closed atomic.Bool
@@ -54,7 +56,7 @@ func (p *pacer) open(flushed, end wal.Position) bool {
 	switch {
 	case !p.closed.Load():
 		return true
-	case flushed < p.end:
+	case flushed < p.end && time.Since(p.began) < maxHold:
 		return false
 	}
 	now := time.Now()

@@ -100,8 +100,7 @@ func TestAStalledDiskCostsOnlyItsOwnServerItsWork(t *testing.T) {
 				}
 				longest := load.Verify()
 				t.Log("longest wait:", longest)
-				// Until it is condemned, a request on the very slow disk may wait for three of its flushes.
-				require.Less(t, longest, 800*time.Millisecond)
+				require.Less(t, longest, 750*time.Millisecond)
 
 				s.stall(0, "s1")
 				status := s.Await("its return to work", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s1").Leads > 0 })
