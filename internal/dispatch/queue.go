@@ -42,11 +42,13 @@ func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 
 // post puts a request in its subject's inbox, unless its id is known.
 func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
+	seconds := cmp.Or(req.QueueSeconds, uint32(unaskedQueueTime/time.Second))
 	post := &pb.Post{Subject: req.Subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
 		Id:      &tesselv1.RequestID{Name: req.RequestId, Sequence: req.Sequence},
 		Command: req.Command,
 		Data:    req.Data,
-		Expires: timestamppb.New(d.Clock.Now().Add(cmp.Or(time.Duration(req.QueueSeconds)*time.Second, unaskedQueueTime))),
+		Expires: timestamppb.New(d.Clock.Now().Add(time.Duration(seconds) * time.Second)),
+		Seconds: seconds,
 	}}}}
 	result, err := d.Shards.Command(ctx, subject.Shard(req.Subject, len(d.desks)), &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {

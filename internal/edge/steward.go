@@ -152,6 +152,7 @@ func (l *ledger) stock(standing *pb.Standing, then glance) {
 	}
 	l.setQuiet(standing.QuietMs)
 	l.changed.Fire()
+	standing.Inbox.ExpireBy(l.Env.Clock.Now())
 	stock := &pb.Stock{Items: standing.Inbox.GetItems(), Settled: standing.Settled}
 	if l.inboxBehind = len(stock.Items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
 		return

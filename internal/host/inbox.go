@@ -27,6 +27,9 @@ type question struct {
 }
 
 func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
+	if page.GetReadAtUnixMs() != 0 {
+		page.ExpireBy(a.table.host.clock.Now())
+	}
 	for _, item := range page.GetItems() {
 		a.items.push(item)
 		a.inboxRead = item.Sequence

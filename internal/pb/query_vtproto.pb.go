@@ -566,6 +566,8 @@ func (m *Inbox) CloneVT() *Inbox {
 	r := new(Inbox)
 	r.More = m.More
 	r.EndedEpoch = m.EndedEpoch
+	r.OutageMs = m.OutageMs
+	r.ReadAtUnixMs = m.ReadAtUnixMs
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*tesselv1.InboxItem, len(rhs))
 		for k, v := range rhs {
@@ -2130,6 +2132,16 @@ func (m *Inbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadAtUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadAtUnixMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedEpoch))
 		i--
@@ -3311,6 +3323,12 @@ func (m *Inbox) SizeVT() (n int) {
 	}
 	if m.EndedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedEpoch))
+	}
+	if m.OutageMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
+	}
+	if m.ReadAtUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadAtUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6016,6 +6034,44 @@ func (m *Inbox) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAtUnixMs", wireType)
+			}
+			m.ReadAtUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadAtUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9604,6 +9660,44 @@ func (m *Inbox) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAtUnixMs", wireType)
+			}
+			m.ReadAtUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadAtUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

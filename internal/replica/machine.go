@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -21,6 +22,8 @@ func (m machine) Led(leadership consensus.Leadership) {
 	}
 	if leadership.Leader == m.Self {
 		m.elected.Ring()
+	} else if leadership.Leader != 0 {
+		m.watch.wasLed.Store(true)
 	}
 }
 
@@ -68,6 +71,9 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(batches, func(batch *pb.Batch) bool { return batch.Compare == nil }) {
+		m.watch.restart()
+	}
 	for i, entry := range entries {
 		if entry.Waiter != nil {
 			entry.Waiter.(*proposal).finish(applied.Results[i])
@@ -103,5 +109,6 @@ func (m machine) Export() (consensus.Mark, io.ReadCloser, error) {
 }
 
 func (m machine) Import(mark consensus.Mark, data io.Reader) error {
+	defer m.watch.restart()
 	return m.state.Import(store.Mark(mark), data)
 }

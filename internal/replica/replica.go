@@ -25,6 +25,7 @@ type Replica struct {
 	tenure     atomic.Pointer[tenure]
 	followers  followers
 	comparison comparison
+	watch      stopwatch
 	commands   atomic.Uint64
 	tasks      *wait.Group
 
@@ -39,10 +40,13 @@ type Replica struct {
 type tenure struct {
 	term  uint64
 	ended chan struct{}
-	// The shard's clock runs on from where the last leader left it, so it is
-	// never faster than real time, whatever the wall clocks do.
+	// The shard's clock runs on from the last batch, so it is never faster than
+	// real time, whatever the wall clocks do.
 	clockAtStart  uint64
 	uptimeAtStart time.Duration
+	// outage is for pb.Batch.OutageMs, and logged says that a batch has carried it.
+	outage uint64
+	logged bool
 
 	// These tell the leader's duties to look again.
 	dueChanged, outgoing wait.Bell
@@ -51,13 +55,10 @@ type tenure struct {
 	tick atomic.Bool
 }
 
-// clock reads the shard's clock, in milliseconds.
-func (t *tenure) clock(uptime time.Duration) uint64 {
-	return t.clockAtStart + uint64((uptime - t.uptimeAtStart).Milliseconds())
-}
-
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
-	return &Replica{Config: cfg, shard: shard, state: state, tasks: wait.NewGroup(), elected: wait.NewBell(), ready: wait.NewBell()}
+	r := &Replica{Config: cfg, shard: shard, state: state, tasks: wait.NewGroup(), elected: wait.NewBell(), ready: wait.NewBell()}
+	r.watch.restart()
+	return r
 }
 
 // Raft returns the replica's Raft group.
@@ -104,8 +105,12 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 	r.endTenure()
 	t := &tenure{
 		term: term, ended: make(chan struct{}),
-		clockAtStart: r.state.Clock(), uptimeAtStart: r.Clock.Uptime(),
+		clockAtStart: r.state.Clock() + r.watch.read(), uptimeAtStart: r.Clock.Uptime(),
 		dueChanged: wait.NewBell(), outgoing: wait.NewBell(),
+	}
+	if !r.watch.wasLed.Swap(true) && r.state.Clock() > 0 {
+		t.outage = r.state.Clock()
+		t.tick.Store(true)
 	}
 	r.tenure.Store(t)
 	r.ready.Ring()

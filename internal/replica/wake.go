@@ -40,7 +40,7 @@ func (r *Replica) fireTimers(ctx context.Context, t *tenure) {
 
 // wakePending wakes every subject that has work pending, at once when the
 // tenure begins and slowly ever after, which makes up for any wake that is lost.
-func (r *Replica) wakePending(ctx context.Context, _ *tenure) {
+func (r *Replica) wakePending(ctx context.Context, t *tenure) {
 	after, firstPass := "", true
 	for ctx.Err() == nil {
 		subjects, err := r.state.Pending(after, sweepPage)
@@ -49,6 +49,10 @@ func (r *Replica) wakePending(ctx context.Context, _ *tenure) {
 		}
 		for _, subject := range subjects {
 			r.Wake(subject)
+		}
+		if len(subjects) > 0 && time.Duration(r.watch.read())*time.Millisecond >= logClockEvery {
+			t.tick.Store(true)
+			r.group.Notify()
 		}
 		if len(subjects) < sweepPage {
 			after, firstPass = "", false

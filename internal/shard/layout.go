@@ -11,7 +11,8 @@ import (
 type table byte
 
 const (
-	clockTable table = 'T' // → the shard's clock
+	clockTable  table = 'T' // → the shard's clock
+	outageTable table = 'O' // → that clock at the last outage that no server timed
 
 	liveRunTable  table = 'L' // run → RunRow
 	endedRunTable table = 'E' // run → RunRow
@@ -52,7 +53,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
+	case clockTable, outageTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
 		return false
 	default:
 		return true

@@ -197,6 +197,7 @@ func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesse
 	if known.any() {
 		return m.repeat(h, request.Id, digest, known)
 	}
+	request.QueuedMs = m.clock
 	if refused := checkInboxRoom(h, item); refused != nil {
 		return nil, refused
 	}

@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// Two requests are queued, for 20 s and for 10 minutes, and a host of their kind comes after half a minute.
+func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
+	const subject, away = "s/log/waiting", 30 * time.Second
+	type site struct {
+		*nodetest.Site
+		clocks map[string]*fault.Clock
+	}
+	jump := func(by time.Duration) func(site) {
+		return func(s site) {
+			for _, clock := range s.clocks {
+				clock.Jump(by)
+			}
+			time.Sleep(away)
+		}
+	}
+	for name, c := range map[string]struct {
+		hostSkew  time.Duration
+		meanwhile func(site)
+	}{
+		"its host's clock is ahead":  {time.Hour, jump(0)},
+		"its host's clock is behind": {-time.Hour, jump(0)},
+		"the clocks jump ahead":      {time.Hour, jump(time.Hour)},
+		"the clocks jump back":       {-time.Hour, jump(-time.Hour)},
+		"the network is down while the clocks jump": {time.Hour, func(s site) {
+			for _, name := range s.Servers() {
+				s.Net.CutBoth(name, fault.Anyone)
+			}
+			jump(time.Hour)(s)
+			s.Net.HealAll()
+		}},
+		"the servers restart in turn": {time.Hour, func(s site) {
+			time.Sleep(away)
+			for _, name := range s.Servers() {
+				s.Kill(name)
+				s.Start(name)
+				s.AwaitHealth()
+			}
+		}},
+		"the power is off": {time.Hour, func(s site) {
+			all := s.Servers()
+			s.Kill(all...)
+			time.Sleep(away)
+			s.Start(all...)
+			s.AwaitHealth()
+			time.Sleep(time.Second)
+			s.Kill("s1")
+			s.Start("s1")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := site{nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), map[string]*fault.Clock{}}
+				s.Adjust = func(cfg *node.Config) {
+					clock := fault.NewClock(cfg.Env.Clock)
+					if cfg.Env.Clock, s.clocks[cfg.Name] = clock, clock; cfg.Name == "s4" {
+						clock.Jump(c.hostSkew)
+					} else {
+						cfg.Kinds = []kind.Hosted{}
+					}
+				}
+				caller := s.Found().Client()
+				send := func(id string, seconds uint32) (*tesselv1.Receipt, error) {
+					req := nodetest.Append(subject, id)
+					req.RequestId, req.QueueSeconds = id, seconds
+					return caller.Send(t.Context(), req)
+				}
+				for id, seconds := range map[string]uint32{"short": 20, "long": 600} {
+					receipt, err := send(id, seconds)
+					require.NoError(t, err)
+					require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+				}
+				c.meanwhile(s)
+				s.AwaitHealth()
+				s.Start("s4")
+				s.Await("the inbox to empty", func(*tesselv1.SiteStatus) bool { return describe(t, caller, subject).InboxCount == 0 })
+
+				receipt, err := send("long", 600)
+				require.NoError(t, err)
+				require.Equal(t, tesselv1.Status_SAVED, receipt.Status)
+				_, err = send("short", 20)
+				require.True(t, refusal.Is(err, refusal.Expired), err)
+			})
+		})
+	}
+}

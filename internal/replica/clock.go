@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// logClockEvery bounds the time that a restart can take from an idle shard's clock while work is pending.
+const logClockEvery = 5 * time.Second
+
+// clock reads the shard's clock, in milliseconds.
+func (t *tenure) clock(uptime time.Duration) uint64 {
+	return t.clockAtStart + uint64((uptime - t.uptimeAtStart).Milliseconds())
+}
+
+// takeOutage returns the tenure's outage to its first batch only.
+func (t *tenure) takeOutage() uint64 {
+	if t.logged {
+		return 0
+	}
+	t.logged = true
+	return t.outage
+}
+
+// stopwatch times how long ago a replica applied a reading of the shard's clock.
+// The reading was taken earlier, so a new leader may add that much to it.
+type stopwatch struct {
+	mu    sync.Mutex
+	since time.Time
+	// wasLed says that the shard has had a leader since this replica started.
+	wasLed atomic.Bool
+}
+
+func (w *stopwatch) restart() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.since = time.Now()
+}
+
+// read returns milliseconds.
+func (w *stopwatch) read() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return uint64(time.Since(w.since).Milliseconds())
+}
+
+// withExpiries says, of each queued request that is on its way to a host, how much of its time is left.
+// Wall clocks count only for one that sat through an outage, which nothing else can have timed.
+func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
+	page := cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox(), answer.GetStanding().GetInbox())
+	if len(page.GetItems()) == 0 {
+		return answer
+	}
+	now, clock := r.Clock.Now().Truncate(time.Millisecond), t.clock(r.Clock.Uptime())
+	page.ReadAtUnixMs = now.UnixMilli()
+	for _, item := range page.Items {
+		request := item.GetRequest()
+		if request.GetSeconds() == 0 {
+			continue
+		}
+		waited := time.Duration(max(clock, request.QueuedMs)-request.QueuedMs) * time.Millisecond
+		expires := now.Add(time.Duration(request.Seconds)*time.Second - waited)
+		if request.QueuedMs > max(page.OutageMs, t.outage) || expires.Before(request.Expires.AsTime()) {
+			request.Expires = timestamppb.New(expires)
+		}
+	}
+	return answer
+}
