@@ -131,6 +131,7 @@ func welcome(out io.Writer, cluster *local.Cluster, tractor *local.Tractor, stan
 	if options.Dir != "" {
 		fate = "kept"
 	}
+	fmt.Fprintf(out, "  %-9s http://%s/\n", "console", cluster.Servers[1].API)
 	fmt.Fprintf(out, "  %-9s %s\n  %-9s %s  (%s)\n\nTry, in another terminal:\n\n", crane.TargetName, standIn.URL, "data", show.Text(cluster.Dir), fate)
 	if options.FirstPort != devPort {
 		fmt.Fprintf(out, "  export %s=%s\n", serverVariable, strings.Join(cluster.Addresses(), ","))

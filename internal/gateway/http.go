@@ -63,7 +63,7 @@ type requestKey struct{}
 // The content type cannot do that job, since any is accepted.
 func checkOrigin(r *http.Request) error {
 	asWrite := http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}
-	if new(http.CrossOriginProtection).Check(&asWrite) != nil {
+	if new(http.CrossOriginProtection).Check(&asWrite) != nil && !opensConsole(r) {
 		return refusal.New(refusal.Forbidden, "a browser may not call the API from another origin")
 	}
 	// A page can also point its own name at loopback, and so pass as the same origin.

@@ -50,6 +50,8 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 		err,
 		// This replaces the generated route, which wraps each page and has errors of its own form.
 		mux.HandlePath(http.MethodGet, "/v1/follow/{subject=**}", subjects.serveFollow),
+		mux.HandlePath(http.MethodGet, "/", serveConsole),
+		mux.HandlePath(http.MethodGet, "/console/{file}", serveConsole),
 		mux.HandlePath(http.MethodGet, "/healthz", serveHealth),
 		subjects.monitor.route(mux),
 	)

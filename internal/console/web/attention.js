@@ -1,0 +1,97 @@
+// What needs a person.
+import { get, list } from './api.js';
+import { commitmentTable } from './commitments.js';
+import { button, el, empty, fill, heading, row, said, soft, table } from './dom.js';
+import { tractorTable } from './fleet.js';
+import { Card, changed, poll } from './panel.js';
+import { counted, host, link, number, subjectLink } from './words.js';
+
+const shown = 10;
+const counting = 200;
+
+/** One kind of trouble: a tile with its count, and a card that is there only while it has something to say. */
+class Concern {
+  constructor(title, about, tone, draw, seeAll) {
+    Object.assign(this, { title, tone, draw, seeAll, card: new Card(title, about) });
+    this.tile = button('', () => this.card.node.focus());
+    this.#set('…', '', true);
+  }
+
+  #set(count, tone, quiet) {
+    this.tile.className = `tile ${tone}`;
+    fill(this.tile, el('strong', count), this.title);
+    this.tile.disabled = this.card.node.hidden = quiet;
+  }
+
+  show({ items, next }) {
+    const count = number(items.length) + (next ? '+' : '');
+    this.clear = items.length === 0 && !next;
+    this.#set(count, this.clear ? '' : this.tone, this.clear);
+    const most = this.seeAll ? shown : Infinity;
+    this.card.show(this.draw(items.slice(0, most)), (next || items.length > most) && el('p.more', link(...this.seeAll, `See all ${count}`)));
+  }
+
+  fail(error) {
+    this.clear = false;
+    this.#set('?', 'bad', false);
+    this.card.fail(error);
+  }
+}
+
+// Rejected steps are kept for good, so this browser remembers how many of a subject's have been looked into.
+const seenKey = subject => `seen ${subject}`;
+const unseen = ({ subject, rejected_count: count }) => localStorage.getItem(seenKey(subject)) !== count;
+
+async function unseenRejections(site) {
+  const items = [];
+  let next;
+  do {
+    const page = await get('/v1/subjects', { site, rejected: true, page_token: next });
+    items.push(...(page.subjects ?? []).filter(unseen));
+    next = page.next_page_token;
+  } while (next && items.length < counting);
+  return { items, next };
+}
+
+function rejectionTable(subjects) {
+  const markSeen = s => () => {
+    localStorage.setItem(seenKey(s.subject), s.rejected_count);
+    changed();
+  };
+  return table(['Subject', 'Rejected', 'Now held by', ''], subjects.map(s =>
+    row(s.subject, subjectLink(s.subject), counted(s.rejected_count, 'step'), s.holder ? host(s.holder) : soft('no host'), button('Mark as seen', markSeen(s)))));
+}
+
+const problemTable = problems => table(['Problem'], problems.map(problem => row('', said(problem))));
+
+export function attentionPage({ site, signal }) {
+  const doubtQuery = { site, states: 'IN_DOUBT' };
+  const lateQuery = { site, overdue: true };
+  const problems = new Concern('Site problems', 'Unwell shards and servers.', 'bad', problemTable);
+  const doubt = new Concern('In doubt', 'The action may or may not have happened. It will not be sent again.', 'bad', commitmentTable, ['commitments', doubtQuery]);
+  const late = new Concern('Overdue', 'Unsettled, and past the deadline.', 'warn', commitmentTable, ['commitments', lateQuery]);
+  const silent = new Concern('Silent tractors', 'Longest first. They work on, and sync when they return.', 'warn', tractorTable, ['fleet', { site }]);
+  const rejected = new Concern('Rejected work', 'Recorded on a tractor, and never to be in the journal.', 'warn', rejectionTable, ['subjects', { site, rejected: true }]);
+  const concerns = [problems, doubt, late, silent, rejected];
+  const calm = el('section.card', { hidden: true }, el('header', el('h2', 'Nothing needs you')),
+    empty('No commitment is in doubt or overdue, every tractor is heard, and every shard is well. This page keeps watching.'));
+
+  const watch = (load, ...parts) => {
+    const each = act => value => {
+      parts.forEach((concern, i) => act(concern, value, i));
+      calm.hidden = !concerns.every(concern => concern.clear);
+    };
+    poll(signal, load, each((concern, lists, i) => concern.show(lists[i])), each((concern, error) => concern.fail(error)));
+  };
+  const commitments = query => async () => [await list('/v1/commitments', 'commitments', query, counting)];
+  watch(commitments(doubtQuery), doubt);
+  watch(commitments(lateQuery), late);
+  watch(async () => [await unseenRejections(site)], rejected);
+  watch(async () => {
+    const status = await get('/v1/site', { site });
+    const away = (status.tractors ?? []).filter(t => !t.server).sort((a, b) => new Date(a.silent_since) - new Date(b.silent_since));
+    return [{ items: status.problems ?? [] }, { items: away }];
+  }, problems, silent);
+
+  return [heading('Attention', 'What needs a person now.'), el('div.tiles', concerns.map(c => c.tile)), calm, concerns.map(c => c.card.node)];
+}

@@ -1,0 +1,52 @@
+// Commitments in a table, and the page that searches them.
+import { list } from './api.js';
+import { badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
+import { Card, field, filters, paged, tick } from './panel.js';
+import { askForRuling } from './ruling.js';
+import { named, relative, subjectLink, word } from './words.js';
+
+const tones = { OPEN: '', IN_DOUBT: 'bad', FULFILLED: 'good', CANCELLED: '' };
+
+export const stateBadge = state => badge(word(state), tones[state]);
+
+export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, said(s.by)), s.reason && [': ', said(s.reason)]];
+
+function standing(c) {
+  const deadline = c.promise?.deadline;
+  const late = !c.settlement && (c.overdue || new Date(deadline) < Date.now());
+  const waits = c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released';
+  return [
+    stateBadge(c.state), late && badge('overdue', 'warn'), !c.settlement && c.cancel_requested && badge('cancel requested'),
+    el('div', c.settlement ? settlement(c.settlement) : soft(said(c.doubt ?? waits))),
+    c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
+    c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)),
+  ];
+}
+
+export function commitmentTable(commitments, { withSubject = true } = {}) {
+  const skipped = withSubject ? 0 : 1;
+  const cells = c => [
+    subjectLink(c.subject),
+    [named(c.promise?.action, c.promise), el('div.soft', el('code', said(c.idempotency_key)))],
+    standing(c),
+    relative(c.promise?.deadline) ?? soft('none'),
+    c.state === 'IN_DOUBT' && button('Resolve…', () => askForRuling(c)),
+  ];
+  const titles = ['Subject', 'Action and key', 'State', 'Deadline', ''];
+  return table(titles.slice(skipped), commitments.map(c => row(c.id, ...cells(c).slice(skipped))));
+}
+
+export function commitmentsPage({ query, site, signal, go }) {
+  const { subject, states, overdue, key } = query;
+  const card = new Card('Results', 'By shard, not by time.');
+  const reload = paged(card, token => list('/v1/commitments', 'commitments', { site, subject, states, overdue, key }, 50, token),
+    found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole.')));
+  document.addEventListener('changed', reload, { signal });
+  const option = value => el('option', { value, selected: value === (states ?? '') }, word(value) || 'any');
+  return [
+    heading('Commitments', 'What subjects owe the outside world, or owed.'),
+    filters(go, el('label', 'State', el('select', { name: 'states' }, ['', ...Object.keys(tones)].map(option))),
+      field('Key', 'key', query, 'idempotency key'), field('Subject', 'subject', query, 'site/kind/name'), tick('Overdue', 'overdue', query)),
+    card.node,
+  ];
+}

@@ -1,0 +1,58 @@
+// Builds elements. Text only ever becomes text nodes, and the page's policy forbids parsing markup.
+
+/** Makes an element from 'tag.class', optional properties, and children. False, null and undefined are skipped. */
+export function el(spec, ...rest) {
+  const [tag, ...classes] = spec.split('.');
+  const node = document.createElement(tag);
+  node.classList.add(...classes.filter(Boolean));
+  if (rest[0]?.constructor === Object) Object.assign(node, rest.shift());
+  node.append(...present(rest));
+  return node;
+}
+
+const present = children => children.flat(Infinity).filter(child => child != null && child !== false);
+
+const focusable = 'a, button, summary';
+const identity = node => `${node.closest('tr')?.id} ${node.href} ${node.textContent}`;
+
+/** Replaces an element's content, keeping the keyboard's place and what was unfolded. */
+export function fill(node, ...children) {
+  const focused = node.contains(document.activeElement) && identity(document.activeElement);
+  const unfolded = new Set([...node.querySelectorAll('details[open] > summary')].map(identity));
+  node.replaceChildren(...present(children));
+  for (const control of node.querySelectorAll(focusable)) {
+    if (control.matches('summary') && unfolded.has(identity(control))) control.parentNode.open = true;
+    if (identity(control) === focused) control.focus({ preventScroll: true });
+  }
+}
+
+/** Spells out what could hide or reorder text, as the command line does. */
+export const visible = text =>
+  String(text).replace(/(?![\n\t])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, c => `\\u{${c.codePointAt(0).toString(16)}}`);
+
+/** Shows text that came from a user. */
+export const said = text => el('bdi', visible(text ?? ''));
+
+export const soft = (...children) => el('span.soft', children);
+export const badge = (text, tone = '') => el(`span.badge.${tone}`, text);
+export const empty = (...children) => el('p.empty', children);
+export const button = (label, onclick, style = '') => el(`button.${style}`, { type: 'button', onclick }, label);
+export const heading = (title, about) => el('header', el('h1', title), el('p.soft', about));
+export const row = (id, ...cells) => el('tr', { id }, cells.map(cell => el('td', [cell])));
+
+export const table = (titles, rows) =>
+  el('table', el('thead', el('tr', titles.map(title => el('th', { scope: 'col' }, title)))), el('tbody', rows));
+
+/** Lays out labelled values, leaving out those that are missing. */
+export const facts = values =>
+  el('dl.facts', Object.entries(values).map(([label, value]) => (value ? el('div', el('dt', label), el('dd', [value])) : null)));
+
+let noticeTimer;
+
+/** Says something briefly, to a screen reader too. */
+export function announce(text) {
+  const notice = document.getElementById('notice');
+  notice.textContent = text;
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => notice.replaceChildren(), 8000);
+}

@@ -1,0 +1,34 @@
+// What one journal entry holds, a line for each part.
+import { settlement, stateBadge } from './commitments.js';
+import { badge, el, said, soft } from './dom.js';
+import { host, moment, named, payload, subjectLink } from './words.js';
+
+const line = (verb, ...content) => el('div.line', el('span.verb', verb), el('div', content));
+
+function change(c) {
+  if (c.open) return ['opened: ', named(c.open.action, c.open)];
+  if (c.settle) return [stateBadge(c.settle.state), settlement(c.settle), ' ', payload(c.settle)];
+  if (c.contradict) return [badge('contradicted', 'bad'), stateBadge(c.contradict.state), settlement(c.contradict)];
+  if ('doubt' in c) return [stateBadge('IN_DOUBT'), said(c.doubt)];
+  if (c.overdue) return badge('overdue', 'warn');
+  if (c.key_granted) return 'was granted its key';
+  if (c.release) return 'released to this host';
+  if (c.hand_back) return 'handed back unstarted';
+  return c.cancel_requested ? 'asked to cancel' : 'changed';
+}
+
+const refusal = ({ code, reason }) => [badge('refused', 'bad'), said(code), ': ', said(reason)];
+
+export function entryLines({ begin, epoch, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
+  const lines = [
+    begin && line('began', `epoch ${epoch} on `, host(begin.host)),
+    request && line('request', said(request.command), ' ', request.refusal ? refusal(request.refusal) : payload(request) && [soft('→ '), payload(request)]),
+    events.map(event => line('event', named(event.type, event))),
+    commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),
+      c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)))),
+    messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
+    timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due)] : ' cancelled')),
+    handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),
+  ].flat().filter(Boolean);
+  return lines.length ? lines : soft('took an item from its inbox');
+}

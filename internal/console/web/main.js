@@ -1,0 +1,74 @@
+// Chooses the page from the address, which is #/PAGE?QUERY.
+import { get } from './api.js';
+import { attentionPage } from './attention.js';
+import { commitmentsPage } from './commitments.js';
+import { el, fill, heading } from './dom.js';
+import { fleetPage } from './fleet.js';
+import { searchPage } from './search.js';
+import { subjectPage } from './subject.js';
+import { address, refreshTimes } from './words.js';
+
+const pages = new Map([
+  ['', attentionPage], ['subjects', searchPage], ['subject', subjectPage], ['commitments', commitmentsPage], ['fleet', fleetPage],
+]);
+const missingPage = () => heading('There is no such page', 'Choose one above.');
+
+const main = document.querySelector('main');
+const sites = document.getElementById('site');
+const find = document.getElementById('find');
+let leave = new AbortController();
+
+function place() {
+  const [, page = '', rest] = location.hash.match(/^#\/([^?]*)\??(.*)$/) ?? [];
+  const query = Object.fromEntries(new URLSearchParams(rest));
+  return { page, query, site: query.site ?? query.id?.split('/')[0] };
+}
+
+function go(page, query) {
+  const before = location.hash;
+  location.hash = address(page, { ...query, site: query.site ?? place().site });
+  if (location.hash === before) draw();
+}
+
+function draw() {
+  const { page, query, site } = place();
+  leave.abort();
+  leave = new AbortController();
+  main.replaceChildren();
+  fill(main, (pages.get(page) ?? missingPage)({ query, site, signal: leave.signal, go: next => go(page, next) }));
+  document.title = `${main.querySelector('h1').textContent} · Tessel`;
+  for (const tab of document.querySelectorAll('nav a')) {
+    tab.href = address(tab.dataset.page, { site });
+    tab.ariaCurrent = tab.dataset.page === page ? 'page' : null;
+  }
+  sites.value = site ?? sites.options[0]?.value;
+}
+
+async function offerSites() {
+  const { site, other_sites: others = [] } = await get('/v1/site');
+  fill(sites, [site, ...others].map(name => el('option', name)));
+  sites.value = place().site ?? site;
+  sites.hidden = false;
+}
+
+sites.onchange = () => go(place().page === 'subject' ? '' : place().page, { site: sites.value });
+find.onsubmit = event => {
+  event.preventDefault();
+  go('subjects', Object.fromEntries(new FormData(find)));
+  find.reset();
+};
+addEventListener('keydown', event => {
+  if (event.key === '/' && !event.ctrlKey && !event.metaKey && !event.target.closest('input, textarea, select, dialog')) {
+    event.preventDefault();
+    find.elements.name_prefix.focus();
+  }
+});
+addEventListener('hashchange', () => {
+  draw();
+  main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+});
+setInterval(refreshTimes, 1000);
+draw();
+// The pages say why a site cannot be had, and work without the list.
+offerSites().catch(() => {});

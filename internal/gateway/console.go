@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/tessel-freight/tessel/internal/console"
+)
+
+func serveConsole(w http.ResponseWriter, r *http.Request, path map[string]string) {
+	name, named := path["file"]
+	if !named {
+		name = console.Index
+	}
+	if !console.Serve(w, name) {
+		writeRoutingError(w, r, http.StatusNotFound)
+	}
+}
+
+// opensConsole reports whether a person followed a link to the console, as from an alert.
+// The page holds no data, does nothing unasked, and cannot be framed.
+func opensConsole(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Dest") == "document"
+}

@@ -1,0 +1,86 @@
+//go:build long
+
+package test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func containerID(i int) string { return fmt.Sprintf("yard/log/K-%06d", i) }
+
+// populate gives each of many subjects one event.
+func (s *site) populate(subjects int) {
+	const inFlight = 2000
+	var unsaved atomic.Int64
+	slots := make(chan struct{}, inFlight)
+	for i := range subjects {
+		slots <- struct{}{}
+		s.client.SendAsync(appendRequest(containerID(i), `{"events":[{"type":"arrived"}]}`), time.Now().Add(patience), func(receipt *tesselv1.Receipt) {
+			if receipt.Status != tesselv1.Status_SAVED {
+				unsaved.Add(1)
+			}
+			<-slots
+		})
+	}
+	for range inFlight {
+		slots <- struct{}{}
+	}
+	require.Zero(s.t, unsaved.Load())
+}
+
+// TestConsoleWithAWholeFleetsSubjects logs how long each page takes, from the start of its loading until it shows its content.
+func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
+	const subjects, doubts, loads = 203_000, 100, 9
+	s, b := startSite(t), startBrowser(t)
+	s.populate(subjects)
+	for i := range doubts {
+		s.jam(containerID(i*2000), fmt.Sprint("move-", i))
+	}
+
+	began, listed := time.Now(), 0
+	for found, err := range s.reader.Subjects(t.Context(), new(tesselv1.ListSubjectsRequest)) {
+		require.NoError(t, err)
+		require.Equal(t, containerID(listed), found.Subject)
+		listed++
+	}
+	require.Equal(t, subjects, listed)
+	t.Logf("listing every subject took %v", time.Since(began).Round(time.Millisecond))
+
+	for _, page := range []struct{ address, selector, text string }{
+		{"", ".tiles", fmt.Sprint(doubts, "\nOverdue")},
+		{"subjects", card("Results"), containerID(49)},
+		{"subjects?name_prefix=K-2029", card("Results"), containerID(202_949)},
+		{"subjects?name_prefix=none", card("Results"), "No subject matches"},
+		{"subjects?host=" + s.holder(containerID(0)).Name, card("Results"), containerID(0)},
+		{"commitments?key=move-77", card("Results"), containerID(154_000)},
+		{subjectPage(containerID(154_000)), card("What it did"), "arrived"},
+		{"fleet", card("Servers and workers"), "s3"},
+	} {
+		var took []float64
+		for range loads {
+			b.open(s.Servers[0].API, page.address)
+			b.awaitText(page.selector, page.text)
+			await(t, "every card has loaded", func() bool { return b.count("[aria-busy=true]:not([hidden])") == 0 })
+			took = append(took, act(b, chromedp.Evaluate[float64]("performance.now()")))
+		}
+		require.Less(t, b.count("main *"), 1000, "a page's size must not depend on the site's")
+		slices.Sort(took)
+		t.Logf("#/%-40s median %4.0f ms, slowest %4.0f ms", page.address, took[loads/2], took[loads-1])
+	}
+
+	b.open(s.Servers[0].API, "subjects")
+	b.press(card("Results"), "Next")
+	b.awaitText(card("Results"), containerID(50), containerID(99))
+	b.snap("search")
+	b.press(card("Results"), "Previous")
+	b.awaitText(card("Results"), containerID(0))
+}
