@@ -37,6 +37,23 @@ func (s *site) populate(subjects int) {
 	require.Zero(s.t, unsaved.Load())
 }
 
+// requireListedByHolders checks the hosts' lists against an earlier list of all subjects, some of which may have moved since.
+func (s *site) requireListedByHolders(earlier []*tesselv1.SubjectSummary) {
+	holders := map[string]string{}
+	for _, server := range s.Servers {
+		for found, err := range s.reader.Subjects(s.t.Context(), &tesselv1.ListSubjectsRequest{Host: server.Name}) {
+			require.NoError(s.t, err)
+			holders[found.Subject] = server.Name
+		}
+	}
+	for _, was := range earlier {
+		if was.Holder != nil && holders[was.Subject] != was.Holder.Name {
+			now := s.describe(was.Subject)
+			require.True(s.t, now.Epoch > was.Epoch || now.Holder == nil, "%s is missing from the list of %s", was.Subject, was.Holder.Name)
+		}
+	}
+}
+
 // TestConsoleWithAWholeFleetsSubjects logs how long each page takes, from the start of its loading until it shows its content.
 func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 	const subjects, doubts, loads = 203_000, 100, 9
@@ -46,21 +63,22 @@ func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 		s.jam(containerID(i*2000), fmt.Sprint("move-", i))
 	}
 
-	began, listed := time.Now(), 0
+	began, listed := time.Now(), []*tesselv1.SubjectSummary{}
 	for found, err := range s.reader.Subjects(t.Context(), new(tesselv1.ListSubjectsRequest)) {
 		require.NoError(t, err)
-		require.Equal(t, containerID(listed), found.Subject)
-		listed++
+		require.Equal(t, containerID(len(listed)), found.Subject)
+		listed = append(listed, found)
 	}
-	require.Equal(t, subjects, listed)
+	require.Len(t, listed, subjects)
 	t.Logf("listing every subject took %v", time.Since(began).Round(time.Millisecond))
+	s.requireListedByHolders(listed)
 
 	for _, page := range []struct{ address, selector, text string }{
 		{"", ".tiles", fmt.Sprint(doubts, "\nOverdue")},
 		{"subjects", card("Results"), containerID(49)},
 		{"subjects?name_prefix=K-2029", card("Results"), containerID(202_949)},
 		{"subjects?name_prefix=none", card("Results"), "No subject matches"},
-		{"subjects?host=" + s.holder(containerID(0)).Name, card("Results"), containerID(0)},
+		{"subjects?host=s2", card("Results"), "Next"},
 		{"commitments?key=move-77", card("Results"), containerID(154_000)},
 		{subjectPage(containerID(154_000)), card("What it did"), "arrived"},
 		{"fleet", card("Servers and workers"), "s3"},

@@ -26,8 +26,10 @@ var access = map[string]trust.Role{
 	"GET /healthz": anyone,
 	"GET /readyz":  anyone,
 
-	"GET /metrics":                                                     trust.Read,
-	"GET /v1/follow/{subject=**}":                                      trust.Read,
+	"GET /metrics":                trust.Read,
+	"GET /":                       trust.Read,
+	"GET /console/{file}":         trust.Read,
+	"GET /v1/follow/{subject=**}": trust.Read,
 	tesselv1.Subjects_Describe_FullMethodName:                          trust.Read,
 	tesselv1.Subjects_GetOutcome_FullMethodName:                        trust.Read,
 	tesselv1.Subjects_ReadJournal_FullMethodName:                       trust.Read,

@@ -28,7 +28,7 @@ class Concern {
     this.clear = items.length === 0 && !next;
     this.#set(count, this.clear ? '' : this.tone, this.clear);
     const most = this.seeAll ? shown : Infinity;
-    this.card.show(this.draw(items.slice(0, most)), (next || items.length > most) && el('p.more', link(...this.seeAll, `See all ${count}`)));
+    this.card.show(this.clear ? empty('There were none.') : this.draw(items.slice(0, most)), (next || items.length > most) && el('p.more', link(...this.seeAll, `See all ${count}`)));
   }
 
   fail(error) {
