@@ -30,7 +30,7 @@ func (tr *tractor) enrol() []byte {
 }
 
 func TestAConfinedTractorLivesThroughBreaksKillsAndMoves(t *testing.T) {
-	for seed := range uint64(max(2, seeds/4)) {
+	for seed := range uint64(seeds/4 + 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inYard(t, seed, func(_ *testing.T, y *yard) {
 				c := &chaos{tractor: y.tractor("t1"), Rand: rand.New(rand.NewPCG(seed, 0)), accepted: map[string]bool{}, jobs: map[string]string{}}

@@ -89,11 +89,12 @@ func (m *Mesh) openStream(ctx context.Context, l *link, r route) (net.Conn, erro
 func (m *Mesh) acceptStream(conn net.Conn, h hello) (func(), error) {
 	var v verdict
 	l := m.linkTo(h.Name)
-	if m.onStream == nil {
+	switch {
+	case m.onStream == nil:
 		v.Refusal = fmt.Sprintf("%q takes no streams", m.cfg.Name)
-	} else if h.rank != Server {
+	case h.rank != Server:
 		v.Refusal = "only a server of the site may open a stream"
-	} else if l == nil || l.boot != h.Boot {
+	case l == nil || l.boot != h.Boot:
 		v.Decline = "there is no link yet"
 	}
 	if err := v.tell(conn); err != nil {

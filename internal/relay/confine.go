@@ -11,8 +11,8 @@ import (
 // confine keeps a call to what a tractor's credential allows. Only the shard
 // knows whose a run is, so a command goes on with the tractor's name on it.
 func confine(call *pb.Call, id trust.Identity) *tesselv1.Refusal {
-	command, about := call.GetCommand(), ""
-	switch {
+	var about string
+	switch command := call.GetCommand(); {
 	case call.GetSend() != nil:
 		about = call.GetSend().Subject
 	case call.GetQuery() != nil:
