@@ -141,7 +141,7 @@ func (e *Engine) advance() {
 		g.serveChanges()
 		overlaps = overlaps || g.leads() && g.log.commit < g.log.lastIndex()
 	}
-	mayPull, pulled := e.pacer.open(flushed, e.store.wal.End()) && !e.logFull(), false
+	mayPull, pulled := e.pacer.open(flushed) && !e.logFull(), false
 	for _, g := range e.ordered {
 		if mayPull && g.pull() {
 			pulled = true

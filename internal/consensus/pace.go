@@ -51,8 +51,8 @@ func (p *pacer) begin(end wal.Position, overlaps bool) {
 	p.closed.Store(true)
 }
 
-// open reports whether a round may begin. end is where the log ends.
-func (p *pacer) open(flushed, end wal.Position) bool {
+// open reports whether a round may begin.
+func (p *pacer) open(flushed wal.Position) bool {
 	switch {
 	case !p.closed.Load():
 		return true
@@ -68,9 +68,7 @@ func (p *pacer) open(flushed, end wal.Position) bool {
 			p.timer.Reset(next.Sub(now))
 		}
 	}
-	// Joining a flush for other leaders brings the servers into step, so that they share their flushes and frames.
-	join := end > flushed && now.Sub(p.began) >= p.gatherUntil.Sub(now)
-	if now.Before(p.gatherUntil) && !join {
+	if now.Before(p.gatherUntil) {
 		return false
 	}
 	p.timer.Stop()

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tessel-freight/tessel/internal/wal"
 )
 
 // round plays one whose flush takes that long, and returns how soon after it began the next may.
@@ -15,10 +13,10 @@ func (p *pacer) round(t *testing.T, flush time.Duration, overlaps bool) time.Dur
 	end := p.end + 1
 	p.begin(end, overlaps)
 	time.Sleep(flush)
-	require.False(t, p.open(end-1, end), "the round is not flushed")
-	if !p.open(end, end) {
+	require.False(t, p.open(end-1), "the round is not flushed")
+	if !p.open(end) {
 		<-p.timer.C
-		require.True(t, p.open(end, end))
+		require.True(t, p.open(end))
 	}
 	return time.Since(p.began)
 }
@@ -37,17 +35,5 @@ func TestOnlyABusyServerWaitsBetweenRounds(t *testing.T) {
 			p.round(t, maxGap*3/4, true)
 		}
 		require.Equal(t, maxGap, p.round(t, maxGap*3/4, true), "slow flushes widen the gap")
-	})
-}
-
-func TestARoundJoinsAnotherFlushLateInTheGap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const end wal.Position = 10
-		p := &pacer{timer: time.NewTimer(time.Hour)}
-		p.begin(end, true)
-		require.False(t, p.open(end, end+1))
-		time.Sleep(minGap / 2)
-		require.False(t, p.open(end, end))
-		require.True(t, p.open(end, end+1))
 	})
 }
