@@ -45,9 +45,11 @@ type link struct {
 	silence context.CancelFunc
 	quiet   int // ticks
 
-	queue   []*call
-	sent    map[uint64]*call
-	lastTag uint64
+	queue []*call
+	sent  map[uint64]*call
+	// withdrawn holds the calls whose attempts here were given up, until the server answers those.
+	withdrawn map[uint64]*call
+	lastTag   uint64
 }
 
 func (l *link) usable() bool { return l != nil && l.lively != nil && l.lively.Err() == nil }
@@ -57,7 +59,7 @@ func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
 // keepLinked connects to a server again and again, until ctx ends.
 func (c *Client) keepLinked(ctx context.Context, s *server) {
 	for failures := 0; ; failures++ {
-		l := &link{server: s, ready: make(chan struct{}, 1), sent: map[uint64]*call{}}
+		l := &link{server: s, ready: make(chan struct{}, 1), sent: map[uint64]*call{}, withdrawn: map[uint64]*call{}}
 		l.ctx, l.end = context.WithCancelCause(ctx)
 		l.end(c.runLink(l))
 
@@ -190,6 +192,9 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	for i, tag := range batch.Tags {
 		if k := l.sent[tag]; k != nil {
 			c.answered(k, batch.Receipts[i])
+		} else if k := l.withdrawn[tag]; k != nil {
+			delete(l.withdrawn, tag)
+			c.answeredLate(k, batch.Receipts[i])
 		}
 	}
 	return nil

@@ -192,6 +192,15 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 	c.retryLater(k, backOff(k.attempts, refused))
 }
 
+// answeredLate takes the result that an earlier attempt brings. Otherwise a site whose backlog
+// outlasts an attempt would spend all its time on answers that nobody takes, and never catch up.
+func (c *Client) answeredLate(k *call, receipt *tesselv1.Receipt) {
+	if !k.over && (receipt.Refusal == nil || receipt.Position > 0) {
+		c.withdraw(k, "had not answered when an earlier attempt was")
+		c.end(k, receipt)
+	}
+}
+
 // withdraw takes a call off its link, without waiting for the answer.
 func (c *Client) withdraw(k *call, why string) {
 	if k.tag == 0 {
@@ -199,6 +208,9 @@ func (c *Client) withdraw(k *call, why string) {
 		return
 	}
 	k.avoid = k.link.server
+	if time.Now().Before(k.deadline) && len(k.link.withdrawn) < c.maxInFlight {
+		k.link.withdrawn[k.tag] = k
+	}
 	c.endAttempt(k, refusal.Receipt(refusal.New(refusal.Unknown, "%s %s", k.avoid.address, why)), false)
 }
 
