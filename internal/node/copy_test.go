@@ -30,10 +30,11 @@ func TestALongCopyKeepsItsBudgetResumesAndConverges(t *testing.T) {
 		for {
 			time.Sleep(3 * time.Second)
 			status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+			// The budget makes time a measure of bytes, and this is too little for two copies.
+			require.Less(t, time.Since(began), (2*size/rate-2)*time.Second, "the copy should neither start over nor be followed by another")
 			if !slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return shard.Copies < 3 }) {
 				break
 			}
-			require.Less(t, time.Since(began), 3*size/rate*time.Second, "the copy should neither start over nor be followed by another")
 			s.Net.CutBoth("s1", fault.Anyone)
 			time.Sleep(time.Second)
 			s.Net.HealAll()

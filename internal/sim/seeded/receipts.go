@@ -17,8 +17,8 @@ import (
 const lastSteps = scenario.GiveUpAfter / 2
 
 // demandReceipts fails unless the caller of each of the last steps was told that
-// it is saved. The one other right answer is that a queued request expired,
-// since that goes by wall clocks, if one of them was far out meanwhile.
+// it is saved. The one other right answer is that a queued request expired, if a
+// server came back meanwhile, after which that may go by wall clocks, and one was far out.
 func demandReceipts(job *runner.Job) error {
 	manifest, err := job.Record.Manifest()
 	if err != nil {
@@ -34,7 +34,7 @@ func demandReceipts(job *runner.Job) error {
 			return true
 		}
 		return sinceStart(step.Meant) < job.Plan.Duration-lastSteps || slices.ContainsFunc(answers[step.Step], func(a record.Answer) bool {
-			return a.Status == record.Saved || a.Code == string(refusal.Expired) && clockWasOut(job.Plan, sinceStart(step.Meant), sinceStart(a.At))
+			return a.Status == record.Saved || a.Code == string(refusal.Expired) && wallClocksMisled(job.Plan, sinceStart(step.Meant), sinceStart(a.At))
 		})
 	})
 	if len(unsaved) == 0 {
@@ -65,8 +65,13 @@ func readCalls(evidence *record.Record) (sent []record.Sent, answers map[record.
 	return sent, answers, err
 }
 
-func clockWasOut(plan *scenario.Plan, from, to time.Duration) bool {
-	return slices.ContainsFunc(plan.Hits, func(hit scenario.Hit) bool {
-		return hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps && hit.At <= to && from <= hit.Until
-	})
+func wallClocksMisled(plan *scenario.Plan, from, to time.Duration) bool {
+	restart, jump := false, false
+	for _, hit := range plan.Hits {
+		if hit.At <= to && from <= hit.Until {
+			restart = restart || hit.Fault.Verb == scenario.Kill
+			jump = jump || hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps
+		}
+	}
+	return restart && jump
 }
