@@ -1,9 +1,9 @@
-# Tractors come back with an old or an empty disk, some while they are offline. None has an action under way
-# when it dies, or it would rightly wait out its earlier run's lease, which outlasts settling.
+# Tractors come back with an old or an empty disk, some while they are offline. Such a disk cannot vouch for the
+# earlier run, whose lease is then waited out. The default lease would outlast settling.
 seed: 25
 duration: 14s
 
-fleet: {sites: 1, servers: 3, tractors: 10, subjects: 50}
+fleet: {sites: 1, servers: 3, tractors: 10, subjects: 50, tractor_lease: 10s}
 
 groups:
   old: {tractors: 4, history: 100}
@@ -12,9 +12,8 @@ groups:
   empty-lane: {tractors: 2, in: empty}
 
 load:
-  - {to: tractors, rate: 200, onboard: true, repeat: 10%}
-  - {to: tractors, rate: 30, repeat: 10%}
-  - {to: [old, empty], rate: 100, during: 5s..14s, onboard: true, commit: 50%, action: 100ms..1s, repeat: 10%}
+  - {to: tractors, rate: 300, onboard: true, commit: 20%, action: 100ms..1s, repeat: 10%}
+  - {to: tractors, rate: 30, commit: 20%, repeat: 10%}
 
 readers:
   - {of: [old, empty], count: 10}

@@ -34,7 +34,7 @@ func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	}
 	cfg := crew.Config{
 		Plan: c.plan, Record: record.Dir(c.Record), Mortal: c.plan.Strikes(c.Tractors[0], kills),
-		APIs: c.APIs, OutsideAddress: c.OutsideAddress, Log: c.log,
+		APIs: c.APIs, OutsideAddress: c.OutsideAddress, Lease: c.plan.TractorLease, Log: c.log,
 	}
 	for _, number := range c.Tractors {
 		name := c.plan.TractorName(number)

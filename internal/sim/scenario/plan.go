@@ -54,6 +54,8 @@ type Plan struct {
 type Fleet struct {
 	Sites   []Site
 	SiteRTT time.Duration
+	// TractorLease is 0 for the product's default.
+	TractorLease time.Duration
 	// Servers and Tractors are totals. Subjects includes the tractors' own.
 	Servers, Tractors, Subjects int
 }
