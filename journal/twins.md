@@ -22,7 +22,13 @@ restart. Afterwards one replica could never catch up: it had committed entry 14 
 So a lifetime is taken as a successor only if it is under a second old, holds the lock of the same data folder, or another server saw the
 succession. Otherwise neither is believed, and after two seconds both are replaced. The same goes when two servers hear different lifetimes.
 
+A review found a stale read on sites with witnesses. The original and one replica were cut off together, and the twin and the other
+replica shut that one out. The original could save nothing, but its quorum still confirmed reads. While a voter is silent, a read is now
+confirmed by an empty entry, which needs a third server.
+
 ## Not covered
+
+That rests on noticing the silence. An original that was frozen as well can still serve stale reads for a moment after it thaws.
 
 This is tested in three scenarios and is not in a model. A server that restarts forgets what it knew until it hears the others. Two
 copies that start within a second of each other, while another server restarts as well, could still be taken in the wrong order.

@@ -58,12 +58,27 @@ func (g *Group) serveBarriers() {
 	case b.gathering.Load() == nil:
 	case !g.leads():
 		b.failAll(ErrNotLeader)
-	case b.confirming == nil && g.settled():
+	case b.confirming != nil || !g.settled():
+	case len(g.members.witnesses) > 0 && slices.ContainsFunc(g.members.voters, g.engine.silent):
+		g.confirmByEntry()
+	default:
 		b.confirming = b.gathering.Swap(nil)
 		g.raft().ReadIndex(nil)
 		g.handleReady() // a sole voter confirms at once
 		g.finishBarriers()
 	}
+}
+
+// confirmByEntry serves a round with an empty entry, which needs a third server. A quorum's word
+// is too little while a voter is silent: with the witnesses and a copy of this server, it may have gone on.
+func (g *Group) confirmByEntry() {
+	b := &g.barriers
+	if len(b.confirmed) > 0 || g.leading.draining || g.raft().Propose(nil) != nil {
+		return
+	}
+	g.handleReady()
+	b.confirming = b.gathering.Swap(nil)
+	b.confirm(g.log.lastIndex())
 }
 
 func (g *Group) finishBarriers() {

@@ -222,15 +222,20 @@ func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 	}
 }
 
-// requireRefusedAtOnce makes one bare attempt, since the client would try again until its deadline.
-func requireRefusedAtOnce(t *testing.T, s *nodetest.Site, server string) {
+// bare connects to one server, and makes one attempt at each call.
+func bare(t *testing.T, s *nodetest.Site, server string) tesselv1.SubjectsClient {
 	conn, err := grpc.NewClient("passthrough:///"+server+":2",
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(s.Net.Boot("bare").Dial))
 	require.NoError(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { require.NoError(t, conn.Close()) })
+	return tesselv1.NewSubjectsClient(conn)
+}
+
+// requireRefusedAtOnce makes one bare attempt, since the client would try again until its deadline.
+func requireRefusedAtOnce(t *testing.T, s *nodetest.Site, server string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	_, err = tesselv1.NewSubjectsClient(conn).Send(ctx, nodetest.Append("s/log/late", "refused"))
+	_, err := bare(t, s, server).Send(ctx, nodetest.Append("s/log/late", "refused"))
 	refused, _ := apiwire.FromStatus(err)
 	require.Equal(t, string(refusal.DiskFull), refused.GetCode(), err)
 	require.Contains(t, refused.Reason, "cannot save, since the disk is full")

@@ -1,14 +1,18 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // startTwin starts s1 a second time, from a copy of its disk, on the machine "twin".
@@ -55,6 +59,36 @@ func TestAnOriginalThatWasAwayDoesNotOutvoteWhatItsTwinSaved(t *testing.T) {
 		s.Start("s2")
 		s.AwaitHealth()
 		require.Equal(t, "precious", nodetest.Events(t, caller, subject)[saved.Position])
+	})
+}
+
+// The twin and one replica go on with the witnesses, while the original still leads the other replica.
+func TestAnOriginalThatKeepsAQuorumServesNoStaleRead(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		caller, shards := s.Client(), s.AwaitHealth().Shards
+		led := slices.IndexFunc(shards, func(shard *tesselv1.ShardStatus) bool { return shard.Leader == "s1" })
+		var id string
+		for i := 0; id == "" || int(subject.Shard(id, nodetest.Shards)) != led; i++ {
+			id = fmt.Sprint("s/log/", i)
+		}
+		_, err := trySend(t, caller, id, "old", time.Minute)
+		require.NoError(t, err)
+		time.Sleep(time.Second) // for the witnesses to be chosen
+		replicas := shards[led].Replicas
+		loyal := replicas[slices.IndexFunc(replicas, func(name string) bool { return name != "s1" })]
+		for _, name := range append(s.Servers(), "twin") {
+			if name != "s1" && name != loyal {
+				s.Net.CutBoth(name, "s1")
+				s.Net.CutBoth(name, loyal)
+			}
+		}
+		startTwin(s)
+		time.Sleep(5 * time.Second)
+		receipt, err := bare(t, s, "twin").Send(t.Context(), nodetest.Append(id, "new"))
+		require.NoError(t, err)
+
+		seen, err := bare(t, s, "s1").Describe(t.Context(), &tesselv1.DescribeRequest{Subject: id})
+		require.Error(t, err, "it read position %d after %d was saved", seen.GetPosition(), receipt.Position)
 	})
 }
 
