@@ -147,6 +147,7 @@ func TestConsoleFollowsATractorThroughSilenceAndRejection(t *testing.T) {
 	await(t, "the rejection is put away", func() bool { return b.text(card("Rejected work")) == "" })
 	b.press(card("Silent tractors"), tractor.Subject)
 	b.awaitText(card("Rejected work"), "lost")
+	b.awaitText(card("What it did"), "it does not answer")
 	b.snap("tractor")
 }
 

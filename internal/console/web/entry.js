@@ -14,14 +14,14 @@ function change(c) {
   if (c.key_granted) return 'was granted its key';
   if (c.release) return 'released to this host';
   if (c.hand_back) return 'handed back unstarted';
-  return c.cancel_requested ? 'asked to cancel' : 'changed';
+  return c.cancel_requested ? ['asked to cancel', c.by && [' by ', said(c.by)]] : 'changed';
 }
 
 const refusal = ({ code, reason }) => [badge('refused', 'bad'), said(code), ': ', said(reason)];
 
 export function entryLines({ begin, epoch, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
   const lines = [
-    begin && line('began', `epoch ${epoch} on `, host(begin.host)),
+    begin && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     request && line('request', said(request.command), ' ', request.refusal ? refusal(request.refusal) : payload(request) && [soft('→ '), payload(request)]),
     events.map(event => line('event', named(event.type, event))),
     commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),
