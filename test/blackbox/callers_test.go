@@ -1,0 +1,224 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// caller sends one request at a time: to any server, or else to its tractor alone.
+type caller struct {
+	*site
+	rng      *rand.Rand
+	name     string
+	onBoard  *tractor
+	overHTTP bool
+	// lane is the subject of a caller that numbers its requests instead of naming them.
+	lane string
+	seen map[string]uint64
+	sent []request
+}
+
+func (c *caller) run(ctx context.Context) {
+	c.seen = map[string]uint64{}
+	for n := uint64(1); pause(ctx, between(c.rng, 10, 90)); n++ {
+		q := c.invent(n)
+		c.mu.Lock()
+		c.Requests[q.Tag] = q
+		c.mu.Unlock()
+		c.sent = append(c.sent, q)
+		c.deliver(ctx, q)
+		if c.rng.IntN(3) == 0 {
+			c.revisit(c.sent[max(0, len(c.sent)-1-c.rng.IntN(1<<c.rng.IntN(9)))])
+		}
+	}
+}
+
+func (c *caller) invent(n uint64) request {
+	tag := fmt.Sprint(c.name, "-", n)
+	q := request{Tag: tag, ID: tag, Subject: pick(c.rng, c.subjects...), Events: 1 + c.rng.IntN(3)}
+	switch {
+	case c.lane != "":
+		q.Subject, q.ID, q.Sequence = c.lane, c.name, n
+	case c.onBoard != nil:
+		q.Subject = c.onBoard.subject
+	case c.rng.IntN(3) == 0:
+		q.QueueSeconds = pick[uint32](c.rng, 2, 3600, 3600)
+	}
+	if c.rng.IntN(5) == 0 {
+		q.Expected = new(c.seen[q.Subject])
+	}
+	if c.rng.IntN(4) == 0 {
+		q.Order = &order{Conduct: pick(c.rng, prompt, prompt, prompt, slow, slow, slow, decline, hangUp, crash, jam)}
+		if c.rng.IntN(3) == 0 { // Callers that are busy at the same time contend for a key.
+			q.Order.Key = fmt.Sprint("key-", c.now().Milliseconds()/400)
+		}
+		if c.rng.IntN(3) == 0 {
+			q.Order.Deadline = time.Now().Add(between(c.rng, 0, 2000))
+		}
+	}
+	return q
+}
+
+// deliver retries under the same id. Only a lane must go on until there is a final answer.
+func (c *caller) deliver(ctx context.Context, q request) {
+	for tries := c.rng.IntN(6); ; tries-- {
+		r := c.try(c.route(), q, send)
+		c.seen[q.Subject] = max(c.seen[q.Subject], r.Position)
+		if r.Status != pb.Status_UNKNOWN && !retryable(r) || tries <= 0 && c.lane == "" || !pause(ctx, 50*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// revisit asks about an earlier request, sends it again, or misuses its id.
+func (c *caller) revisit(q request) {
+	if c.rng.IntN(2) == 0 {
+		c.try(c.route(), q, send)
+		return
+	}
+	r := c.try(c.route(), q, lookUp)
+	switch {
+	case r.Status == pb.Status_REJECTED && c.rng.IntN(2) == 0:
+		c.try(c.route(), q, send)
+	case r.Status == pb.Status_SAVED && c.onBoard == nil && c.lane == "":
+		q.Events++
+		c.try(c.route(), q, misuse)
+	}
+}
+
+func (c *caller) route() *process {
+	if c.onBoard != nil {
+		return c.onBoard.process
+	}
+	return pick(c.rng, c.servers...)
+}
+
+func (c *caller) try(via *process, q request, v verb) *pb.Receipt {
+	// Giving up early leaves attempts in flight beside their retries.
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(pick(c.rng, 5, 300, 1000, 1000, 2000))*time.Millisecond)
+	defer cancel()
+	start := c.now()
+	var r *pb.Receipt
+	switch {
+	case v == lookUp:
+		r = receiptOf(via.subjects.GetOutcome(ctx, &pb.GetOutcomeRequest{Subject: q.Subject, RequestId: q.ID, Sequence: q.Sequence}))
+	case c.overHTTP:
+		r = post(ctx, via.api, q)
+	default:
+		r = receiptOf(via.subjects.Send(ctx, &pb.SendRequest{Subject: q.Subject, Command: "append", Data: q.payload(),
+			RequestId: q.ID, Sequence: q.Sequence, QueueSeconds: q.QueueSeconds}))
+	}
+	note(c.recorder, &c.Attempts, attempt{c.since(start), q.Tag, via.name, v, r})
+	return r
+}
+
+func (q request) payload() []byte {
+	type object = map[string]any
+	var events []object
+	for i := range q.Events {
+		events = append(events, object{"type": "noted", "data": json.RawMessage(q.eventData(i))})
+	}
+	all := object{"events": events}
+	if q.Expected != nil {
+		all["expected_position"] = *q.Expected
+	}
+	if q.Order != nil {
+		call := object{"target": "crane", "key": q.Order.Key, "data": json.RawMessage(q.body())}
+		if !q.Order.Deadline.IsZero() {
+			call["deadline"] = q.Order.Deadline.UTC()
+		}
+		all["commitments"] = []object{call}
+	}
+	data, err := json.Marshal(all)
+	must(err)
+	return data
+}
+
+func receiptOf(r *pb.Receipt, err error) *pb.Receipt {
+	if err == nil {
+		return r
+	}
+	var refusal *pb.Refusal
+	for _, detail := range status.Convert(err).Details() {
+		switch d := detail.(type) {
+		case *pb.Receipt:
+			return d
+		case *pb.Refusal:
+			refusal = d
+		}
+	}
+	return failure(refusal)
+}
+
+func failure(refusal *pb.Refusal) *pb.Receipt {
+	if refusal == nil || refusal.Code == "unknown" {
+		return &pb.Receipt{Status: pb.Status_UNKNOWN}
+	}
+	return &pb.Receipt{Status: pb.Status_REFUSED, Refusal: refusal}
+}
+
+func codeOf(err error) string { return receiptOf(nil, err).GetRefusal().GetCode() }
+
+func retryable(r *pb.Receipt) bool {
+	return r.Status == pb.Status_REFUSED && r.Refusal.GetRetryAfterMs() > 0
+}
+
+var plainHTTP = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+func post(ctx context.Context, api string, q request) *pb.Receipt {
+	body := fmt.Sprintf(`{"command":"append","request_id":%q,"queue_seconds":%d,"data":%s}`, q.ID, q.QueueSeconds, q.payload())
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+"/v1/subjects/"+q.Subject, strings.NewReader(body))
+	must(err)
+	resp, err := plainHTTP.Do(req)
+	if err != nil {
+		return failure(nil)
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return failure(nil)
+	}
+	var answer struct {
+		Status, Code, Reason string
+		Position             uint64 `json:",string"`
+		Epoch                uint64 `json:",string"`
+		RetryAfter           uint32 `json:"retry_after_ms"`
+		Data                 json.RawMessage
+		Commitments          []string
+	}
+	if json.Unmarshal(text, &answer) != nil {
+		return &pb.Receipt{Data: text} // It has no status, which the checks report.
+	}
+	if answer.Code != "" {
+		return failure(&pb.Refusal{Code: answer.Code, Reason: answer.Reason, RetryAfterMs: answer.RetryAfter})
+	}
+	return &pb.Receipt{Status: pb.Status(pb.Status_value[answer.Status]), Position: answer.Position, Epoch: answer.Epoch,
+		Data: answer.Data, Commitments: answer.Commitments}
+}
+
+func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+
+func between(rng *rand.Rand, fromMs, toMs int) time.Duration {
+	return time.Duration(fromMs+rng.IntN(toMs-fromMs)) * time.Millisecond
+}
+
+// pause reports whether the run goes on.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,166 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// doctor forges one wrong thing at a time into a sound record, and requires the rule against it to notice.
+func doctor(t *testing.T, sound *record) {
+	for r := range judge(sound).cases {
+		require.Contains(t, doctorings, r, "this rule has not been shown to fail")
+	}
+	for r, forge := range doctorings {
+		f := forgery{t, sound.copyToDoctor()}
+		forge(f)
+		require.NotEmpty(t, judge(f.record).broken[r], "%s: the forgery went unnoticed", r)
+	}
+}
+
+type forgery struct {
+	t *testing.T
+	*record
+}
+
+var box = subjectOf("box-0")
+
+var doctorings = map[rule]func(forgery){
+	"no process fails": func(f forgery) { f.Exits = []string{"s1: exit status 2"} },
+
+	"a journal is one chain":          func(f forgery) { f.entry(box, ran).Time.Nanos ^= 1 },
+	"one run writes at a time":        func(f forgery) { f.entry(box, func(e *pb.Entry) bool { return e.Begin == nil }).Run++ },
+	"a fenced epoch writes no more":   func(f forgery) { f.Takeovers = []takeover{{box, f.entry(box, ran).Epoch, 0}} },
+	"an inbox item is taken once":     func(f forgery) { f.Endings[box].Journal[0].Entry.Takes, f.Endings[box].Journal[1].Entry.Takes = 1, 1 },
+	"a step is what was sent, whole":  func(f forgery) { e := f.entry(box, ran); e.Events = e.Events[1:] },
+	"state is the sum of the journal": func(f forgery) { f.entry(box, ran).Request.Data = []byte(`{"events":99}`) },
+	"an expected position decides": func(f forgery) {
+		f.entry(box, func(e *pb.Entry) bool { return e.Request.GetRefusal().GetCode() == "wrong_position" }).Request.Refusal = nil
+	},
+
+	"a reader can resume":            func(f forgery) { f.Reads[0].Code = "wrong_cursor" },
+	"a reader sees no gap or repeat": func(f forgery) { f.page().After++ },
+	"what was read stays":            func(f forgery) { p := f.page(); f.Endings[p.Subject].Journal[p.After].Hash[0]++ },
+	"a read sees all that was saved before it": func(f forgery) {
+		a := f.saved()
+		f.Reads = append(f.Reads, read{span: span{a.End + 1, a.End + 2}, Subject: f.Requests[a.Tag].Subject, Head: a.Receipt.Position - 1, Fresh: true})
+	},
+	"a step follows all that was saved before it": func(f forgery) { f.saved().Start = 1000 * time.Hour },
+
+	"a request is handled once": func(f forgery) {
+		first := f.entry(box, ran)
+		f.entry(box, func(e *pb.Entry) bool { return ran(e) && e != first }).Request = first.Request
+	},
+	"a refused attempt does not run": func(f forgery) {
+		tag := f.saved().Tag
+		for i := range f.Attempts {
+			if f.Attempts[i].Tag == tag {
+				f.Attempts[i].Receipt = failure(&pb.Refusal{Code: "moving", Reason: "forged", RetryAfterMs: 5})
+			}
+		}
+	},
+	"every answer has a status, and a refusal a reason": func(f forgery) { f.saved().Receipt = failure(&pb.Refusal{Code: "moving"}) },
+	"other content under an id is refused":              func(f forgery) { f.saved().Verb = misuse },
+	"a saved step is in the journal as acknowledged":    func(f forgery) { f.lose(f.saved()) },
+	"a queued request is handled":                       func(f forgery) { a := f.saved(); f.lose(a); a.Receipt.Status = pb.Status_QUEUED },
+	"an id is remembered":                               func(f forgery) { a := f.saved(); a.Verb, a.Receipt = lastAsk, refused("not_found") },
+	"a final refusal is final":                          func(f forgery) { f.saved().Receipt = refused("invalid") },
+	"a request does not expire early":                   func(f forgery) { a := f.saved(); a.End, a.Receipt = a.Start, refused("expired") },
+
+	"a commitment changes only as allowed": func(f forgery) {
+		e := f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil })
+		e.Commitments = append(e.Commitments, e.Commitments[0])
+	},
+	"an action runs at most once for each key":     func(f forgery) { f.Calls = append(f.Calls, f.Calls[0]) },
+	"an action is that of a saved release":         func(f forgery) { f.Calls[0].Epoch++ },
+	"a settlement is what the crane did":           func(f forgery) { f.Calls = nil },
+	"a commitment is listed as its journal has it": func(f forgery) { f.fulfilled().State = pb.CommitmentState_OPEN },
+	"a subject knows what it owes":                 func(f forgery) { f.Endings[box].Description.OwesCount++ },
+	"no commitment vanishes":                       func(f forgery) { e := f.Endings[box]; e.Commitments = e.Commitments[1:]; f.Endings[box] = e },
+	"nothing is given up unasked": func(f forgery) {
+		f.Cancels, f.Rulings = nil, nil
+		f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil }).
+			Commitments[0].GetSettle().Basis = pb.Basis_RULING
+	},
+	"a settlement is for good": func(f forgery) {
+		c := f.fulfilled()
+		f.Sights = []sight{{span: span{1, 2}, ID: c.Id, Commitment: c}, {span: span{3, 4}, ID: c.Id, Commitment: waiting}}
+	},
+	"a release is saved before its action starts": func(f forgery) {
+		f.Sights = []sight{{ID: f.fulfilled().Id, Commitment: waiting, ByCrane: true}}
+	},
+
+	"a rejected step is never merged": func(f forgery) { f.reject(rough) },
+	"cuts and docking reject nothing": func(f forgery) { f.reject(gentle) },
+	"cuts and docking put nothing in doubt": func(f forgery) {
+		for _, link := range f.Endings[subjectOf(gentle)].Journal {
+			for _, change := range link.Entry.Commitments {
+				if change.GetSettle() != nil {
+					change.Change = &pb.CommitmentChange_Doubt{Doubt: "forged"}
+				}
+			}
+		}
+	},
+	"a provisional step is saved or listed as rejected": func(f forgery) {
+		f.lose(find(f, f.Attempts, func(a attempt) bool { return a.Via == gentle && a.Receipt.Status == pb.Status_PROVISIONAL }))
+	},
+	"a verdict of rejected is true": func(f forgery) {
+		a := *f.saved()
+		a.Receipt.Status = pb.Status_REJECTED
+		f.Attempts = []attempt{a}
+	},
+	"a provisional entry is confirmed or withdrawn": func(f forgery) {
+		f.Reads = []read{{Stream: 1, Provisional: []link{{1, "a"}}}, {Stream: 1, Links: []link{{1, "b"}}}}
+	},
+}
+
+var waiting = &pb.Commitment{State: pb.CommitmentState_OPEN}
+
+func refused(code string) *pb.Receipt { return failure(&pb.Refusal{Code: code, Reason: "forged"}) }
+
+func find[T any](f forgery, all []T, suits func(T) bool) *T {
+	i := slices.IndexFunc(all, suits)
+	require.NotEqual(f.t, -1, i, "the run was too short to have a %T that suits a forgery", *new(T))
+	return &all[i]
+}
+
+func (f forgery) entry(subject string, suits func(*pb.Entry) bool) *pb.Entry {
+	return (*find(f, f.Endings[subject].Journal, func(e *pb.JournalEntry) bool { return suits(e.Entry) })).Entry
+}
+
+// saved is a request's first attempt, which was saved.
+func (f forgery) saved() *attempt {
+	tried := map[string]int{}
+	return find(f, f.Attempts, func(a attempt) bool {
+		tried[a.Tag]++
+		return tried[a.Tag] == 1 && a.Receipt.Status == pb.Status_SAVED
+	})
+}
+
+func (f forgery) page() *read {
+	return find(f, f.Reads, func(r read) bool { return len(r.Links) > 0 })
+}
+
+func (f forgery) fulfilled() *pb.Commitment {
+	return *find(f, f.Endings[box].Commitments, func(c *pb.Commitment) bool { return c.State == pb.CommitmentState_FULFILLED })
+}
+
+// lose cuts a journal short, just before an attempt's step.
+func (f forgery) lose(a *attempt) {
+	subject := f.Requests[a.Tag].Subject
+	e := f.Endings[subject]
+	e.Journal = e.Journal[:a.Receipt.Position-1]
+	f.Endings[subject] = e
+}
+
+func (f forgery) reject(tractor string) {
+	e := f.Endings[subjectOf(tractor)]
+	e.Rejected = append(e.Rejected, &pb.RejectedStep{Entry: e.Journal[0].Entry, Hash: e.Journal[0].Hash})
+	f.Endings[subjectOf(tractor)] = e
+}

@@ -1,0 +1,152 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// history is what the journal says of one commitment.
+type history struct {
+	subject    string
+	promise    *pb.Promise
+	opening    *pb.Entry
+	state      pb.CommitmentState
+	settlement *pb.Settlement
+	// release is the entry of its newest release, unless that was handed back.
+	release          *pb.Entry
+	doubted, overdue bool
+}
+
+func (h *history) key(id string) string {
+	if h.promise.Key != "" {
+		return "yard/k/" + h.promise.Key
+	}
+	return "yard/c/" + id
+}
+
+// apply reports whether the change was allowed.
+func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange) bool {
+	ok := !settled(h.state)
+	switch c := change.Change.(type) {
+	case *pb.CommitmentChange_Open:
+		ok = false
+	case *pb.CommitmentChange_Release:
+		ok = h.state == pb.CommitmentState_OPEN && h.release == nil
+		h.release = e
+	case *pb.CommitmentChange_HandBack:
+		ok = ok && h.release != nil
+		h.state, h.release = pb.CommitmentState_OPEN, nil
+	case *pb.CommitmentChange_Doubt:
+		ok = ok && h.release != nil
+		h.state, h.doubted = pb.CommitmentState_IN_DOUBT, true
+	case *pb.CommitmentChange_Settle:
+		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.state == pb.CommitmentState_IN_DOUBT)
+		h.state, h.settlement = c.Settle.State, c.Settle
+	case *pb.CommitmentChange_Overdue:
+		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Before(h.promise.Deadline.AsTime())
+		h.overdue = true
+	case *pb.CommitmentChange_Contradict:
+		ok = false // The operator and the crane never lie.
+	}
+	return ok
+}
+
+func (j *judgement) histories() map[string]*history {
+	all := map[string]*history{}
+	for subject, end := range j.Endings {
+		for _, link := range end.Journal {
+			for _, change := range link.Entry.Commitments {
+				h := all[change.Id]
+				if h == nil && change.GetOpen() != nil {
+					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN}
+					continue
+				}
+				j.holds(h != nil && h.apply(link.Entry, change), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
+			}
+		}
+		for _, step := range end.Rejected {
+			for _, change := range step.Entry.Commitments {
+				if change.GetOpen() != nil && all[change.Id] == nil {
+					all[change.Id] = &history{subject: subject, promise: change.GetOpen(), state: pb.CommitmentState_CANCELLED}
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (j *judgement) commitments() {
+	histories := j.histories()
+	j.listings(histories)
+	j.sights(histories)
+	calls, byKey := map[string]call{}, map[string]call{}
+	for _, c := range j.Calls {
+		first, again := byKey[c.Key]
+		j.holds(!again, "an action runs at most once for each key", "%+v and %+v", first, c)
+		calls[c.ID], byKey[c.Key] = c, c
+		h := histories[c.ID]
+		allowed := h != nil && h.release != nil && h.release.Epoch == c.Epoch && h.subject == c.Subject &&
+			h.key(c.ID) == c.Key && string(h.promise.Data) == c.Body
+		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
+	}
+	claims := map[string]int{}
+	for _, h := range histories {
+		claims[h.promise.Key]++
+	}
+	for id, h := range histories {
+		c, called := calls[id]
+		basis := h.settlement.GetBasis()
+		truthful := !settled(h.state) || c.Acted == (h.state == pb.CommitmentState_FULFILLED) && (basis != pb.Basis_UNSTARTED || !called)
+		j.holds(truthful, "a settlement is what the crane did", "%s %+v, and %+v", id, h, c)
+		wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
+		if basis == pb.Basis_UNSTARTED {
+			wanted = slices.Contains(j.Cancels, id) || h.promise.Key != "" && claims[h.promise.Key] > 1
+		}
+		j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
+		j.undoubted(id, h)
+	}
+}
+
+func (j *judgement) listings(histories map[string]*history) {
+	listed := map[string]bool{}
+	for subject, end := range j.Endings {
+		owed := uint32(0)
+		for _, c := range end.Commitments {
+			h := histories[c.Id]
+			same := h != nil && !listed[c.Id] && h.subject == subject && h.state == c.State && h.overdue == c.Overdue
+			j.holds(same, "a commitment is listed as its journal has it", "%v against %+v", c, h)
+			listed[c.Id] = true
+			if !settled(c.State) {
+				owed++
+			}
+		}
+		j.holds(owed == end.Description.OwesCount, "a subject knows what it owes", "%s: %d against %d", subject, end.Description.OwesCount, owed)
+	}
+	for id, h := range histories {
+		j.holds(listed[id], "no commitment vanishes", "%s %+v", id, h)
+	}
+}
+
+func (j *judgement) sights(histories map[string]*history) {
+	settledBy := map[string]time.Duration{}
+	for _, s := range j.Sights {
+		if _, seen := settledBy[s.ID]; !seen && settled(s.Commitment.GetState()) {
+			settledBy[s.ID] = s.End
+		}
+	}
+	for _, s := range j.Sights {
+		h, state := histories[s.ID], s.Commitment.GetState()
+		if !j.holds(h != nil && state != pb.CommitmentState_COMMITMENT_STATE_UNSPECIFIED, "no commitment vanishes", "%+v", s) {
+			continue
+		}
+		at, seen := settledBy[s.ID]
+		if settled(state) || seen && at < s.Start {
+			j.holds(state == h.state, "a settlement is for good", "%+v against %+v", s, h)
+		}
+		j.holds(!s.ByCrane || s.Commitment.Release != nil || settled(state), "a release is saved before its action starts", "%+v", s)
+	}
+}

@@ -1,0 +1,79 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"fmt"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// rule is one thing that a record must satisfy. Each has a doctored record in doctorings.
+type rule string
+
+// judgement holds a record, indexes into it, and what has been found wrong.
+type judgement struct {
+	*record
+	broken map[rule][]string
+	// cases counts how often each rule was applied.
+	cases map[rule]int
+	// handled lists the entries that answer each request, by its tag.
+	handled  map[string][]*pb.Entry
+	attempts map[string][]attempt
+}
+
+func judge(r *record) *judgement {
+	j := &judgement{record: r, broken: map[rule][]string{}, cases: map[rule]int{},
+		handled: map[string][]*pb.Entry{}, attempts: map[string][]attempt{}}
+	for _, a := range r.Attempts {
+		j.attempts[a.Tag] = append(j.attempts[a.Tag], a)
+	}
+	j.journals()
+	j.requests()
+	j.reads()
+	j.commitments()
+	j.tractors()
+	j.holds(len(r.Exits) == 0, "no process fails", "%q", r.Exits)
+	return j
+}
+
+func (j *judgement) holds(ok bool, r rule, format string, args ...any) bool {
+	j.cases[r]++
+	if !ok {
+		j.broken[r] = append(j.broken[r], fmt.Sprintf(format, args...))
+	}
+	return ok
+}
+
+// at is nil past the ends of the journal.
+func (j *judgement) at(subject string, position uint64) *pb.JournalEntry {
+	journal := j.Endings[subject].Journal
+	if position == 0 || position > uint64(len(journal)) {
+		return nil
+	}
+	return journal[position-1]
+}
+
+func tagOf(e *pb.Entry) string {
+	id := e.GetRequest().GetId()
+	if id.GetSequence() > 0 {
+		return fmt.Sprint(id.Name, "-", id.Sequence)
+	}
+	return id.GetName()
+}
+
+func ran(e *pb.Entry) bool { return e.GetRequest() != nil && e.Request.Refusal == nil }
+
+func settled(s pb.CommitmentState) bool {
+	return s == pb.CommitmentState_FULFILLED || s == pb.CommitmentState_CANCELLED
+}
+
+func opened(e *pb.Entry) []string {
+	var ids []string
+	for _, change := range e.GetCommitments() {
+		if change.GetOpen() != nil {
+			ids = append(ids, change.Id)
+		}
+	}
+	return ids
+}

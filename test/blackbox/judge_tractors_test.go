@@ -1,0 +1,89 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// step names an entry of a tractor's own chain.
+type step struct {
+	run, position uint64
+	tag           string
+}
+
+func stepOf(e *pb.Entry) step { return step{e.GetRun(), e.GetPosition(), tagOf(e)} }
+
+func (j *judgement) tractors() {
+	rejected := map[step]bool{}
+	for subject, end := range j.Endings {
+		for _, r := range end.Rejected {
+			rejected[stepOf(r.Entry)] = true
+			j.holds(!slices.Equal(j.at(subject, r.Entry.Position).GetHash(), r.Hash), "a rejected step is never merged", "%s: %v", subject, r)
+			j.holds(subject == subjectOf(rough) || subject == subjectOf(forgetful), "cuts and docking reject nothing", "%s: %v", subject, r)
+		}
+	}
+	for tag, tries := range j.attempts {
+		subject := j.Requests[tag].Subject
+		for _, a := range tries {
+			if r := a.Receipt; r.ProvisionalRun != 0 && r.Status != pb.Status_REJECTED || r.Status == pb.Status_PROVISIONAL {
+				s := step{r.ProvisionalRun, r.Position, tag}
+				kept := stepOf(j.at(subject, r.Position).GetEntry()) == s || rejected[s] || j.diskLostAfter(a.Via, a.Start)
+				j.holds(kept && subjectOf(a.Via) == subject, "a provisional step is saved or listed as rejected", "%v", a)
+			}
+		}
+		j.verdict(tries)
+	}
+	j.withdrawals()
+}
+
+func (j *judgement) diskLostAfter(tractor string, t time.Duration) bool {
+	return slices.ContainsFunc(j.Faults, func(f fault) bool {
+		return f.Target == tractor && (f.Kind == oldDisk || f.Kind == emptyDisk) && f.End > t
+	})
+}
+
+// verdict checks that a request said to be rejected is in the journal only if another attempt may have put it there.
+func (j *judgement) verdict(tries []attempt) {
+	sends, refuted := 0, false
+	for _, a := range tries {
+		if a.Verb == send && !retryable(a.Receipt) {
+			sends++
+		}
+		refuted = refuted || a.Receipt.Status == pb.Status_REJECTED
+	}
+	j.holds(!refuted || sends > 1 || len(j.handled[tries[0].Tag]) == 0, "a verdict of rejected is true", "%v", tries)
+}
+
+// withdrawals checks that a stream takes back a provisional entry before it gives another in its place.
+func (j *judgement) withdrawals() {
+	shown := map[int64]map[uint64]string{}
+	for _, r := range j.Reads {
+		if shown[r.Stream] == nil || r.Withdrawn {
+			shown[r.Stream] = map[uint64]string{}
+		}
+		for _, l := range slices.Concat(r.Links, r.Provisional) {
+			hash, seen := shown[r.Stream][l.Position]
+			j.holds(!seen || hash == l.Hash, "a provisional entry is confirmed or withdrawn", "%v in %+v", l, r)
+		}
+		for _, l := range r.Provisional {
+			shown[r.Stream][l.Position] = l.Hash
+		}
+	}
+}
+
+// undoubted checks what was released to the gentle tractor, which never stops and so always has the crane's answer.
+func (j *judgement) undoubted(id string, h *history) {
+	if h.subject != subjectOf(gentle) || !h.doubted || h.release == nil {
+		return
+	}
+	journal := j.Endings[h.subject].Journal
+	onTractor := slices.ContainsFunc(journal, func(e *pb.JournalEntry) bool {
+		return e.Entry.Epoch == h.release.Epoch && e.Entry.Begin.GetHost().GetName() == gentle
+	})
+	q := j.Requests[tagOf(h.opening)]
+	j.holds(!onTractor || q.Order == nil || !q.Order.Conduct.answers(), "cuts and docking put nothing in doubt", "%s %+v", id, h)
+}

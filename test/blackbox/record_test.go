@@ -1,0 +1,167 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// span is when a call began and ended, on the test's monotonic clock. It only ever decides order.
+type span struct{ Start, End time.Duration }
+
+// request is what a caller wants done. Its tag is unique, and is the data of each of its events.
+type request struct {
+	Tag, Subject, ID string
+	Sequence         uint64
+	Events           int
+	Expected         *uint64
+	QueueSeconds     uint32
+	Order            *order
+}
+
+// order is a commitment to call the crane.
+type order struct {
+	Key      string
+	Conduct  conduct
+	Deadline time.Time
+}
+
+type verb string
+
+const (
+	send    verb = "send"
+	lookUp  verb = "look up"
+	misuse  verb = "send other content under the id"
+	lastAsk verb = "look up at the end"
+)
+
+// attempt is one call about a request. A call with no answer has the status UNKNOWN.
+type attempt struct {
+	span
+	Tag, Via string
+	Verb     verb
+	Receipt  *pb.Receipt
+}
+
+// read is one page of a journal, or a description. Only a Fresh one began after Start.
+type read struct {
+	span
+	Subject, Via, Code string
+	After, Head        uint64
+	Fresh              bool
+	Links, Provisional []link
+	Withdrawn          bool
+	// Stream numbers the FollowJournal call that gave the page, if one did.
+	Stream int64
+}
+
+type link struct {
+	Position uint64
+	Hash     string
+}
+
+// sight is one look at a commitment, which is nil if it was not found.
+type sight struct {
+	span
+	Subject, ID string
+	Commitment  *pb.Commitment
+	// ByCrane marks the look that the crane takes while it is being called.
+	ByCrane bool
+}
+
+// call is one request that reached the crane.
+type call struct {
+	At                     time.Duration
+	Key, Subject, ID, Body string
+	Epoch                  uint64
+	Acted                  bool
+}
+
+// fault is something done to a process or a subject.
+type fault struct {
+	span
+	Kind, Target string
+}
+
+// takeover is an acknowledged end of an epoch, and the journal's head just afterwards.
+type takeover struct {
+	Subject     string
+	Epoch, Head uint64
+}
+
+// ending is all that the site says of a subject once it has settled.
+type ending struct {
+	Journal     []*pb.JournalEntry
+	Rejected    []*pb.RejectedStep
+	Commitments []*pb.Commitment
+	Description *pb.Description
+}
+
+// record is everything that was seen in one run.
+type record struct {
+	Requests  map[string]request
+	Attempts  []attempt
+	Reads     []read
+	Sights    []sight
+	Calls     []call
+	Faults    []fault
+	Takeovers []takeover
+	// Rulings and Cancels are the commitments that the operator tried to settle.
+	Rulings, Cancels []string
+	// Exits are the processes that ended unasked, or badly after SIGTERM.
+	Exits   []string
+	Endings map[string]ending
+}
+
+// recorder lets many goroutines add to a record.
+type recorder struct {
+	mu    sync.Mutex
+	began time.Time
+	record
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+func (r *recorder) since(start time.Duration) span { return span{start, r.now()} }
+
+func note[T any](r *recorder, list *[]T, item T) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*list = append(*list, item)
+}
+
+func (q request) body() string {
+	return fmt.Sprintf(`{"tag":%q,"conduct":%q}`, q.Tag, q.Order.Conduct)
+}
+
+func (q request) eventData(i int) string { return fmt.Sprintf(`[%q,%d]`, q.Tag, i) }
+
+// copyToDoctor shares only the requests and the reads' links with r.
+func (r *record) copyToDoctor() *record {
+	c := *r
+	c.Attempts, c.Reads, c.Sights = slices.Clone(r.Attempts), slices.Clone(r.Reads), slices.Clone(r.Sights)
+	c.Calls, c.Faults, c.Takeovers = slices.Clone(r.Calls), slices.Clone(r.Faults), slices.Clone(r.Takeovers)
+	for i := range c.Attempts {
+		c.Attempts[i].Receipt = proto.CloneOf(c.Attempts[i].Receipt)
+	}
+	c.Endings = map[string]ending{}
+	for subject, e := range r.Endings {
+		c.Endings[subject] = ending{cloneAll(e.Journal), cloneAll(e.Rejected), cloneAll(e.Commitments), proto.CloneOf(e.Description)}
+	}
+	return &c
+}
+
+func cloneAll[M proto.Message](all []M) []M {
+	clones := make([]M, len(all))
+	for i, m := range all {
+		clones[i] = proto.CloneOf(m)
+	}
+	return clones
+}
