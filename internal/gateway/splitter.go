@@ -123,6 +123,9 @@ func (s *splitter) close() error {
 		return nil
 	}
 	err := s.listener.Close()
+	if errors.Is(err, net.ErrClosed) {
+		err = nil // An orderly stop has closed it already.
+	}
 	for c := range open {
 		_ = c.raw.Close()
 	}
