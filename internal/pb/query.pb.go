@@ -1106,7 +1106,7 @@ type Held struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Subjects []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	More     bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-	// Unsettled releases to the run, in subjects that it holds or not.
+	// Releases to the run that are still open, in subjects that it holds or not.
 	Releases uint32 `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
 	// Those of the subjects that are pinned to the run's host.
 	Pinned        []string `protobuf:"bytes,4,rep,name=pinned,proto3" json:"pinned,omitempty"`

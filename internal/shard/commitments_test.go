@@ -265,3 +265,11 @@ func TestListingCommitments(t *testing.T) {
 		require.EqualValues(t, refusal.Invalid, answer.GetRefusal().GetCode())
 	}
 }
+
+func TestOnlyAnOpenReleaseKeepsItsRunFromStopping(t *testing.T) {
+	r := newRig(t)
+	released(r)
+	require.EqualValues(t, 1, r.held(runA, "").Releases)
+	r.ok(r.change(job, st.Doubt("c")))
+	require.Zero(t, r.held(runA, "").Releases)
+}

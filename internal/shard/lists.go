@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
@@ -16,8 +17,11 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 			held.Pinned = append(held.Pinned, subject)
 		}
 	}
-	v.scanUnder(releaseTable.key().number(q.GetRun()), func(_, _ []byte) bool {
-		held.Releases++
+	v.scanUnder(releaseTable.key().number(q.GetRun()), func(rest, _ []byte) bool {
+		// One in doubt may stay unsettled for days, and loses nothing if its run stops.
+		if v.indexedCommitment(cutText(rest)).Commitment.State == tesselv1.CommitmentState_OPEN {
+			held.Releases++
+		}
 		return true
 	})
 	return &pb.Answer{Answer: &pb.Answer_Held{Held: held}}
