@@ -65,7 +65,7 @@ func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalReques
 			return !bytes.Equal(linked.Hash, req.ProvisionalHash), nil
 		}
 	}
-	if req.ProvisionalAfter == 0 || own.has(req.ProvisionalAfter, req.ProvisionalHash) {
+	if req.ProvisionalAfter == 0 || own.has(req.ProvisionalAfter, req.ProvisionalHash) && own.agrees(page) {
 		return false, nil
 	}
 	ask := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: req.ProvisionalAfter, AfterHash: req.ProvisionalHash, Limit: 1}
@@ -142,6 +142,13 @@ func (c *ownChain) has(position uint64, hash []byte) (found bool) {
 		return false
 	})
 	return found
+}
+
+// agrees reports whether the chain is known to hold a page's entries. It does not if another host wrote them
+// after a takeover of which the tractor has yet to hear.
+func (c *ownChain) agrees(page *tesselv1.JournalPage) bool {
+	last := len(page.Entries) - 1
+	return last < 0 || c.has(page.Entries[last].Entry.Position, page.Entries[last].Hash)
 }
 
 // entries returns a page of the entries after one position and up to another.

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -117,5 +119,39 @@ func TestAnOfflineTractorAnswersOnlyWhatItCanVouchFor(t *testing.T) {
 		require.NotZero(t, refused.ProvisionalRun, "a handler's refusal is marked too")
 		_, err = cab.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
 		require.True(t, refusal.Is(err, refusal.Forbidden), err)
+	})
+}
+
+// A reader's query can overtake the verdict on a backlog, and then finds the successor's entries in its place.
+func TestProvisionalEntriesAreWithdrawnBeforeOthersTakeTheirPlaces(t *testing.T) {
+	inYard(t, 33, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "a")
+		tr.goOffline()
+		tr.recordMany(provisional, "e", 5)
+		api := tr.onBoard().API()
+		read := &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true}
+		page, err := api.ReadJournal(y.ctx, read)
+		require.NoError(t, err)
+		read, err = apiwire.Advance(read, page)
+		require.NoError(t, err)
+		require.NotZero(t, read.ProvisionalAfter)
+		tr.takeOver()
+		tr.call("f")
+		tr.heal()
+		var readers sync.WaitGroup
+		for i := range 20 {
+			readers.Go(func() {
+				time.Sleep(time.Duration(i) * 100 * time.Microsecond)
+				for {
+					if page, err := api.ReadJournal(y.ctx, read); err == nil && len(page.Entries) > 0 {
+						assert.True(t, page.Withdrawn)
+						return
+					}
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		readers.Wait()
 	})
 }
