@@ -39,7 +39,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			for rule, found := range judge(r).broken {
 				t.Errorf("%s: broken %d times, such as", rule, len(found))
 				for _, text := range found[:min(3, len(found))] {
-					t.Log(text)
+					t.Logf("%.1500s", text)
 				}
 			}
 			if !t.Failed() {

@@ -87,7 +87,7 @@ func (s *site) harmServers(ctx context.Context, rng *rand.Rand) {
 		{"freeze briefly", func() { freeze(between(rng, 300, 700), a) }},
 		{"freeze two", func() { freeze(while(), a, b) }},
 		{"SIGTERM", func() { a.restartAfter(syscall.SIGTERM, func() {}) }},
-		{"drain", func() { s.drain(a, func() { time.Sleep(while()) }) }},
+		{"drain until safe to stop", func() { s.drain(a, func() { s.expect("a drain", func() error { return s.unsafeToStop(a) }) }) }},
 		{"kill in a drain", func() { s.drain(a, func() { restart(while(), pick(rng, a, b)) }) }},
 		{oldDisk, forget(false)},
 		{emptyDisk, forget(true)},
@@ -125,7 +125,10 @@ func (s *site) killAllBut(late *process, d time.Duration) {
 
 func (s *site) drain(p *process, meanwhile func()) {
 	req := &pb.ServerRequest{Server: p.name}
-	_, _ = ask(s.anyServer().admin.DrainServer, req) // A drain that fails is one more thing to survive.
+	s.expect("a drain to be decided", func() error {
+		_, err := ask(s.anyServer().admin.DrainServer, req)
+		return err
+	})
 	meanwhile()
 	s.expect("an undrain", func() error {
 		_, err := ask(s.anyServer().admin.UndrainServer, req)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -137,6 +138,14 @@ func (s *site) unwell() error {
 		}
 	}
 	return nil
+}
+
+func (s *site) unsafeToStop(p *process) error {
+	status, err := ask(p.admin.GetSite, &pb.GetSiteRequest{})
+	if err != nil || slices.ContainsFunc(status.Hosts, func(h *pb.HostStatus) bool { return h.Name == p.name && h.SafeToStop }) {
+		return err
+	}
+	return fmt.Errorf("%s is not safe to stop: %v", p.name, status.Hosts)
 }
 
 func (s *site) carrying(tr *tractor) error {
