@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,7 +34,7 @@ type process struct {
 
 func (s *site) newProcess(name string, args ...string) *process {
 	p := &process{site: s, name: name, dir: s.dir + "/" + name, api: s.freeAddress()}
-	p.args = append(args, "--name", name, "--data-dir", p.dir, "--api-listen", p.api)
+	p.args = slices.Concat(args, []string{"--name", name, "--data-dir", p.dir, "--api-listen", p.api})
 	conn, err := grpc.NewClient("passthrough:///"+p.api, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 5 * time.Second,
