@@ -42,8 +42,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 					t.Logf("%.1500s", text)
 				}
 			}
-			if !t.Failed() {
-				t.Run("every rule catches a doctored record", func(t *testing.T) { doctor(t, r) })
+			if !t.Failed() && servers == 3 { // Once is enough.
+				t.Run("doctored", func(t *testing.T) { doctor(t, r) })
 			}
 		})
 	}

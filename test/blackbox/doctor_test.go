@@ -17,10 +17,16 @@ func doctor(t *testing.T, sound *record) {
 	for r := range judge(sound).cases {
 		require.Contains(t, doctorings, r, "this rule has not been shown to fail")
 	}
+	cores := make(chan struct{}, 3)
 	for r, forge := range doctorings {
-		f := forgery{t, sound.copyToDoctor()}
-		forge(f)
-		require.NotEmpty(t, judge(f.record).broken[r], "%s: the forgery went unnoticed", r)
+		t.Run(string(r), func(t *testing.T) {
+			t.Parallel()
+			cores <- struct{}{}
+			defer func() { <-cores }()
+			f := forgery{t, sound.copyToDoctor()}
+			forge(f)
+			require.NotEmpty(t, judge(f.record).broken[r], "the forgery went unnoticed")
+		})
 	}
 }
 
@@ -88,6 +94,7 @@ var doctorings = map[rule]func(forgery){
 		f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil }).
 			Commitments[0].GetSettle().Basis = pb.Basis_RULING
 	},
+	"an acknowledged ruling settles": func(f forgery) { f.Ruled = []string{"unheard of"} },
 	"a settlement is for good": func(f forgery) {
 		c := f.fulfilled()
 		f.Sights = []sight{{span: span{1, 2}, ID: c.Id, Commitment: c}, {span: span{3, 4}, ID: c.Id, Commitment: waiting}}

@@ -104,10 +104,14 @@ func (j *judgement) commitments() {
 		j.holds(truthful, "a settlement is what the crane did", "%s %+v, and %+v", id, h, c)
 		wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
 		if basis == pb.Basis_UNSTARTED {
-			wanted = slices.Contains(j.Cancels, id) || h.promise.Key != "" && claims[h.promise.Key] > 1
+			// One that was in doubt is never released again, even if its run then says that it did not start it.
+			wanted = h.doubted || slices.Contains(j.Cancels, id) || h.promise.Key != "" && claims[h.promise.Key] > 1
 		}
 		j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
 		j.undoubted(id, h)
+	}
+	for _, id := range j.Ruled {
+		j.holds(histories[id] != nil && settled(histories[id].state), "an acknowledged ruling settles", "%s %+v", id, histories[id])
 	}
 }
 

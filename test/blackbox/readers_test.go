@@ -114,5 +114,9 @@ func (s *site) decideOn(via *process, c *pb.Commitment) (*pb.Decided, error) {
 		state = pb.CommitmentState_FULFILLED
 	}
 	note(s.recorder, &s.Rulings, c.Id)
-	return ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{Subject: c.Subject, Id: c.Id, State: state, By: "test", Reason: "looked"})
+	decided, err := ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{Subject: c.Subject, Id: c.Id, State: state, By: "test", Reason: "looked"})
+	if err == nil {
+		note(s.recorder, &s.Ruled, c.Id)
+	}
+	return decided, err
 }

@@ -113,8 +113,8 @@ type record struct {
 	Calls     []call
 	Faults    []fault
 	Takeovers []takeover
-	// Rulings and Cancels are the commitments that the operator tried to settle.
-	Rulings, Cancels []string
+	// Rulings and Cancels are the commitments that the operator tried to settle. Ruled were acknowledged.
+	Rulings, Cancels, Ruled []string
 	// Exits are the processes that ended unasked, or badly after SIGTERM.
 	Exits   []string
 	Endings map[string]ending
