@@ -8,6 +8,7 @@ package dispatch
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -152,8 +153,14 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 	reply := func(receipt *tesselv1.Receipt, place string) {
 		d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place}))
 	}
-	if next := d.arrive(forward.Request, forward.Placed, func(receipt *tesselv1.Receipt) { reply(receipt, "") }); next != "" {
+	done := func(receipt *tesselv1.Receipt) { reply(receipt, "") }
+	switch next := d.arrive(forward.Request, forward.Placed, done); {
+	case next == "":
+	case next == from || slices.Contains(d.Roster.View().Heard[from].GetHears(), next):
 		reply(nil, next)
+	default:
+		// Workers and guests have links only to servers, so the leader takes the request on.
+		d.Send(forward.Request, done)
 	}
 }
 

@@ -88,7 +88,7 @@ func TestWorkersAndGuestsHostWithTLS(t *testing.T) {
 			_, err = viaWest.Admin().MoveSubject(t.Context(), &tesselv1.MoveSubjectRequest{Subject: id, To: host})
 			require.NoError(t, err)
 			time.Sleep(time.Second)
-			_, err = viaWest.Send(t.Context(), nodetest.Append(id, "on "+host))
+			_, err = viaEast.Send(t.Context(), nodetest.Append(id, "on "+host))
 			require.NoError(t, err)
 			now, err := viaEast.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: id})
 			require.NoError(t, err)
