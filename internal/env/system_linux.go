@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,8 +13,9 @@ import (
 // Go's monotonic clock stops during a suspend, which would stretch a lease.
 func (systemClock) Uptime() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic("env: CLOCK_BOOTTIME is unavailable: " + err.Error())
+	// A raw call, for the reason given at socket.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
+		panic("env: CLOCK_BOOTTIME is unavailable: " + errno.Error())
 	}
 	return time.Duration(now.Nano())
 }

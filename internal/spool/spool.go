@@ -35,6 +35,8 @@ type Spool struct {
 	starts []uint64
 	end    uint64
 	file   vfs.File
+	// last is the newest frame, which is what a tractor that is online reads.
+	last Frame
 }
 
 // Span returns the offsets between which frames can be read.
@@ -44,7 +46,7 @@ func (s *Spool) Span() (start, end uint64) {
 	return s.starts[0], s.end
 }
 
-// Append writes a frame and flushes it. After an error the spool must not be written again.
+// Append writes a frame and flushes it. It keeps data, which must not change. After an error the spool must not be written again.
 func (s *Spool) Append(data []byte) (Frame, error) {
 	if s.end-s.starts[len(s.starts)-1] >= segmentBytes {
 		if err := s.beginSegment(); err != nil {
@@ -60,7 +62,7 @@ func (s *Spool) Append(data []byte) (Frame, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.end = frame.End
+	s.end, s.last = frame.End, frame
 	return frame, nil
 }
 
@@ -103,6 +105,9 @@ func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 	}
 	if offset >= s.end {
 		return nil, nil
+	}
+	if offset == s.last.Offset && s.last.End == s.end {
+		return []Frame{s.last}, nil
 	}
 	i, found := slices.BinarySearch(s.starts, offset)
 	if !found {

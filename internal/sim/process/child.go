@@ -95,6 +95,8 @@ func Serve(ctx context.Context, dir string) error {
 		if machine.FS, err = fault.NewLossyDisk(filepath.Join(dir, undoDir)); err != nil {
 			return err
 		}
+	} else if len(c.Tractors) > 0 {
+		machine.FS = quietIfInMemory(machine.FS, dir)
 	}
 	if len(c.Tractors) > 0 {
 		return c.serveCrew(ctx, machine)
