@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Up is from a tractor. One with no tag is answered at once, as a heartbeat.
+// Up is from a tractor. One with no tag is answered at once, as a heartbeat. A call may carry a link too.
 type Up struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes this link the one that the tractor uses, and says how it stands.
@@ -233,7 +233,7 @@ type Down struct {
 	// How many more uploads of backlog the tractor may send.
 	Credit uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	// In answer to a link: the API address of the server that leads the subject's shard, if that is another.
-	Leader        *string `protobuf:"bytes,7,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
+	Leader        string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,8 +311,8 @@ func (x *Down) GetCredit() uint32 {
 }
 
 func (x *Down) GetLeader() string {
-	if x != nil && x.Leader != nil {
-		return *x.Leader
+	if x != nil {
+		return x.Leader
 	}
 	return ""
 }
@@ -1036,16 +1036,15 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x17.tessel.cluster.CommandH\x00R\acommand\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x15.tessel.cluster.QueryH\x00R\x05query\x12,\n" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04sendB\x06\n" +
-	"\x04call\"\xfa\x01\n" +
+	"\x04call\"\xea\x01\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
 	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\x12,\n" +
 	"\areceipt\x18\x04 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x12\n" +
 	"\x04wake\x18\x05 \x01(\bR\x04wake\x12\x16\n" +
-	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x1b\n" +
-	"\x06leader\x18\a \x01(\tH\x00R\x06leader\x88\x01\x01B\t\n" +
-	"\a_leader\"\x89\x02\n" +
+	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x16\n" +
+	"\x06leader\x18\a \x01(\tR\x06leader\"\x89\x02\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1181,7 +1180,6 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*Call_Query)(nil),
 		(*Call_Send)(nil),
 	}
-	file_tessel_cluster_tractor_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tessel_cluster_tractor_proto_msgTypes[6].OneofWrappers = []any{
 		(*SpoolRecord_Step)(nil),
 		(*SpoolRecord_Snapshot)(nil),

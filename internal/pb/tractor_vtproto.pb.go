@@ -111,16 +111,13 @@ func (m *Down) CloneVT() *Down {
 	r.Answer = m.Answer.CloneVT()
 	r.Wake = m.Wake
 	r.Credit = m.Credit
+	r.Leader = m.Leader
 	if rhs := m.Receipt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Receipt }); ok {
 			r.Receipt = vtpb.CloneVT()
 		} else {
 			r.Receipt = proto.Clone(rhs).(*tesselv1.Receipt)
 		}
-	}
-	if rhs := m.Leader; rhs != nil {
-		tmpVal := *rhs
-		r.Leader = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -680,10 +677,10 @@ func (m *Down) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Leader != nil {
-		i -= len(*m.Leader)
-		copy(dAtA[i:], *m.Leader)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Leader)))
+	if len(m.Leader) > 0 {
+		i -= len(m.Leader)
+		copy(dAtA[i:], m.Leader)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Leader)))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1610,8 +1607,8 @@ func (m *Down) SizeVT() (n int) {
 	if m.Credit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
 	}
-	if m.Leader != nil {
-		l = len(*m.Leader)
+	l = len(m.Leader)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2585,8 +2582,7 @@ func (m *Down) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			s := string(dAtA[iNdEx:postIndex])
-			m.Leader = &s
+			m.Leader = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4773,8 +4769,7 @@ func (m *Down) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			s := stringValue
-			m.Leader = &s
+			m.Leader = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

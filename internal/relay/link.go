@@ -47,9 +47,10 @@ func (l *link) receive(stream pb.Uplink_LinkServer) error {
 		if err != nil {
 			return refusal.New(refusal.Unavailable, "the link broke: %v", err)
 		}
-		if up.Tag == 0 {
+		if up.Tag == 0 || up.Link != nil {
 			err = l.heartbeat(up)
-		} else {
+		}
+		if up.Tag != 0 && err == nil {
 			err = l.piece(&joiner, up)
 		}
 		if err != nil {
@@ -68,10 +69,12 @@ func (l *link) heartbeat(up *pb.Up) error {
 		if err := l.use(earlier, up.Link); err != nil {
 			return err
 		}
-		down.Leader = new(l.otherLeader())
+		down.Leader = l.otherLeader()
 	}
 	l.budget.want(l, up.WantsCredit)
-	l.send(down)
+	if up.Tag == 0 || down.Leader != "" {
+		l.send(down)
+	}
 	return nil
 }
 

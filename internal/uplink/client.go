@@ -24,6 +24,8 @@ const (
 	calmTicks   = int(5 * time.Second / tick)
 	// bytesPerTick is the slowest sending that does not look like silence.
 	bytesPerTick = 8 << 10
+	// rideTicks after a heartbeat, the next rides on any call, which saves a message each way.
+	rideTicks = 4
 	// hangUpTicks later, a silent link is dialled anew, since TCP may take minutes to notice that the network is back.
 	hangUpTicks = 10
 
@@ -153,7 +155,7 @@ func (c *Client) choose() {
 	}
 	if i := slices.IndexFunc(c.links, func(l *link) bool { return l.lively && l.ctx.Err() == nil }); i >= 0 {
 		c.attachments++
-		c.session, c.leader = newSession(c.links[i], c.attachments), ""
+		c.session = newSession(c.links[i], c.attachments)
 		c.links[i].heartbeat()
 		c.changed.Fire()
 	}

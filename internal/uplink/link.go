@@ -51,12 +51,18 @@ func (l *link) send(up *pb.Up) {
 
 func (l *link) heartbeat() {
 	up := new(pb.Up)
+	l.stamp(up)
+	l.send(up)
+}
+
+// stamp makes a message count as a heartbeat.
+func (l *link) stamp(up *pb.Up) {
 	if s := l.client.session; l.inUse() {
 		up.Link, up.WantsCredit = l.client.cfg.Standing(), s.wantsCredit
 		up.Link.Attachment = s.attachment
+		l.client.leader = ""
 	}
 	l.sinceBeat = 0
-	l.send(up)
 }
 
 func (l *link) tick() {
@@ -165,8 +171,8 @@ func (l *link) receive(down *pb.Down) {
 	c.choose()
 	var done func(*pb.Down)
 	if l.inUse() {
-		if done = c.session.receive(down); down.Leader != nil {
-			c.leader = *down.Leader
+		if done = c.session.receive(down); down.Leader != "" {
+			c.leader = down.Leader
 		}
 	}
 	c.follow()

@@ -101,6 +101,9 @@ func (s *Session) start(pieces []*pb.Up, bytes int, done func(*pb.Down)) bool {
 	}
 	c.lastTag++
 	s.calls[c.lastTag], s.bytes = openCall{done, bytes}, s.bytes+bytes
+	if s.link.sinceBeat >= rideTicks {
+		s.link.stamp(pieces[0])
+	}
 	for _, up := range pieces {
 		up.Tag = c.lastTag
 		s.link.send(up)

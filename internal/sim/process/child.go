@@ -87,6 +87,9 @@ func Serve(ctx context.Context, dir string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(c.Threads)
+	if len(c.Tractors) == 1 { // Its memory is measured, so it collects as `tessel edge` does.
+		collector.KeepSmall()
+	}
 	if c.plan, err = scenario.Parse(c.Scenario); err != nil {
 		return err
 	}

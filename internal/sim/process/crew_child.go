@@ -27,9 +27,7 @@ const (
 
 func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	lone := len(c.Tractors) == 1
-	if lone { // Its memory is measured, so it collects as `tessel edge` does.
-		collector.KeepSmall()
-	} else {
+	if !lone {
 		go collector.Tune(ctx)
 	}
 	cfg := crew.Config{
