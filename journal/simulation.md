@@ -38,6 +38,7 @@ The logs do not show a host's memory or a pin's history, so the second and third
 - 31 left steps unsaved. A queued request expires by wall clocks, so a jump of a minute expires it at once, and that refusal is a right answer.
   The shard's clock would not jump, but it stands still in an outage, and stale requests would then run. The demand now excuses only that
   refusal, and only during a jump, and wants a receipt for every other step. It has not failed since, apart from the leaderless shard above.
+  The expiry itself was [fixed later](review-findings.md).
 - 1 hung because a write in memory could be reset before its reader saw the end. gRPC then retries without sleeping.
 - 2 hung because Pebble's disk in memory deadlocks if it is copied during `Lock`.
 - 1 hung because the last fix above made Pebble wait for room with its mutex held.

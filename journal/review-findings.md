@@ -1,0 +1,50 @@
+# What a review of the newest code found
+
+The code was read against the promises by someone who had not written it. Each fault below has a test that fails without its fix.
+
+## Faults
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A read missed a saved step. | Witnesses let a copy of a leader go on without a replica that was cut off with the original. Saving needed a third server, but a read needed only a quorum. | While a voter is silent, reads are confirmed through the log; see [twins](twins.md). |
+| A queued request expired early, or ran late. | One wall clock stamped it and another judged it. | The shard's clock times it. |
+| An overloaded site never caught up. | The client dropped the answer to an attempt that it had resent. Once the backlog outlasted an attempt, no answer counted. | The client takes a result from any attempt. |
+| A step waited for three flushes of a very slow disk. | The pacer held a round until the last was flushed, though that flush was itself queued behind another. | It holds one for 20 ms at most. The longest wait in six runs fell from 750 to 500 ms. |
+
+**Expiry.** The shard's clock alone was not enough, since it stood still between leaders and while a shard was idle. A new leader now adds
+the time since it applied the last batch. That batch was stamped earlier still, so the clock stays slower than real time, as leases need.
+After a power cut no server has timed the gap, and one clock cannot tell an outage from a jump. Wall clocks still decide there.
+
+**Overload.** The first guess was that retries piled up lookups in the host. Counters showed at most 3,332 waiting on one server, about a
+second's worth, while hosts took in thousands of requests a second and callers heard of none. One pair of runs followed, with the race
+detector, three servers on two cores of a busy machine, 1,500 steps a second for 10 s, and kills:
+
+| | saved | p50 wait | p99 wait |
+| --- | --- | --- | --- |
+| before | 96.2% | 27.7 s | never |
+| after | 100% | 4.5 s | 18.7 s |
+
+It still drains slowly. Eight such servers on four cores, with a load average of 125 around them, saved only 87% before callers gave up.
+
+## Tests that had been changed after failing
+
+| test | verdict |
+| --- | --- |
+| The slow disk's bound, from 750 to 800 ms | Loosened. It is back at 750. |
+| A full disk fails `Sync` too | A truer disk, but the spin that it avoids is real: Pebble's `Open` never returns. The store gives up after 5 s, which now has a test. |
+| One bare attempt at a full disk | Sound. A client that retries until its deadline may rightly say "unknown". |
+| A long copy's time in place of its bytes | Too weak: two whole copies fitted in the 36 s. The limit is now 22 s. |
+| The seeded days' excuse for expiry | It hid the fault above. It now needs a restart as well as a jump. |
+| A fresh client after a kill; waiting until a tractor shows as linked | Sound. "Unknown" and "offline" were right answers, and the assertions are unchanged. |
+| No actions on tractors that lose their disks | The load was weakened. It is back, with a lease short enough to wait out. |
+
+## Left as it is
+
+Two replicas that both forget, with the third away, can [lose steps](../docs/architecture.md#witnesses). Closing that needs a witness's flush in every
+step, and a second round [measured](witnesses.md#when-to-ask-a-witness) 1,458 µs at the median against 855. A site that is restored
+whole would still pass for a power cut.
+
+A tractor takes any refusal of an upload for a rejection, and drops the steps. The shard keeps none from an upload that it refuses whole, as
+forbidden or malformed. No way was found for a sound tractor to meet that, but a new reason for such a refusal would lose steps.
+
+Nothing was found in the store's flushes, checkpoints and copies, in a tractor's releases and leases, in lazy followers, or in routing and placement. That was by reading alone.
