@@ -150,7 +150,8 @@ func (l *ledger) applyStock(stock *pb.Stock) {
 // applyBase takes a base whose tail is whole, and encoded.
 func (l *ledger) applyBase(base *pb.Base) {
 	now := l.Env.Clock.Uptime()
-	for _, remembered := range base.Requests {
+	// Oldest first, since the first result of a request that ran twice stands.
+	for _, remembered := range slices.Backward(base.Requests) {
 		l.requests.add(remembered, now)
 	}
 	image := base.Image

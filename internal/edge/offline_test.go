@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -295,6 +296,14 @@ func TestARequestThatRanOnBoardDoesNotRunAgainFromTheInboxAshore(t *testing.T) {
 		tr.awaitAshore()
 		y.await("the inbox is empty", func() bool { return tr.describe().InboxCount == 0 })
 		require.Equal(t, []string{"both ways"}, tr.events())
+
+		// A new disk learns the first result, and not the refusal by which the copy left the inbox.
+		tr.kill()
+		tr.disk = vfs.NewCrashableMem()
+		tr.start()
+		time.Sleep(5 * time.Second)
+		tr.undock()
+		tr.awaitHolding().record(saved, "both ways")
 	})
 }
 

@@ -164,7 +164,12 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 	if entry.HandOver != nil {
 		a.fence()
 	}
-	if f.request != nil {
+	switch {
+	case f.request == nil:
+	case entry.Takes != 0 && entry.Request.Refusal != nil:
+		// This may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
+		a.finish(f.request, nil)
+	default:
 		a.finish(f.request, entry.Receipt())
 	}
 }

@@ -9,7 +9,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
 func in(span time.Duration) *timestamppb.Timestamp { return timestamppb.New(time.Now().Add(span)) }
@@ -51,6 +54,38 @@ func TestTheInboxGoesFirstAndRepeatsJoinIt(t *testing.T) {
 
 		s.post(queued("later", script{Note: "later"}, time.Hour))
 		require.EqualValues(t, 13, a.save(box, script{}).Position)
+	})
+}
+
+// The copy of a request that ran on a tractor leaves the inbox by a refusal, which is not the request's result.
+func TestARetryGetsTheFirstResultWhileACopyLeavesTheInbox(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		job := script{Note: "job"}
+		s.post(queued("job", job, time.Hour))
+		origin := chain.Origin(box)
+		s.accept(shardtest.Step(box, origin[:], &tesselv1.Entry{
+			Position: 1, Epoch: 1, Run: 99, Time: in(0), HandOver: new(tesselv1.HandOver),
+			Begin:   &tesselv1.Begin{Host: &tesselv1.Host{Name: "t1", Class: tesselv1.HostClass_TRACTOR, Boot: 99, LeaseMs: 60_000}},
+			Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: "job"}, Command: "run", Digest: chain.Digest(box, "run", job.data())},
+		}))
+		a := s.start("a")
+		leaving := make(chan struct{})
+		a.refuse.Store(new(func(c *pb.Command) *pb.Result {
+			var entry tesselv1.Entry
+			if entry.UnmarshalVT(c.GetStep().GetEntry()) == nil && entry.Request.GetRefusal() != nil {
+				a.answers.shut()
+				close(leaving)
+			}
+			return nil
+		}))
+		<-leaving
+		retry := a.begin(job.named(box, "job"))
+		pass(time.Millisecond)
+		a.answers.open()
+		receipt := retry.wait(t)
+		require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
+		require.EqualValues(t, 1, receipt.Position)
+		require.Empty(t, s.notes(box))
 	})
 }
 

@@ -109,13 +109,23 @@ func (v *view) recentRequests(h *head, after uint64) (recent []*pb.Remembered) {
 		for _, entry := range slices.Backward(entries) {
 			age += min(max(later.Sub(entry.Time.AsTime()), 0), recallGap)
 			later = entry.Time.AsTime()
-			if age > limits.TractorRequestMemory+recallSlack || entry.Request.GetId() != nil && !gather(&room, &recent, Remember(entry)) {
+			if age > limits.TractorRequestMemory+recallSlack || v.decides(h, entry) && !gather(&room, &recent, Remember(entry)) {
 				return recent
 			}
 		}
 		end = start
 	}
 	return recent
+}
+
+// decides reports whether an entry has a request's result. One that only clears a copy from the inbox does not.
+func (v *view) decides(h *head, entry *tesselv1.Entry) bool {
+	id := entry.Request.GetId()
+	if id == nil || entry.Takes == 0 || entry.Request.Refusal == nil {
+		return id != nil
+	}
+	row := v.remember(h, id).row
+	return row == nil || row.Position == entry.Position
 }
 
 // Remember returns what a tractor keeps of the request that an entry answers.
