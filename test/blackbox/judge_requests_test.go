@@ -12,7 +12,9 @@ import (
 func (j *judgement) requests() {
 	for tag, q := range j.Requests {
 		entries := j.handled[tag]
-		j.holds(len(entries) <= 1, "a request is handled once", "%s: %v", q.Subject, entries)
+		// If a request ran on board while a copy waited in the inbox, the copy leaves by an entry that runs nothing.
+		cleared := len(entries) == 2 && entries[0].Takes == 0 && entries[1].Takes != 0 && !ran(entries[1]) && j.Endings[q.Subject].Description.Tractor != nil
+		j.holds(len(entries) <= 1 || cleared, "a request is handled once", "%s: %v", q.Subject, entries)
 		var e *pb.Entry
 		if len(entries) > 0 {
 			e = entries[0]
