@@ -34,7 +34,7 @@ func (s *site) settle() {
 	lookUps.SetLimit(16)
 	for _, q := range s.Requests {
 		if q.Sequence == 0 {
-			lookUps.Go(func() error { return await(func() error { return s.lookUpAtLast(q) }) })
+			lookUps.Go(func() error { return s.await(func() error { return s.lookUpAtLast(q) }) })
 		}
 	}
 	if err := lookUps.Wait(); err != nil {

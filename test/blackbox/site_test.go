@@ -163,18 +163,24 @@ func (s *site) carrying(tr *tractor) error {
 	return nil
 }
 
-// await gives the last obstacle if there still is one when patience runs out.
-func await(obstacle func() error) error {
+// await gives the last obstacle if there still is one when patience runs out, or once a process has failed.
+func (s *site) await(obstacle func() error) error {
 	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
-		if err := obstacle(); err == nil || time.Now().After(deadline) {
+		s.mu.Lock()
+		exits := s.Exits
+		s.mu.Unlock()
+		switch err := obstacle(); {
+		case err == nil || time.Now().After(deadline):
 			return err
+		case len(exits) > 0:
+			return fmt.Errorf("%w, after %q", err, exits)
 		}
 	}
 }
 
 // expect fails the test, but lets it go on, if the obstacle stays.
 func (s *site) expect(what string, obstacle func() error) bool {
-	err := await(obstacle)
+	err := s.await(obstacle)
 	if err != nil {
 		s.t.Errorf("at %v, still waiting for %s: %v", s.now(), what, err)
 	}
