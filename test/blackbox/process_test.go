@@ -54,7 +54,8 @@ func (p *process) start() {
 	defer log.Close()
 	cmd := exec.Command(p.site.binary, p.args...)
 	cmd.Stderr, cmd.Env = log, []string{"GOMAXPROCS=2"}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// A group of its own keeps a frozen process from the signals of the shell that started the test.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	must(cmd.Start())
 	exited, stopped := make(chan struct{}), new(atomic.Bool)
 	p.cmd, p.exited, p.stopped = cmd, exited, stopped
