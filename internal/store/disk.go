@@ -66,7 +66,7 @@ func (d *disk) find(key []byte) (value []byte, found bool, err error) {
 	return value, true, err
 }
 
-func (d *disk) scan(from, to []byte, visit func(key, value []byte) bool) error {
+func (d *disk) scan(from, to []byte, visit func(key, value []byte) bool) (err error) {
 	if err := d.pin(); err != nil {
 		return err
 	}
@@ -74,6 +74,8 @@ func (d *disk) scan(from, to []byte, visit func(key, value []byte) bool) error {
 	if err != nil {
 		return err
 	}
+	// The state machine leaves a visit by a panic if it cannot decode a row.
+	defer func() { err = errors.Join(err, iter.Close()) }()
 	counted := 0
 	for valid := iter.First(); ; valid = iter.Next() {
 		steps := iter.Stats().ForwardStepCount
@@ -87,7 +89,7 @@ func (d *disk) scan(from, to []byte, visit func(key, value []byte) bool) error {
 			break
 		}
 	}
-	return errors.Join(err, iter.Close())
+	return err
 }
 
 func (d *disk) Passed() int { return d.passed }
