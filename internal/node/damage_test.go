@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -226,6 +227,29 @@ func TestDamageFoundWhileAnotherServerIsAwayCostsNoStore(t *testing.T) {
 		require.Empty(t, nodetest.Host(status, "s1").SetAside)
 		s.Start("s2")
 		s.Await("the rebuild", func(status *tesselv1.SiteStatus) bool { return len(nodetest.Host(status, "s1").GetSetAside()) > 0 })
+		verifyOnS1(t, s, load)
+	})
+}
+
+// addUnreadableRun spoils the first shard in a store, which reads its live runs when it is opened.
+func addUnreadableRun(t *testing.T, disk vfs.FS) {
+	db, err := pebble.Open("/data/store", &pebble.Options{FS: disk})
+	require.NoError(t, err)
+	iter, err := db.NewIter(nil)
+	require.NoError(t, err)
+	require.True(t, iter.SeekGE([]byte{1}))
+	key := slices.Concat(iter.Key()[:5], []byte("rL12345678"))
+	require.NoError(t, errors.Join(iter.Close(), db.Set(key, []byte{0xff}, nil), db.Flush(), db.Close()))
+}
+
+// The server meets this damage as it starts its replicas, before it can have heard or answered anyone.
+func TestDamageThatEndsEveryStartIsSetAside(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		all := s.Servers()
+		s.Kill(all...)
+		addUnreadableRun(t, s.Disks["s1"])
+		s.Start(all...)
+		require.Len(t, nodetest.Host(s.AwaitHealth(), "s1").SetAside, 1)
 		verifyOnS1(t, s, load)
 	})
 }

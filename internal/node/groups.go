@@ -126,6 +126,16 @@ func (g *groups) Raft(group uint32) *consensus.Group {
 	return nil
 }
 
+// leads reports whether this server leads any shard.
+func (g *groups) leads() bool {
+	for shard := range uint32(g.node.cfg.Shards) {
+		if r := g.shards.Get(shard); r != nil && r.Raft().Status().Leader == r.Self {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *groups) Commands(group uint32) uint64 {
 	if r := g.shards.Get(group); r != nil {
 		return r.Commands()

@@ -17,6 +17,12 @@ import (
 // restartEvery spaces a server's lifetimes, and its attempts to start on a full disk.
 const restartEvery = time.Second
 
+// A store is of no use to anyone once its damage has ended so many lifetimes in a row, each within earlyLife.
+const (
+	maxFalseStarts = 3
+	earlyLife      = 10 * time.Second
+)
+
 // Process is a running server or worker. A server that meets trouble which a
 // restart mends begins a new lifetime by itself; to the site that is a crash.
 type Process struct {
@@ -26,6 +32,8 @@ type Process struct {
 	tasks  *wait.Group
 	failed chan error
 	close  func() error
+	// falseStarts counts the lifetimes in a row that the store's damage ended early, while they led nothing.
+	falseStarts int
 }
 
 // Start starts a process. It waits neither for the rest of the site nor for room on a full disk.
@@ -88,13 +96,13 @@ func (p *Process) begin() error {
 
 func (p *Process) supervise(ctx context.Context) error {
 	for {
-		rested := time.After(restartEvery)
+		began, rested := p.cfg.Env.Clock.Uptime(), time.After(restartEvery)
 		if life := p.life.Load(); life != nil {
 			select {
 			case <-ctx.Done():
 				return nil
 			case cause := <-life.failed:
-				if err := p.end(life, cause); err != nil {
+				if err := p.end(life, cause, p.cfg.Env.Clock.Uptime()-began); err != nil {
 					return err
 				}
 			}
@@ -115,13 +123,12 @@ func restartMends(cause error) bool {
 }
 
 // end closes a failed lifetime, or says why no other can follow it.
-func (p *Process) end(life *Node, cause error) error {
+func (p *Process) end(life *Node, cause error, lasted time.Duration) error {
 	if !restartMends(cause) {
 		return cause
 	}
 	p.cfg.Log.Error("this server restarts itself", "reason", cause)
-	// One bad read that every leader meets in turn must not cost every server its store.
-	if p.life.Store(nil); storeIsDamaged(cause) && life.groups.spared() {
+	if p.life.Store(nil); p.givesUpStore(life, cause, lasted) {
 		p.cfg.damage = cause
 	}
 	if err := life.Close(); errors.Is(err, store.ErrStuck) {
@@ -130,4 +137,20 @@ func (p *Process) end(life *Node, cause error) error {
 		p.cfg.Log.Warn("stopping for the restart", "error", err)
 	}
 	return nil
+}
+
+// givesUpStore keeps a damaged store that others may need: one bad read that every leader meets in turn must
+// not cost every server its store. But the others may be waiting for this server, which that store keeps from starting.
+func (p *Process) givesUpStore(life *Node, cause error, lasted time.Duration) bool {
+	damaged := storeIsDamaged(cause)
+	if damaged && lasted < earlyLife && !life.groups.leads() {
+		p.falseStarts++
+	} else {
+		p.falseStarts = 0
+	}
+	if !damaged || !life.groups.spared() && p.falseStarts < maxFalseStarts {
+		return false
+	}
+	p.falseStarts = 0
+	return true
 }
