@@ -30,3 +30,28 @@ func TestBusyTractorsFollowTheirLeaderAndStayHeard(t *testing.T) {
 		require.False(t, slices.ContainsFunc(site.Tractors, func(s *tesselv1.TractorStatus) bool { return s.Server != site.Shards[0].Leader }), "%v", site)
 	})
 }
+
+// The leader grants credit for a wish that a cut held up, and the tractor, on its other link by then, drops it.
+func TestABacklogIsUploadedAfterAReturnToTheLeadersLink(t *testing.T) {
+	inYard(t, 41, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		var want []string
+		for round := range 6 {
+			time.Sleep(6 * time.Second)
+			leader := y.AwaitHealth().Shards[0].Leader
+			tr.cut()
+			for i := range 60 {
+				request := tr.request(fmt.Sprint(round, "-", i))
+				request.Data, want = largeAppend(16<<10), append(want, "large")
+				tr.Track(request, func(*tesselv1.Receipt) {})
+			}
+			y.await("the tractor is offline", func() bool { return !tr.Status().Online })
+			tr.heal()
+			y.Net.CutBoth(tr.machine, leader)
+			y.await("the tractor is online", func() bool { return tr.Status().Online })
+			tr.heal()
+			tr.awaitHolding()
+		}
+		require.Equal(t, want, tr.events())
+	})
+}

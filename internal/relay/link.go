@@ -69,6 +69,10 @@ func (l *link) heartbeat(up *pb.Up) error {
 		if err := l.use(earlier, up.Link); err != nil {
 			return err
 		}
+		if earlier.GetAttachment() != up.Link.Attachment {
+			// The tractor has dropped the credit of any earlier use of this link.
+			l.budget.want(l, false)
+		}
 		down.Leader = l.otherLeader()
 	}
 	l.budget.want(l, up.WantsCredit)
