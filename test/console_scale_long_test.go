@@ -43,9 +43,11 @@ func (s *site) requireListedByHolders(earlier []*tesselv1.SubjectSummary) {
 	for _, server := range s.Servers {
 		for found, err := range s.reader.Subjects(s.t.Context(), &tesselv1.ListSubjectsRequest{Host: server.Name}) {
 			require.NoError(s.t, err)
+			require.Equal(s.t, server.Name, found.Holder.GetName(), found.Subject)
 			holders[found.Subject] = server.Name
 		}
 	}
+	require.NotEmpty(s.t, holders)
 	for _, was := range earlier {
 		if was.Holder != nil && holders[was.Subject] != was.Holder.Name {
 			now := s.describe(was.Subject)
@@ -94,6 +96,10 @@ func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 		slices.Sort(took)
 		t.Logf("#/%-40s median %4.0f ms, slowest %4.0f ms", page.address, took[loads/2], took[loads-1])
 	}
+
+	b.open(s.Servers[0].API, "subjects?host=s2")
+	b.awaitText(card("Results"), "Next", "s2")
+	require.NotRegexp(t, `\bs[13]\b|no host`, b.text(card("Results")), "only the subjects of s2 are shown")
 
 	b.open(s.Servers[0].API, "subjects")
 	b.press(card("Results"), "Next")

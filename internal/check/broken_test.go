@@ -60,6 +60,13 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"cannot be decoded":    func(r *run) { r.tamper = func(p *record.Journal) { p.Entries[0].Raw = []byte{0xff} } },
 	},
 	check.OneWriter: {
+		"provisional step was merged": func(r *run) {
+			q := r.send(tractor, sec)
+			e := r.write(q)
+			r.receipt(q, e, record.Provisional, ms)
+			listed := r.receipt(q, e, record.Rejected, sec)
+			listed.Code, listed.Result = record.Listed, uint32(e.Run)+1
+		},
 		"fenced epoch":            func(r *run) { r.begin(box); r.append(box, &v1.Entry{}).Epoch = 1 },
 		"two runs":                func(r *run) { r.append(box, &v1.Entry{}).Run++ },
 		"no entry that begins":    func(r *run) { r.begin(box).Begin = nil },
@@ -156,12 +163,36 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"never answered":   func(r *run) { r.tell(r.send(box, sec), record.GaveUp, "", 30*sec) },
 		"without a reason": func(r *run) { r.tell(r.send(box, sec), record.Retry, "", ms) },
 		"queued request":   func(r *run) { r.tell(r.send(box, sec), record.Queued, "", ms) },
+		"a queued request neither": func(r *run) {
+			r.queuedAndKilled()
+			r.refuse(&v1.RequestID{Name: "another"})
+		},
+		"request neither ran": func(r *run) {
+			r.queuedAndKilled()
+			r.queuedAndKilled()
+			r.refuse(&v1.RequestID{Name: "lane", Sequence: 1})
+		},
+		"neither ran nor": func(r *run) {
+			r.queuedAndKilled()
+			r.receipt(r.send(tractor, sec), r.refuse(&v1.RequestID{Name: "lane", Sequence: 1}), record.Refused, sec).Code = "expired"
+		},
 		"neither ran nor was refused": func(r *run) {
 			q := r.send(box, sec)
 			r.tell(q, record.Queued, "", ms)
 			r.tell(q, record.Refused, "not_found", sec)
 		},
 	},
+}
+
+// queuedAndKilled is a request whose caller died on board while it was in the inbox.
+func (r *run) queuedAndKilled() *request {
+	q := r.draft(tractor, sec, 1)
+	r.killed = append(r.killed, q.Sent, &record.Answer{Step: q.Step, At: at(sec + ms), Status: record.Queued})
+	return q
+}
+
+func (r *run) refuse(id *v1.RequestID) *v1.Entry {
+	return r.append(tractor, &v1.Entry{Request: &v1.Handled{Id: id, Refusal: &v1.Refusal{Code: "expired"}}})
 }
 
 func (r *run) provisionalOnly() *request {

@@ -26,10 +26,19 @@ type journal struct {
 	wrongReply  bool // one wrong state makes every later reply wrong, so only the first counts
 	nextSync    int
 	commitments map[string]*commitment
-	// refusals holds the code of each entry that refuses a request.
-	refusals map[uint64]string
+	// refusals holds each entry that refuses a request, by its position.
+	refusals map[uint64]refusal
 	// bare finds the steps that have no event or commitment to tag, by their receipts.
 	bare map[uint64]record.StepID
+}
+
+// refusal is an entry that refuses a request.
+type refusal struct {
+	code string
+	// id is the one that the caller chose, or "" if the runtime gave the request one.
+	id string
+	// claimed says that it is known or taken to be some step's.
+	claimed bool
 }
 
 // auditor walks the journals of one part.

@@ -78,6 +78,11 @@ var goodRecords = map[string]func(r *run){
 		r.write(ran)
 		r.killed = append(r.killed, ran.Sent, r.draft(tractor, sec, 1).Sent)
 	},
+	"refusals that killed callers missed": func(r *run) {
+		r.queuedAndKilled()
+		r.refuse(&v1.RequestID{Name: "lane", Sequence: 1})
+		r.refuse(&v1.RequestID{Name: r.queuedAndKilled().Step.String()})
+	},
 	"handed back, released again and fulfilled": func(r *run) {
 		q := r.released()
 		r.handBack(q)

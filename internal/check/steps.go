@@ -43,11 +43,11 @@ func (s *subject) indexBareSteps() {
 func (s *subject) checkStep(e *tesselv1.Entry) {
 	j := &s.journal
 	w, tagged, ok := s.readStep(e)
-	if refusal := e.Request.GetRefusal(); refusal != nil {
+	if refused := e.Request.GetRefusal(); refused != nil {
 		if j.refusals == nil {
-			j.refusals = map[uint64]string{}
+			j.refusals = map[uint64]refusal{}
 		}
-		j.refusals[e.Position] = strings.Clone(refusal.Code)
+		j.refusals[e.Position] = refusal{code: strings.Clone(refused.Code), id: strings.Clone(when(e.Request.Id.GetSequence() == 0, e.Request.Id.GetName()))}
 		if tagged {
 			s.broke(SavedOnce, "an entry both refuses a request and carries it out", w.fact())
 		}
@@ -193,6 +193,7 @@ func (s *subject) judgeProvisional(st *step, here, elsewhere bool) (Promise, str
 // concludeSteps judges the steps that the whole journal does not have.
 func (s *subject) concludeSteps() {
 	s.concludeSyncs()
+	s.claimHeardRefusals()
 	for id, st := range s.steps() {
 		if st.entry != 0 {
 			continue
@@ -210,7 +211,7 @@ func (s *subject) judgeAbsent(id record.StepID, st *step) (Promise, string) {
 		case a.Status == record.Saved:
 			return SavedOnce, "an acknowledged step is not in the journal"
 		case a.Status != record.Refused || a.Position == 0:
-		case s.journal.refusals[a.Position] == a.Code:
+		case s.journal.refusals[a.Position].code == a.Code:
 			refusedInJournal = true
 		case !st.is(onboard): // a tractor's refusal may itself have been provisional
 			return TrueResults, "a refusal is not in the journal at the position that it gave"
@@ -222,10 +223,40 @@ func (s *subject) judgeAbsent(id record.StepID, st *step) (Promise, string) {
 		return Provisional, "a provisional step was neither saved nor reported as rejected"
 	// A request leaves the inbox by an entry, so a bare "not found" is no refusal.
 	// A caller that died on board could not learn which entry refused its request.
-	case st.is(queued) && !refusedInJournal && (!st.is(orphaned) || len(s.journal.refusals) == 0):
+	case st.is(queued) && !refusedInJournal && (!st.is(orphaned) || !s.claimRefusal(id)):
 		return Answered, "a queued request neither ran nor was refused"
 	case !st.is(heard | orphaned | rejected):
 		return Answered, "a request was never answered, though its connection did not fail"
 	}
 	return "", ""
+}
+
+// claimHeardRefusals marks the refusals that reached their callers.
+func (s *subject) claimHeardRefusals() {
+	for _, answers := range s.rare {
+		for _, a := range answers {
+			if entry, found := s.journal.refusals[a.Position]; found && a.Status == record.Refused && a.Code == entry.code {
+				entry.claimed = true
+				s.journal.refusals[a.Position] = entry
+			}
+		}
+	}
+}
+
+// claimRefusal finds the refusal that a dead caller missed: one with its
+// step's id, or else one that has no chosen id and is no other step's.
+func (s *subject) claimRefusal(id record.StepID) bool {
+	name, spare := id.String(), uint64(0)
+	for position, entry := range s.journal.refusals {
+		if entry.id == name {
+			return true
+		}
+		if entry.id == "" && !entry.claimed {
+			spare = position
+		}
+	}
+	if spare != 0 {
+		s.journal.refusals[spare] = refusal{code: s.journal.refusals[spare].code, claimed: true}
+	}
+	return spare != 0
 }

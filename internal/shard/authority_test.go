@@ -243,6 +243,7 @@ func TestTheCacheKeepsTheBusySubjectsWithinItsLimit(t *testing.T) {
 	for i := range 1000 {
 		r.ok(r.begin(idle(i), runA))
 		require.NotNil(t, r.machine.CachedAuthority(job))
+		require.NotNil(t, r.machine.CachedAuthority(idle(max(0, i-3))), "the stalest of a sample is never among the newest")
 		r.ok(r.change(job))
 	}
 	cached := 0
@@ -251,7 +252,8 @@ func TestTheCacheKeepsTheBusySubjectsWithinItsLimit(t *testing.T) {
 			cached++
 		}
 	}
-	require.Less(t, cached, r.cacheBytes/200)
+	const headBytes = 256
+	require.Less(t, cached, r.cacheBytes*3/4/headBytes, "heads get three quarters, and the busy one is among them")
 	require.Equal(t, r.image(idle(999)).Authority.String(), r.machine.CachedAuthority(idle(999)).String())
 	r.ok(st.Fence(runA, false))
 	require.Nil(t, r.machine.CachedAuthority(job))
