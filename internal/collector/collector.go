@@ -18,7 +18,7 @@ import (
 const (
 	goDefault = 100
 	// The heap gets room for this much time's garbage, up to maxRoom.
-	spacing = 4 * time.Second
+	spacing = 10 * time.Second
 	maxRoom = 256 << 20
 	// smallestHeap is the heap below which Go counts its percentage from this size instead.
 	smallestHeap = 4 << 20
@@ -32,7 +32,10 @@ var hugePages sync.Once
 
 // Tune asks for huge pages, and spaces collections out until ctx ends, unless GOGC
 // is set or the program has chosen a percentage. GOMEMLIMIT still bounds the heap.
-func Tune(ctx context.Context) {
+func Tune(ctx context.Context) { TuneWithin(ctx, spacing, maxRoom) }
+
+// TuneWithin is Tune with room for another time's garbage, up to another size.
+func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
 	hugePages.Do(askForHugePages)
 	if os.Getenv("GOGC") != "" || !owner.TryLock() {
 		return
@@ -58,7 +61,7 @@ func Tune(ctx context.Context) {
 		room = max(float64(now.allocated-last.allocated)*float64(spacing/lookEvery), min(room, maxRoom)*0.98)
 		last = now
 		// Each change stops the program for a moment.
-		if want := percent(now.live, room); want > chosen*5/4 || want < chosen*9/10 {
+		if want := percent(now.live, min(room, maxRoom)); want > chosen*5/4 || want < chosen*9/10 {
 			debug.SetGCPercent(want)
 			chosen = want
 		}
@@ -77,7 +80,7 @@ func KeepSmall() {
 
 // percent is the setting that gives a heap this much room, and no less than Go would.
 func percent(live uint64, room float64) int {
-	return max(goDefault, int(100*min(room, maxRoom)/float64(max(live, smallestHeap))))
+	return max(goDefault, int(100*room/float64(max(live, smallestHeap))))
 }
 
 type reading struct {

@@ -23,12 +23,15 @@ const (
 	// A tractor that is alone reports less often, since there may be thousands.
 	reportEvery     = 100 * time.Millisecond
 	loneReportEvery = 500 * time.Millisecond
+	// A collection stops all of a crew's tractors for far longer than one alone would stop, so it is made rare.
+	crewSpacing = 30 * time.Second
+	crewRoom    = 512 << 20
 )
 
 func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	lone := len(c.Tractors) == 1
 	if !lone {
-		go collector.Tune(ctx)
+		go collector.TuneWithin(ctx, crewSpacing, crewRoom)
 	}
 	cfg := crew.Config{
 		Plan: c.plan, Record: record.Dir(c.Record), Mortal: c.plan.Strikes(c.Tractors[0], kills),
