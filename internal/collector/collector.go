@@ -61,7 +61,7 @@ func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
 		room = max(float64(now.allocated-last.allocated)*float64(spacing/lookEvery), min(room, maxRoom)*0.98)
 		last = now
 		// Each change stops the program for a moment.
-		if want := percent(now.live, min(room, maxRoom)); want > chosen*5/4 || want < chosen*9/10 {
+		if want := percent(now.live, room, maxRoom); want > chosen*5/4 || want < chosen*9/10 {
 			debug.SetGCPercent(want)
 			chosen = want
 		}
@@ -79,8 +79,8 @@ func KeepSmall() {
 }
 
 // percent is the setting that gives a heap this much room, and no less than Go would.
-func percent(live uint64, room float64) int {
-	return max(goDefault, int(100*room/float64(max(live, smallestHeap))))
+func percent(live uint64, room, maxRoom float64) int {
+	return max(goDefault, int(100*min(room, maxRoom)/float64(max(live, smallestHeap))))
 }
 
 type reading struct {

@@ -11,10 +11,10 @@ import (
 )
 
 func TestRoomFollowsTheGarbageWithinBounds(t *testing.T) {
-	require.Equal(t, 100, percent(64<<20, 1<<20), "an idle process is left as Go has it")
-	require.Equal(t, 200, percent(64<<20, 128<<20))
-	require.Equal(t, 400, percent(64<<20, 10<<30))
-	require.Equal(t, 100, percent(1<<30, 10<<30), "a large heap only doubles")
+	require.Equal(t, 100, percent(64<<20, 1<<20, maxRoom), "an idle process is left as Go has it")
+	require.Equal(t, 200, percent(64<<20, 128<<20, maxRoom))
+	require.Equal(t, 400, percent(64<<20, 10<<30, maxRoom))
+	require.Equal(t, 100, percent(1<<30, 10<<30, maxRoom), "a large heap only doubles")
 }
 
 var garbage []byte

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A server has between these many credits out, each good for one upload.
-	minCredits = 4
+	minCredits = 8
 	maxCredits = 128
 	// tractorCredits is the most that one tractor has. The first in line get all
 	// they can use, so that a few finish fast and their new steps are live again.

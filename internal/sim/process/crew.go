@@ -18,6 +18,8 @@ const (
 	// crewSize is how many tractors share a process, and crewThreads is its GOMAXPROCS.
 	crewSize    = 200
 	crewThreads = 2
+	// A backlog's waiting callers make a collection long, so fewer such tractors share one.
+	backlogCrewSize = 40
 )
 
 // Tractors says where and how tractors run.
@@ -42,18 +44,22 @@ func NewTractors(job *runner.Job, how Tractors, share load.Share, apis []string,
 
 func kills(f *scenario.Fault) bool          { return f.Verb == scenario.Kill }
 func stops(f *scenario.Fault) bool          { return f.Verb == scenario.Kill || f.Verb == scenario.Pause }
+func leavesBacklog(f *scenario.Fault) bool  { return f.Backlog > 0 }
 func losesUnflushed(f *scenario.Fault) bool { return f.Disk == scenario.DiskSynced }
 
 // crews shares tractors out to processes. The first is alone too, so that every run measures a tractor's memory.
 func (t Tractors) crews(plan *scenario.Plan, tractors []uint32) (crews [][]uint32) {
-	var sharing []uint32
+	var sharing, hoarding []uint32
 	for i, tractor := range tractors {
 		if i == 0 || t.OwnProcesses || plan.Strikes(tractor, stops) {
 			crews = append(crews, []uint32{tractor})
+		} else if plan.Strikes(tractor, leavesBacklog) {
+			hoarding = append(hoarding, tractor)
 		} else {
 			sharing = append(sharing, tractor)
 		}
 	}
+	crews = slices.AppendSeq(crews, slices.Chunk(hoarding, backlogCrewSize))
 	return slices.AppendSeq(crews, slices.Chunk(sharing, crewSize))
 }
 

@@ -25,13 +25,13 @@ const (
 	loneReportEvery = 500 * time.Millisecond
 	// A collection stops all of a crew's tractors for far longer than one alone would stop, so it is made rare.
 	crewSpacing = 30 * time.Second
-	crewRoom    = 512 << 20
+	tractorRoom = 2.5 * (1 << 20)
 )
 
 func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	lone := len(c.Tractors) == 1
 	if !lone {
-		go collector.TuneWithin(ctx, crewSpacing, crewRoom)
+		go collector.TuneWithin(ctx, crewSpacing, float64(len(c.Tractors))*tractorRoom)
 	}
 	cfg := crew.Config{
 		Plan: c.plan, Record: record.Dir(c.Record), Mortal: c.plan.Strikes(c.Tractors[0], kills),
