@@ -64,16 +64,17 @@ func TestLatencyThatIsNotTheStormsDoesNotStarveIt(t *testing.T) {
 
 func TestTheFirstInLineFinishFirstAndNoCreditLeaks(t *testing.T) {
 	b := newBudget()
+	b.limit = tractorCredits
 	links := lineOf(b, 3)
 	require.Equal(t, []int{tractorCredits, 0, 0}, []int{links[0].granted, links[1].granted, links[2].granted})
 	require.True(t, b.spend(links[0]))
 	b.leave(links[0])
-	require.Equal(t, minCredits-1, links[1].granted)
+	require.Equal(t, tractorCredits-1, links[1].granted)
 	require.False(t, b.spend(links[0]))
 	b.want(links[0], true)
 	b.repay(links[0])
 	b.want(links[1], false)
-	require.Equal(t, minCredits, links[2].granted)
+	require.Equal(t, tractorCredits, links[2].granted)
 	b.leave(links[2])
 	require.Zero(t, b.out)
 }
