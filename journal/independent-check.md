@@ -17,7 +17,7 @@ gets 22,000 to 31,000 requests, 3,200 to 4,500 crane calls and about 200 faults 
 | 1 | 150 s | The first gap in the docs |
 | 2 | 150 s | The second gap, which led to faults 4 and 5 |
 | 3 | 150 s | A disturbed run, below |
-| 4, 5, 11, 12, 13 | 150 s | Nothing |
+| 4 to 7, 11 to 13 | 150 s | Nothing |
 
 No run lost a saved step, ran a request or an action twice, or gave a stale read.
 
