@@ -55,8 +55,22 @@ Seeds 1 to 80 and 100 to 1299 ran as tractors were added, three in five of them 
 | 1 | The same. | The simulator gave up on a dock when its time ended, and the request landed after the undock. | An operator's request ends before it is undone. |
 | 1 | The checker found a rejected step in the journal. | A false alarm. A tractor on an old disk used the same position and epoch twice, and a retry met them by chance. | The list of rejected steps is recorded with each entry's run. |
 
-Two days without tractors failed too. Seed 339 spun as Pebble opened on a full disk. In seed 860, after damage and full disks, a shard
-gave no answer for 100 s, until one server came across its damaged store and was sent a copy. Its cause has not been found.
+Two days without tractors failed too, seeds 339 and 860. Then the 400 seeds of CI ran, and 312 and 369 failed.
+
+| seed | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 339 | A server spun as Pebble opened on a full disk. | The spin in the first table. It came back at the first try on code from before that fix, and in none of 52 tries after it. | None was needed. |
+| 860 | A shard was silent for 100 s. | A server met a damaged block each time it started its replicas. It kept the store until it heard that the others were up to date, but died before it heard anyone. They had restarted, and waited for its answer. | It gives the store up after three such starts in a row. |
+| 312 | A tractor never uploaded its backlog. The checker reported its steps as neither saved nor rejected. | A server granted credit on a link that the tractor had left during a cut. The tractor dropped it and then returned to that link, where the server still counted it and granted no more. | A server takes a link's credit back whenever the tractor attaches anew. |
+| 369 | Two queued requests expired early. | The simulation's fault. A clock was a minute slow and an ambush then restarted the whole site, after which expiry goes by wall clocks. The excuse knew only of the restarts in the scenario. | It counts such ambushes too. |
+
+The logs do not show credit, so the cause of 312 was reasoned from the code. Its test is a race: with half as many rounds, it failed 8 times in 10 without the fix.
+
+The test for 860 found one more bug. A row that could not be decoded left its scan's iterator open, and Pebble then panicked as the store
+closed, which ended the process. A scan now closes its iterator however it ends.
+
+After these fixes the 400 seeds ran twice, and none failed. With the 7,520, the 300 and the 1,280 above, and these 1,200, that is 10,300 days.
+Many share a seed.
 
 ## Can it fail?
 
