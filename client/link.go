@@ -194,7 +194,7 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 			c.answered(k, batch.Receipts[i])
 		} else if k := l.withdrawn[tag]; k != nil {
 			delete(l.withdrawn, tag)
-			c.answeredLate(k, batch.Receipts[i])
+			c.answeredLate(k, l.server, batch.Receipts[i])
 		}
 	}
 	return nil

@@ -49,7 +49,7 @@ func WithObserver(observe func(Attempt)) Option {
 type Attempt struct {
 	// Request is the pointer that the caller passed.
 	Request *tesselv1.SendRequest
-	// Number counts from 1.
+	// Number counts from 1. A refusal that comes after the client has resent has the latest number.
 	Number int
 	Server string
 	// Receipt is the server's answer. If the client stopped waiting for one,

@@ -194,10 +194,14 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 
 // answeredLate takes the result that an earlier attempt brings. Otherwise a site whose backlog
 // outlasts an attempt would spend all its time on answers that nobody takes, and never catch up.
-func (c *Client) answeredLate(k *call, receipt *tesselv1.Receipt) {
-	if !k.over && (receipt.Refusal == nil || receipt.Position > 0) {
+func (c *Client) answeredLate(k *call, from *server, receipt *tesselv1.Receipt) {
+	switch {
+	case k.over:
+	case receipt.Refusal == nil || receipt.Position > 0:
 		c.withdraw(k, "had not answered when an earlier attempt was")
 		c.end(k, receipt)
+	case c.observe != nil && receipt.Refusal.Retryable():
+		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: from.address, Receipt: receipt, Answered: true})
 	}
 }
 

@@ -87,7 +87,8 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 			return
 		}
 		k.request = client.Again(k.request, receipt)
-		if setback == unanswered && !k.overheard {
+		// A request that the client turned away has no id yet, so a copy would be another request.
+		if setback == unanswered && !k.overheard && k.request.RequestId != "" {
 			k.overhear()
 		}
 		k.after(min(BackOff(k.giveUpAt), time.Until(k.retryAt)), k.try)

@@ -2,6 +2,7 @@ package load
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,21 @@ func TestAPatientCopyEndsWithAnEarlyRefusal(t *testing.T) {
 
 	patient.answered(refusal.Receipt(refusal.New(refusal.Offline, "the tractor is in the lanes")))
 	require.Zero(t, c.counts.Waiting.Load())
+}
+
+// A copy without an id would run as a second request, and the checker would blame the runtime.
+func TestARequestThatHasNoIDYetIsNotCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		part, err := record.Memory().Create("callers", record.Live)
+		require.NoError(t, err)
+		c := &callers{site: &reach.Site{Env: env.Real()}, part: part, group: wait.NewGroup()}
+		defer c.group.Stop()
+		request, _ := Request("site1/sim/subject1", new(scenario.Step), 1, 1)
+		request.RequestId = ""
+		giveUpAt := time.Now().Add(scenario.GiveUpAfter)
+		first := &call{callers: c, request: request, retryAt: giveUpAt, giveUpAt: giveUpAt}
+
+		first.answered(refusal.Receipt(refusal.New(refusal.Overloaded, "the client has too many requests in flight")))
+		require.False(t, first.overheard)
+	})
 }
