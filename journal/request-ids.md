@@ -53,3 +53,11 @@ The shard makes the check itself, in log order. A host's own lookup only saves i
 
 Ids that carry their age, a filter in memory in front of the chosen ids, and writing lanes back less often than
 once a step.
+
+## One lane id on two subjects
+
+The long run of the shard's model failed 14 of 3,000 seeds, with an honest step refused as "answered already". The first guess was that
+the model's host had not learnt a newer rule: the inbox copy of a request that a tractor has run must leave unrun. That explained two
+seeds. The other twelve were a fault. A tractor's step is never refused for its id, so one that reused a lane and sequence which was
+queued for another subject overwrote the lane's row. The queued request then looked answered, by an entry of the wrong journal. The
+lane now stays with the subject that had it. Only a client that gives one id to two requests could meet this.

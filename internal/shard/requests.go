@@ -155,7 +155,9 @@ func (m *Machine) commitRequest(d *draft) {
 		return
 	}
 	id := handled.Id
-	if id.Sequence > 0 && known.newest <= id.Sequence {
+	// Only a tractor can use an id that is waiting for another subject, which keeps it.
+	another := known.row.GetSubject() != "" && known.row.Subject != d.head.subject
+	if id.Sequence > 0 && known.newest <= id.Sequence && !another {
 		m.advanceLane(d.head, id, handled.Digest, d.entry.Position)
 	}
 	if id.Sequence == 0 || known.any() {

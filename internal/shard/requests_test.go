@@ -116,6 +116,16 @@ func TestALaneBelongsToTheShardAndAChosenIDToItsSubject(t *testing.T) {
 	require.True(t, r.outcome(id(1)).Superseded)
 }
 
+func TestATractorDoesNotAnswerAnotherSubjectsQueuedRequest(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(r.begin(other, firstBoot))
+	r.ok(st.Queue(job, id(1), []byte("x")))
+	r.ok(r.handle(other, id(1), "y", 0))
+	require.Equal(t, tesselv1.Status_QUEUED, r.outcome(id(1)).Receipt.Status)
+	r.ok(r.handle(job, id(1), "x", 1))
+}
+
 func TestAQueuedRequestOutlivesItsLane(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))

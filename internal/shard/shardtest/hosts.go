@@ -129,6 +129,10 @@ func (w *World) take(subject string, image *pb.Image, entry *tesselv1.Entry, ite
 	entry.Takes = item.Sequence
 	if queued := item.GetRequest(); queued != nil {
 		entry.Request = &tesselv1.Handled{Id: queued.Id, Digest: chain.Digest(subject, queued.Command, queued.Data)}
+		if w.model.handled[requestKey(subject, queued.Id)] {
+			// A tractor ran it while this copy waited.
+			entry.Request.Refusal = &tesselv1.Refusal{Code: "wrong_state", Reason: "it has been answered"}
+		}
 	}
 	for _, c := range image.Commitments {
 		if change := react(item, c, w.model.subjects[subject].find(c.Id).state); change != nil {

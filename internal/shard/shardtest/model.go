@@ -120,7 +120,7 @@ func (m *model) step(step *pb.Step, inbox []*tesselv1.InboxItem) {
 		taken = inbox[i]
 	}
 	if id := entry.Request.GetId(); id != nil {
-		key := fmt.Sprint(step.Subject, id.Name, id.Sequence)
+		key := requestKey(step.Subject, id)
 		require.True(m.t, !m.handled[key] || m.tractorRan(step.Subject, entry, taken), "request %s ran twice", key)
 		m.handled[key] = true
 	}
@@ -136,9 +136,14 @@ func (m *model) step(step *pb.Step, inbox []*tesselv1.InboxItem) {
 	}
 }
 
-// tractorRan reports whether a request ran again only because a tractor, which cannot be refused, ran it.
+func requestKey(subject string, id *tesselv1.RequestID) string {
+	return fmt.Sprint(subject, id.Name, id.Sequence)
+}
+
+// tractorRan excuses a second entry for a request: a tractor's, which cannot be
+// refused, or one that clears from the inbox, unrun, a copy of what a tractor ran.
 func (m *model) tractorRan(subject string, entry *tesselv1.Entry, taken *tesselv1.InboxItem) bool {
-	return hostOf(entry.Run).Class == tesselv1.HostClass_TRACTOR || subject == tractorSubject && taken.GetRequest() != nil
+	return hostOf(entry.Run).Class == tesselv1.HostClass_TRACTOR || subject == tractorSubject && taken.GetRequest() != nil && entry.Request.Refusal != nil
 }
 
 func (m *model) authorize(s *modelSubject, entry *tesselv1.Entry) {
