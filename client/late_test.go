@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 // A site that is far behind answers every attempt after the client has made the next.
@@ -22,5 +23,26 @@ func TestALateAnswerEndsItsRequest(t *testing.T) {
 		require.NoError(c, err)
 		require.Equal(c, 1, c.site.Length(tractor))
 		time.Sleep(backlog) // The other attempts' answers must not end it again.
+	})
+}
+
+// Without it, an overloaded server that refuses after the deadline seems never to answer.
+func TestTheObserverSeesARefusalThatComesAfterTheDeadline(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		cl := c.connect(addresses)
+		c.onSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			time.AfterFunc(2*time.Second, func() { done(refusal.Receipt(refusal.New(refusal.Overloaded, "as scripted"))) })
+		})
+		ends := make(chan *tesselv1.Receipt, 2)
+		cl.SendAsync(request(), time.Now().Add(time.Second), func(receipt *tesselv1.Receipt) { ends <- receipt })
+		time.Sleep(3 * time.Second)
+
+		require.Len(c, ends, 1)
+		require.Equal(c, tesselv1.Status_UNKNOWN, (<-ends).Status)
+		c.mu.Lock()
+		last := c.attempts[len(c.attempts)-1]
+		c.mu.Unlock()
+		require.True(c, last.AfterEnd)
+		require.Equal(c, []string{"1 a unanswered", "1 a overloaded"}, c.tried())
 	})
 }

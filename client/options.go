@@ -40,7 +40,8 @@ func WithMaxInFlight(requests int) Option {
 }
 
 // WithObserver shows observe how each attempt ended, in order, and before the
-// request's caller hears. It must not block or call the client.
+// request's caller hears. A retryable refusal that comes later still is shown
+// with AfterEnd. observe must not block or call the client.
 func WithObserver(observe func(Attempt)) Option {
 	return func(s *settings) { s.observe = observe }
 }
@@ -56,6 +57,8 @@ type Attempt struct {
 	// Answered is false and the receipt's status is UNKNOWN.
 	Receipt  *tesselv1.Receipt
 	Answered bool
+	// AfterEnd says that the request had ended when this answer came, so its caller does not get it.
+	AfterEnd bool
 }
 
 // Again returns req as a retry under the id that it was sent with. Use it after

@@ -196,12 +196,13 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 // outlasts an attempt would spend all its time on answers that nobody takes, and never catch up.
 func (c *Client) answeredLate(k *call, from *server, receipt *tesselv1.Receipt) {
 	switch {
-	case k.over:
 	case receipt.Refusal == nil || receipt.Position > 0:
-		c.withdraw(k, "had not answered when an earlier attempt was")
-		c.end(k, receipt)
+		if !k.over {
+			c.withdraw(k, "had not answered when an earlier attempt was")
+			c.end(k, receipt)
+		}
 	case c.observe != nil && receipt.Refusal.Retryable():
-		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: from.address, Receipt: receipt, Answered: true})
+		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: from.address, Receipt: receipt, Answered: true, AfterEnd: k.over})
 	}
 }
 
@@ -212,7 +213,8 @@ func (c *Client) withdraw(k *call, why string) {
 		return
 	}
 	k.avoid = k.link.server
-	if time.Now().Before(k.deadline) && len(k.link.withdrawn) < c.maxInFlight {
+	// Past the deadline, only an observer has a use for the answer.
+	if (c.observe != nil || time.Now().Before(k.deadline)) && len(k.link.withdrawn) < c.maxInFlight {
 		k.link.withdrawn[k.tag] = k
 	}
 	c.endAttempt(k, refusal.Receipt(refusal.New(refusal.Unknown, "%s %s", k.avoid.address, why)), false)

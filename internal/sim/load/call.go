@@ -103,7 +103,7 @@ func (k *call) unsent(receipt *tesselv1.Receipt, now record.Time) bool {
 }
 
 // overhear sends a copy of the request that waits for as long as the caller
-// does. The client drops the answer to a try that has ended, so a server that
+// does. The client drops the result of a try that has ended, so a server that
 // takes over scenario.RetryAfter would otherwise seem never to answer.
 func (k *call) overhear() {
 	k.overheard = true

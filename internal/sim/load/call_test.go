@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
@@ -44,4 +46,25 @@ func TestARequestThatHasNoIDYetIsNotCopied(t *testing.T) {
 		first.answered(refusal.Receipt(refusal.New(refusal.Overloaded, "the client has too many requests in flight")))
 		require.False(t, first.overheard)
 	})
+}
+
+func TestARefusalThatComesAfterItsTryIsRecorded(t *testing.T) {
+	evidence := record.Memory()
+	part, err := evidence.Create("callers", record.Live)
+	require.NoError(t, err)
+	c := &callers{site: &reach.Site{Env: env.Real()}, part: part, setbacks: map[*tesselv1.SendRequest]record.Status{}}
+	request, _ := Request("site1/sim/subject1", new(scenario.Step), 1, 1)
+
+	c.observe(client.Attempt{Request: request, Receipt: refusal.Receipt(refusal.New(refusal.Overloaded, "full")), Answered: true, AfterEnd: true})
+	require.Empty(t, c.setbacks, "nothing would forget it")
+	require.NoError(t, part.Close())
+	parts, err := evidence.Parts()
+	require.NoError(t, err)
+	var codes []string
+	_, err = evidence.Scan(parts[0], func(item record.Item) error {
+		codes = append(codes, item.(*record.Answer).Code)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"overloaded"}, codes)
 }

@@ -109,6 +109,10 @@ func (c *callers) observe(attempt client.Attempt) {
 	if ends(answer.Status) {
 		return
 	}
+	if attempt.AfterEnd { // The server did answer, though the try is over and has no setback to keep.
+		c.part.Write(&answer)
+		return
+	}
 	if !attempt.Answered {
 		if answer.Status = unanswered; c.lines.failed(attempt.Server, answer.At) {
 			answer.Status = record.Failed
