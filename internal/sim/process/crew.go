@@ -51,11 +51,12 @@ func losesUnflushed(f *scenario.Fault) bool { return f.Disk == scenario.DiskSync
 func (t Tractors) crews(plan *scenario.Plan, tractors []uint32) (crews [][]uint32) {
 	var sharing, hoarding []uint32
 	for i, tractor := range tractors {
-		if i == 0 || t.OwnProcesses || plan.Strikes(tractor, stops) {
+		switch {
+		case i == 0 || t.OwnProcesses || plan.Strikes(tractor, stops):
 			crews = append(crews, []uint32{tractor})
-		} else if plan.Strikes(tractor, leavesBacklog) {
+		case plan.Strikes(tractor, leavesBacklog):
 			hoarding = append(hoarding, tractor)
-		} else {
+		default:
 			sharing = append(sharing, tractor)
 		}
 	}
