@@ -60,4 +60,6 @@ The long run of the shard's model failed 14 of 3,000 seeds, with an honest step 
 the model's host had not learnt a newer rule: the inbox copy of a request that a tractor has run must leave unrun. That explained two
 seeds. The other twelve were a fault. A tractor's step is never refused for its id, so one that reused a lane and sequence which was
 queued for another subject overwrote the lane's row. The queued request then looked answered, by an entry of the wrong journal. The
-lane now stays with the subject that had it. Only a client that gives one id to two requests could meet this.
+lane now stays with the subject that had it. Only a client that gives one id to two requests could meet this. A review then found the same
+through a second door: a request that waits in an inbox for longer than its lane is remembered. So a subject's own row or inbox now
+outranks a lane's row for another subject.

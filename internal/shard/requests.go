@@ -63,14 +63,20 @@ type memory struct {
 	// row is nil unless the request was saved or queued.
 	row        *pb.RequestRow
 	superseded bool
+	// anothers is the lane's row, if that has this very id for another subject.
+	anothers *pb.RequestRow
 }
 
 func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 	var known memory
 	if id.Sequence > 0 {
 		if known.newest = v.newest(id.Name); known.newest == id.Sequence {
-			known.row, _ = v.recall("", 0, id.Name)
-			return known
+			row, _ := v.recall("", 0, id.Name)
+			if row.GetSubject() == h.subject {
+				known.row = row
+				return known
+			}
+			known.anothers = row
 		}
 	}
 	// A request that was queued has a row of its own, since its lane moves on
@@ -83,6 +89,7 @@ func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 			known.row = &pb.RequestRow{Digest: digestOf(h.subject, queued)}
 		}
 	}
+	known.row = cmp.Or(known.row, known.anothers)
 	known.superseded = known.row == nil && known.newest > id.Sequence
 	return known
 }
@@ -155,9 +162,8 @@ func (m *Machine) commitRequest(d *draft) {
 		return
 	}
 	id := handled.Id
-	// Only a tractor can use an id that is waiting for another subject, which keeps it.
-	another := known.row.GetSubject() != "" && known.row.Subject != d.head.subject
-	if id.Sequence > 0 && known.newest <= id.Sequence && !another {
+	// A lane stays with the subject that has its newest id.
+	if id.Sequence > 0 && known.newest <= id.Sequence && known.anothers == nil {
 		m.advanceLane(d.head, id, handled.Digest, d.entry.Position)
 	}
 	if id.Sequence == 0 || known.any() {

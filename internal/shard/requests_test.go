@@ -126,6 +126,31 @@ func TestATractorDoesNotAnswerAnotherSubjectsQueuedRequest(t *testing.T) {
 	r.ok(r.handle(job, id(1), "x", 1))
 }
 
+func TestAQueuedRequestOutlivesTheMemoryOfItsID(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(r.begin(other, runA))
+	r.ok(st.Queue(job, id(1), []byte("x")))
+	r.clock = 3 * day
+	r.ok(r.handle(other, id(1), "y", 0))
+	require.Equal(t, tesselv1.Status_QUEUED, r.outcome(id(1)).Receipt.Status)
+	r.ok(r.handle(job, id(1), "x", 1))
+	require.Equal(t, tesselv1.Status_SAVED, r.outcome(id(1)).Receipt.Status)
+	require.Equal(t, tesselv1.Status_SAVED, r.expect(pb.Verdict_DUPLICATE, r.handle(other, id(1), "y", 0)).Receipt.Status)
+}
+
+func TestTheCopyOfWhatATractorRanDoesNotRunAshore(t *testing.T) {
+	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
+		r.ok(st.Queue(job, id, []byte("x")))
+		r.ok(r.handOver("tractor"))
+		r.ok(r.begin(job, firstBoot))
+		r.ok(r.handle(job, id, "x", 0))
+		r.ok(r.handOver(""))
+		r.ok(r.begin(job, runB))
+		r.refused(refusal.WrongState, r.handle(job, id, "x", 1))
+	})
+}
+
 func TestAQueuedRequestOutlivesItsLane(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
