@@ -166,6 +166,8 @@ func TestConsoleShowsDrainsAndOutages(t *testing.T) {
 	b.snap("fleet")
 	b.press("nav", "Attention")
 	b.awaitText(card("Site problems"), "s3 is silent")
+	// A panel can be out of date only once it has loaded.
+	b.awaitText("main", "0\nIn doubt")
 
 	s.Servers[1].Kill()
 	b.awaitText(card("In doubt"), "This may be out of date")
