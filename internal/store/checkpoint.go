@@ -36,42 +36,43 @@ func (s *Shard) awaitTurn(work func() error) error {
 
 // flush writes a checkpoint, while Apply goes on in a new table.
 func (s *Shard) flush() error {
-	frozen, size, mark := s.freeze()
-	if frozen == nil {
+	last, size := s.freeze()
+	if last == nil {
 		return nil
 	}
-	saved, err := s.save(frozen, mark)
+	saved, err := s.save(last)
 	if err != nil {
 		return err
 	}
 	s.saved = saved
-	s.durable.Store(mark.Index)
+	s.durable.Store(last.mark.Index)
 	s.change(func(next *state) { next.frozen = recent.View{} })
-	frozen.Release()
+	last.active.Table.Release()
 	s.store.memory.free(size)
 	return nil
 }
 
-// freeze sets aside what was applied since the last checkpoint, if anything was.
-func (s *Shard) freeze() (frozen *recent.Table, size int64, mark Mark) {
+// freeze sets aside what was applied since the last checkpoint, if anything was,
+// and returns the last state in which that was active.
+func (s *Shard) freeze() (last *state, size int64) {
 	successor := s.state.Load().active.Table.Successor()
 	s.change(func(next *state) {
 		if s.unsaved {
-			frozen, size, mark, s.unsaved = next.active.Table, s.activeBytes.Swap(0), next.mark, false
-			next.frozen, next.active = next.active, successor.View()
+			last, size, s.unsaved = s.state.Load(), s.activeBytes.Swap(0), false
+			next.frozen, next.active, next.beforeActive = last.active, successor.View(), last.count()
 		}
 	})
-	return frozen, size, mark
+	return last, size
 }
 
-// save puts a table's entries on the tape, and then all else in the database, at once.
-func (s *Shard) save(frozen *recent.Table, mark Mark) (checkpoint, error) {
-	t := s.state.Load().tape
+// save puts the active table's entries on the tape, and then all else in the database, at once.
+func (s *Shard) save(last *state) (checkpoint, error) {
+	t := last.tape
 	w := &saver{shard: s.id, old: &disk{store: s.store, tape: t}, tape: t.Extend(s.saved.tapeEnd), draft: s.store.newDraft()}
-	if err := errors.Join(w.write(frozen), w.tape.Close(), w.old.close()); err != nil {
+	if err := errors.Join(w.write(last.active, last.beforeActive), w.tape.Close(), w.old.close()); err != nil {
 		return checkpoint{}, errors.Join(err, w.draft.abandon())
 	}
-	saved := checkpoint{mark: mark, edition: t.Edition, tapeEnd: w.tape.End()}
+	saved := checkpoint{mark: last.mark, edition: t.Edition, tapeEnd: w.tape.End()}
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
 	return saved, w.draft.ingest(pebble.KeyRange{})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // format versions the database and the tapes, the state machine's rows included.
-const format = 3
+const format = 4
 
 // The first byte of a key.
 const (
@@ -27,6 +27,7 @@ type area byte
 const (
 	headArea    area = 'h' // subject → the last hash, the subject's row, and the open stretch
 	stretchArea area = 'i' // subject, 0, last position → a full stretch
+	orderArea   area = 'o' // the number of an order chunk's last entry → where that chunk is
 	rowArea     area = 'r' // the state machine's key → its value
 	markArea    area = 's' // → the checkpoint
 )

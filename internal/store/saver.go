@@ -26,9 +26,14 @@ type saver struct {
 	head     head
 	// filled holds stretches until their turn, which is after the heads.
 	filled []recent.Row
+	// spots says where each entry went, in the order of their saving.
+	spots []tape.Spot
 }
 
-func (w *saver) write(frozen *recent.Table) (err error) {
+// write saves a table whose entries follow a number.
+func (w *saver) write(view recent.View, before uint64) (err error) {
+	frozen, start := view.Table, w.tape.End()
+	w.spots = make([]tape.Spot, view.Count())
 	w.oldHeads, err = w.old.store.db.NewIter(&pebble.IterOptions{LowerBound: headArea.of(nil, w.shard), UpperBound: (headArea + 1).of(nil, w.shard)})
 	if err != nil {
 		return err
@@ -48,32 +53,33 @@ func (w *saver) write(frozen *recent.Table) (err error) {
 	for _, row := range w.filled {
 		w.draft.set(row.Key, row.Value)
 	}
+	w.order(before, start)
 	return w.rows(frozen.Discarded(), rows)
 }
 
 // heads writes the head of each subject that has new entries, a new row or both.
 func (w *saver) heads(frozen *recent.Table, rows []recent.Row) (err error) {
-	for subject, links := range frozen.Journals() {
+	for subject, journal := range frozen.Journals() {
 		var row *recent.Row
 		for ; err == nil && len(rows) > 0 && bytes.Compare(rows[0].Key, subject) <= 0; rows = rows[1:] {
 			if bytes.Equal(rows[0].Key, subject) {
 				row = &rows[0]
 			} else {
-				err = w.update(rows[0].Key, &rows[0], nil)
+				err = w.update(rows[0].Key, &rows[0], recent.Journal{})
 			}
 		}
 		if err != nil {
 			return err
 		}
-		err = w.update(subject, row, links)
+		err = w.update(subject, row, journal)
 	}
 	for ; err == nil && len(rows) > 0; rows = rows[1:] {
-		err = w.update(rows[0].Key, &rows[0], nil)
+		err = w.update(rows[0].Key, &rows[0], recent.Journal{})
 	}
 	return err
 }
 
-func (w *saver) update(subject []byte, row *recent.Row, links []shard.Link) error {
+func (w *saver) update(subject []byte, row *recent.Row, journal recent.Journal) error {
 	h := &w.head
 	w.key = append(headArea.of(w.key[:0], w.shard), subject...)
 	value, err := advance(w.oldHeads, w.key)
@@ -83,11 +89,11 @@ func (w *saver) update(subject []byte, row *recent.Row, links []shard.Link) erro
 	if row != nil {
 		h.row = row.Value
 	}
-	if len(links) > 0 {
+	if links := journal.Links; len(links) > 0 {
 		if h.last+1 != links[0].Position {
 			return fmt.Errorf("%w: entry %d of %q would follow entry %d", shard.ErrDamaged, links[0].Position, subject, h.last)
 		}
-		w.extend(h, subject, links)
+		w.extend(h, subject, links, journal.Ranks)
 	}
 	w.value = h.encode(w.value[:0])
 	w.draft.set(w.key, w.value)
@@ -114,7 +120,7 @@ func advance(iter *pebble.Iterator, key []byte) ([]byte, error) {
 	return nil, iter.Error()
 }
 
-func (w *saver) extend(h *head, subject []byte, links []shard.Link) {
+func (w *saver) extend(h *head, subject []byte, links []shard.Link, ranks []uint32) {
 	h.hash = links[len(links)-1].Hash
 	for len(links) > 0 {
 		if h.count == stretchChunks {
@@ -123,7 +129,10 @@ func (w *saver) extend(h *head, subject []byte, links []shard.Link) {
 		}
 		place, count := w.tape.Add(subject, links)
 		h.add(chunk{place, uint64(count)})
-		links = links[count:]
+		for i, rank := range ranks[:count] {
+			w.spots[rank] = tape.Spot{Place: place, Index: i}
+		}
+		links, ranks = links[count:], ranks[count:]
 	}
 }
 

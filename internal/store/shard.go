@@ -56,6 +56,8 @@ type state struct {
 	// checkpoint is written, and it makes no difference whether the disk has it yet.
 	active, frozen recent.View
 	tape           *tape.Tape
+	// beforeActive counts the entries that are older than the active table.
+	beforeActive uint64
 }
 
 func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
@@ -72,12 +74,13 @@ func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	d := &disk{store: s.store, tape: t}
 	machine, err := shard.Open(d)
-	if err = errors.Join(err, d.close()); err != nil {
+	count, failed := d.count()
+	if err = errors.Join(err, failed, d.close()); err != nil {
 		return err
 	}
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
-	next.active, next.tape = recent.New(&s.store.pool).View(), t
+	next.active, next.tape, next.beforeActive = recent.New(&s.store.pool).View(), t, count
 	s.summarize(next, saved.mark)
 	return nil
 }

@@ -175,7 +175,7 @@ func TestDropDeletesOneShard(t *testing.T) {
 func TestAStoreThatIsNotOursIsRefused(t *testing.T) {
 	for want, spoil := range map[string]func(*pebble.DB) error{
 		"has format 9":       func(db *pebble.DB) error { return db.Set([]byte{0}, []byte("\x00\x00\x00\x09site"), pebble.NoSync) },
-		`belongs to site "x`: func(db *pebble.DB) error { return db.Set([]byte{0}, []byte("\x00\x00\x00\x03x"), pebble.NoSync) },
+		`belongs to site "x`: func(db *pebble.DB) error { return db.Set([]byte{0}, []byte{0, 0, 0, format, 'x'}, pebble.NoSync) },
 		"not a Tessel store": func(db *pebble.DB) error { return db.Delete([]byte{0}, pebble.NoSync) },
 	} {
 		fs := vfs.NewMem()

@@ -32,7 +32,10 @@ func (p *Pool) put(block []byte) {
 // A later record has a higher ref, and 0 is none.
 type ref uint64
 
-const everything ref = math.MaxUint64
+const (
+	everything ref = math.MaxUint64
+	refBytes       = 8
+)
 
 // blocks hold records one after another. A record never changes once it is linked.
 type blocks [][]byte

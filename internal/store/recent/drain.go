@@ -49,19 +49,26 @@ const (
 
 func (r record) expect(size int) { prefetch.Bytes(r[:min(size, len(r))]) }
 
-// Journals yields each subject, in order, with its entries. The list is good until the next.
-func (t *Table) Journals() iter.Seq2[[]byte, []shard.Link] {
-	return func(yield func([]byte, []shard.Link) bool) {
+// Journal is one subject's entries in a table.
+type Journal struct {
+	Links []shard.Link
+	// Ranks says for each how many of the table's entries were saved before it.
+	Ranks []uint32
+}
+
+// Journals yields each subject, in order, with its entries, which are good until the next.
+func (t *Table) Journals() iter.Seq2[[]byte, Journal] {
+	return func(yield func([]byte, Journal) bool) {
 		var chains [abreast][]record
-		var links []shard.Link
+		var j Journal
 		for newest := range slices.Chunk(t.sorted(&t.links), abreast) {
 			t.trace(chains[:len(newest)], newest)
 			for _, chain := range chains[:len(newest)] {
-				links = links[:0]
+				j.Links, j.Ranks = j.Links[:0], j.Ranks[:0]
 				for _, r := range slices.Backward(chain) {
-					links = append(links, r.link())
+					j.Links, j.Ranks = append(j.Links, r.link()), append(j.Ranks, r.rank())
 				}
-				if !yield(chain[0].key(), links) {
+				if !yield(chain[0].key(), j) {
 					return
 				}
 			}

@@ -42,6 +42,8 @@ type Table struct {
 	rows, links index
 	gaps        gaps
 
+	// order has the entries in the order of their saving.
+	order    []ref
 	arrivals []arrival
 	free     []byte
 	end      ref
@@ -86,7 +88,7 @@ func (t *Table) Release() {
 
 // Bytes is about how much memory the table takes. Only the writer may ask.
 func (t *Table) Bytes() int {
-	return t.bytes + (t.rows.Len()+t.links.Len())*t.rows.BytesPerKey() + t.ordered.Len()*orderedBytes
+	return t.bytes + (t.rows.Len()+t.links.Len())*t.rows.BytesPerKey() + t.ordered.Len()*orderedBytes + len(t.order)*refBytes
 }
 
 // arrival is a record that is not yet in its index.
@@ -147,9 +149,10 @@ func (t *Table) Discard(from, to []byte) {
 	t.discarded = append(t.discarded, Span{bytes.Clone(from), bytes.Clone(to)})
 }
 
-// An entry's value is its position, its hash and its bytes.
+// An entry's value is its position, its rank in the table's order, its hash and its bytes.
 const (
-	hashOffset  = 8
+	rankOffset  = 8
+	hashOffset  = rankOffset + 4
 	entryOffset = hashOffset + len(chain.Hash{})
 )
 
@@ -159,12 +162,16 @@ func (t *Table) Append(subject string, link shard.Link) {
 	copy(r.key(), subject)
 	value := r.value()
 	binary.LittleEndian.PutUint64(value, link.Position)
+	binary.LittleEndian.PutUint32(value[rankOffset:], uint32(len(t.order)))
+	t.order = append(t.order, at)
 	copy(value[hashOffset:], link.Hash[:])
 	copy(value[entryOffset:], link.Entry)
 	t.link(&t.links, at, r)
 }
 
 func (r record) position() uint64 { return binary.LittleEndian.Uint64(r.value()) }
+
+func (r record) rank() uint32 { return binary.LittleEndian.Uint32(r.value()[rankOffset:]) }
 
 func (r record) link() shard.Link {
 	value := r.value()

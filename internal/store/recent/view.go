@@ -21,6 +21,7 @@ type View struct {
 	Table   *Table
 	limit   ref
 	ordered *tree
+	order   []ref
 }
 
 // View returns the table as it stands. Only the writer may ask.
@@ -29,11 +30,11 @@ func (t *Table) View() View {
 	if t.shown == nil {
 		t.shown = t.ordered.Clone()
 	}
-	return View{t, t.end, t.shown}
+	return View{t, t.end, t.shown, t.order}
 }
 
 // Live returns a view that follows every write, for the writer alone.
-func (t *Table) Live() View { return View{t, everything, t.ordered} }
+func (t *Table) Live() View { return View{Table: t, limit: everything, ordered: t.ordered} }
 
 // Over lays the view over an older state, for one goroutine. That state may or
 // may not include what the view has.

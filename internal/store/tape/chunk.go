@@ -36,9 +36,14 @@ func appendChunk(dst, subject []byte, links []shard.Link) (_ []byte, count int) 
 		link := &links[count]
 		dst = append(binary.AppendUvarint(append(dst, link.Hash[:]...), uint64(len(link.Entry))), link.Entry...)
 	}
-	binary.BigEndian.PutUint32(dst[start+4:], uint32(len(dst)-start))
-	binary.BigEndian.PutUint32(dst[start:], chain.Checksum(dst[start+4:]))
+	Chunk(dst[start:]).seal()
 	return dst, count
+}
+
+// seal fills in the header.
+func (c Chunk) seal() {
+	binary.BigEndian.PutUint32(c[4:], uint32(len(c)))
+	binary.BigEndian.PutUint32(c, chain.Checksum(c[4:]))
 }
 
 func appendName[S string | []byte](dst []byte, subject S, first uint64) []byte {
@@ -52,23 +57,63 @@ func (c Chunk) Sound() bool {
 	return len(c) >= headerBytes && c.size() == len(c) && binary.BigEndian.Uint32(c) == chain.Checksum(c[4:])
 }
 
+// Entries reads a chunk's entries, forwards only.
+type Entries struct {
+	Subject []byte
+	// next is the position of the entry that rest starts with. It is 0 if the chunk's name cannot be read.
+	first, next uint64
+	rest        []byte
+}
+
+// Entries starts at the first entry of a sound chunk.
+func (c Chunk) Entries() Entries {
+	rest := c[headerBytes:]
+	size, n := binary.Uvarint(rest)
+	if n <= 0 || size > uint64(len(rest)-n) {
+		return Entries{}
+	}
+	subject, rest := rest[n:][:size], rest[n+int(size):]
+	first, n := binary.Uvarint(rest)
+	if n <= 0 {
+		return Entries{}
+	}
+	return Entries{Subject: subject, first: first, next: first, rest: rest[n:]}
+}
+
+// More reports whether an entry is left.
+func (e *Entries) More() bool { return len(e.rest) > 0 }
+
+// Next returns the next entry.
+func (e *Entries) Next() (shard.Link, error) {
+	size, n := binary.Uvarint(e.rest[min(hashBytes, len(e.rest)):])
+	if n <= 0 || size > uint64(len(e.rest)-hashBytes-n) {
+		return shard.Link{}, fmt.Errorf("%w: entry %d of %q is cut short", shard.ErrDamaged, e.next, e.Subject)
+	}
+	link := shard.Link{Position: e.next, Hash: chain.Hash(e.rest), Entry: e.rest[hashBytes+n:][:size]}
+	e.next, e.rest = e.next+1, e.rest[hashBytes+n+int(size):]
+	return link, nil
+}
+
+// Seek returns the entry that has index others before it in the chunk, and is not yet passed.
+func (e *Entries) Seek(index int) (shard.Link, error) {
+	for {
+		if link, err := e.Next(); err != nil || link.Position == e.first+uint64(index) {
+			return link, err
+		}
+	}
+}
+
 // Links visits the entries of a sound chunk, which must be a subject's from
 // position first on, and reports whether visit wants more.
 func (c Chunk) Links(subject string, first uint64, visit func(shard.Link) bool) (bool, error) {
-	name := appendName(make([]byte, 0, 128), subject, first)
-	rest := c[headerBytes:]
-	if len(rest) < len(name) || string(rest[:len(name)]) != string(name) {
+	entries := c.Entries()
+	if string(entries.Subject) != subject || entries.first != first {
 		return false, fmt.Errorf("%w: another chunk is where entry %d of %q should be", shard.ErrDamaged, first, subject)
 	}
-	for rest = rest[len(name):]; len(rest) > 0; first++ {
-		size, n := binary.Uvarint(rest[min(hashBytes, len(rest)):])
-		if n <= 0 || size > uint64(len(rest)-hashBytes-n) {
-			return false, fmt.Errorf("%w: entry %d of %q is cut short", shard.ErrDamaged, first, subject)
+	for entries.More() {
+		if link, err := entries.Next(); err != nil || !visit(link) {
+			return false, err
 		}
-		if !visit(shard.Link{Position: first, Hash: chain.Hash(rest), Entry: rest[hashBytes+n:][:size]}) {
-			return false, nil
-		}
-		rest = rest[hashBytes+n+int(size):]
 	}
 	return true, nil
 }

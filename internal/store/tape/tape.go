@@ -1,6 +1,7 @@
 // Package tape keeps one shard's journal entries in files that only grow. A tape
-// is a run of checksummed chunks, each with consecutive entries of one subject.
-// It has no index: its user remembers where each chunk is, and where the tape ends.
+// is a run of checksummed chunks, each with consecutive entries of one subject,
+// or with the order in which the entries before it were saved. It has no
+// index: its user remembers where each chunk is, and where the tape ends.
 package tape
 
 import (
