@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 // partCommand makes a command that runs one phase against a cluster that someone else started.
@@ -50,11 +51,28 @@ func partCommand(name, short string, phase func(context.Context, *runner.Job, *r
 }
 
 // shareFlag is a load.Share, written as 2/3.
-type shareFlag struct{ load.Share }
+type shareFlag struct {
+	load.Share
+	site string
+}
 
 func (s *shareFlag) add(cmd *cobra.Command) {
 	s.Share = load.Whole
 	cmd.Flags().Var(s, "share", "which share of the subjects and readers this process takes, such as 2/3")
+	cmd.Flags().StringVar(&s.site, "site", "", "take that share of one `site` only, such as site2")
+}
+
+// resolve finds the site in the plan.
+func (s *shareFlag) resolve(plan *scenario.Plan) error {
+	if s.site == "" {
+		return nil
+	}
+	i := slices.IndexFunc(plan.Sites, func(site scenario.Site) bool { return site.Name == s.site })
+	if i < 0 {
+		return fmt.Errorf("the scenario's sites are site1 to site%d, and not %q", len(plan.Sites), s.site)
+	}
+	s.Site = &plan.Sites[i]
+	return nil
 }
 
 func (s *shareFlag) String() string { return fmt.Sprintf("%d/%d", s.Index+1, s.Of) }
@@ -71,6 +89,9 @@ func (s *shareFlag) Set(text string) error {
 func setupCommand() *cobra.Command {
 	var share shareFlag
 	cmd := partCommand("setup", "Give the subjects on a running cluster's servers their histories", func(ctx context.Context, job *runner.Job, cluster *reach.Cluster) error {
+		if err := share.resolve(job.Plan); err != nil {
+			return err
+		}
 		return job.SetUp(ctx, cluster, share.Share)
 	})
 	share.add(cmd)
@@ -93,10 +114,13 @@ func loadCommand() *cobra.Command {
 }
 
 func (f *loadFlags) drive(ctx context.Context, job *runner.Job, cluster *reach.Cluster) error {
+	if err := f.share.resolve(job.Plan); err != nil {
+		return err
+	}
 	start := record.TimeOf(time.Unix(f.start, 0))
 	switch {
-	case f.start == 0 && f.share.Of > 1:
-		return errors.New("--share needs --start, so that the shares agree on time 0")
+	case f.start == 0 && f.share.Share != load.Whole:
+		return errors.New("--share or --site needs --start, so that the shares agree on time 0")
 	case f.start != 0 && start < cluster.Now():
 		return fmt.Errorf("--start %d has passed", f.start)
 	case f.skew < 0:
@@ -111,7 +135,7 @@ func (f *loadFlags) drive(ctx context.Context, job *runner.Job, cluster *reach.C
 	if f.start == 0 {
 		start = cluster.Now().Add(runner.Lead)
 	}
-	if f.share.Index == 0 {
+	if f.share.First() {
 		if err := job.SaveManifest(start, f.skew); err != nil {
 			return err
 		}

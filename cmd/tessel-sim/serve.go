@@ -24,7 +24,7 @@ func needs(cmd *cobra.Command, flags ...string) {
 }
 
 type serverFlags struct {
-	name, data, outside                 string
+	name, data, outside, rack           string
 	peerListen, apiListen, apiAdvertise string
 	peers                               []string
 	founders                            int
@@ -41,6 +41,7 @@ func serverCommand() *cobra.Command {
 	flags.StringSliceVar(&f.peers, "peers", nil, "the peer `addresses` of all the scenario's servers, in order")
 	flags.IntVar(&f.founders, "founders", 0, "how many of a site's servers found it; the rest join (default: all)")
 	flags.StringVar(&f.data, "data", "", "the data `folder`")
+	flags.StringVar(&f.rack, "rack", "", "a `label` for servers that fail together, such as those of one machine")
 	flags.StringVar(&f.outside, "outside", "", "the `address` of the outside system")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "the `address` to listen on for peers (default: its own in --peers)")
 	flags.StringVar(&f.apiListen, "api-listen", "", "the `address` to listen on for the API")
@@ -77,7 +78,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 		cfg.Servers, cfg.Contacts = cfg.Servers[:f.founders], cfg.Servers[f.founders:]
 	}
 	cfg.DataDir, cfg.APIListen, cfg.APIAdvertise = f.data, f.apiListen, f.apiAdvertise
-	cfg.PeerListen = cmp.Or(f.peerListen, cfg.PeerListen)
+	cfg.PeerListen, cfg.Rack = cmp.Or(f.peerListen, cfg.PeerListen), f.rack
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	go collector.Tune(cmd.Context())
 	server, err := behaviour.StartServer(cfg, plan, f.outside)

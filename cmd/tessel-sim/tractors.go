@@ -64,6 +64,9 @@ func tractorsCommand() *cobra.Command {
 }
 
 func (f *tractorsPartFlags) run(ctx context.Context, job *runner.Job, cluster *reach.Cluster, recordDir string) error {
+	if err := f.share.resolve(job.Plan); err != nil {
+		return err
+	}
 	start := record.TimeOf(time.Unix(f.start, 0))
 	if start < cluster.Now() {
 		return fmt.Errorf("--start %d has passed", f.start)

@@ -37,11 +37,6 @@ func HistorySteps(plan *scenario.Plan, subjects []uint32) (steps int64) {
 	return steps
 }
 
-// Only keeps the subjects that are in the share.
-func (s Share) Only(subjects []uint32) []uint32 {
-	return slices.DeleteFunc(slices.Clone(subjects), func(subject uint32) bool { return !s.Has(subject) })
-}
-
 // GiveHistories gives each subject that runs on servers its history, and counts the steps in saved.
 func (c Config) GiveHistories(ctx context.Context, saved *atomic.Int64) error {
 	part, err := c.createPart("history")

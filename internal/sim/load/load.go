@@ -18,16 +18,6 @@ import (
 // LateAfter is how long after its time a step may be sent before the generator counts as behind.
 const LateAfter = 50 * time.Millisecond
 
-// Share is the part of the traffic that one process makes: subjects and
-// readers whose number leaves Index when divided by Of.
-type Share struct{ Index, Of int }
-
-// Whole is all of the traffic.
-var Whole = Share{Of: 1}
-
-// Has reports whether a subject or reader is in the share.
-func (s Share) Has(number uint32) bool { return int(number)%s.Of == s.Index }
-
 // Config is what every part of the traffic needs.
 type Config struct {
 	Cluster *reach.Cluster
@@ -36,7 +26,7 @@ type Config struct {
 }
 
 func (c Config) createPart(name string) (*record.Writer, error) {
-	return c.Record.Create(fmt.Sprintf("%s-%d", name, c.Share.Index+1), record.Live)
+	return c.Record.Create(c.Share.Name(name), record.Live)
 }
 
 // Progress is how the traffic stands.

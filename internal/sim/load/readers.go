@@ -42,7 +42,7 @@ func newReaders(cfg Config, site int) (r *readers, err error) {
 		return nil, err
 	}
 	for number, planned := range cfg.Cluster.Plan.Readers {
-		if cfg.Share.Has(uint32(number)) && cfg.Cluster.Plan.SiteOf(planned.Subject) == site {
+		if cfg.Share.Has(planned.Subject) && cfg.Cluster.Plan.SiteOf(planned.Subject) == site {
 			cursor := &tesselv1.ReadJournalRequest{Subject: cfg.Cluster.IDs[planned.Subject], FromHead: !planned.Replay}
 			r.all = append(r.all, &reader{readers: r, Reader: planned, number: uint32(number), turn: len(r.all), cursor: cursor})
 		}

@@ -57,7 +57,7 @@ func (r *run) playTractors(ctx context.Context) error {
 	if err := both.Wait(); err != nil {
 		return err
 	}
-	part, err := r.Record.Create(fmt.Sprint("faults-", r.share.Index+1), record.Live)
+	part, err := r.Record.Create(r.share.Name("faults"), record.Live)
 	if err != nil {
 		return err
 	}

@@ -66,6 +66,11 @@ type Site struct {
 	Members
 }
 
+// Has reports whether the site is the home of a subject or a tractor.
+func (s *Site) Has(subject uint32) bool {
+	return within(s.Tractors, subject) || within(s.Subjects, subject)
+}
+
 // Members is a set of parts of the fleet. Each list is sorted.
 type Members struct {
 	Servers []uint32
@@ -102,7 +107,7 @@ func (f *Fleet) IsTractor(subject uint32) bool { return int(subject) < f.Tractor
 
 // SiteOf is the index of a subject's, or a tractor's, home site.
 func (f *Fleet) SiteOf(subject uint32) int {
-	return slices.IndexFunc(f.Sites, func(s Site) bool { return within(s.Tractors, subject) || within(s.Subjects, subject) })
+	return slices.IndexFunc(f.Sites, func(s Site) bool { return s.Has(subject) })
 }
 
 // SiteOfServer is the index of a server's site.

@@ -169,7 +169,7 @@ func (t *Timeline) own(ctx context.Context, hit scenario.Hit) scenario.Members {
 	switch {
 	case verb == scenario.Takeover:
 		members.Subjects = t.Share.Only(members.Subjects)
-	case t.Servers != nil || verb == scenario.Drain && t.Share.Index == 0:
+	case t.Servers != nil || verb == scenario.Drain && t.Share.First():
 		members = t.withHosts(ctx, members)
 	default:
 		return scenario.Members{Tractors: members.Tractors}
