@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,7 +162,11 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, 0, most), Tags: make([]uint64, 0, most)}
 	taken := 0
 	for size := 0; taken < most && size < apiwire.BatchBytes; taken++ {
-		k := l.queue[taken]
+		size += l.queue[taken].size
+	}
+	// A server is quicker if the requests for one shard, and for one subject, come together.
+	slices.SortStableFunc(l.queue[:taken], func(a, b *call) int { return cmp.Compare(a.to.hash, b.to.hash) })
+	for _, k := range l.queue[:taken] {
 		if k.over {
 			continue
 		}
@@ -169,7 +174,6 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 		k.attempts++
 		k.tag, l.sent[l.lastTag] = l.lastTag, k
 		batch.Requests, batch.Tags = append(batch.Requests, k.req), append(batch.Tags, k.tag)
-		size += k.size
 	}
 	if l.queue = slices.Delete(l.queue, 0, taken); len(l.queue) > 0 {
 		signal(l.ready)

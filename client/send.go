@@ -129,7 +129,7 @@ func (c *Client) dispatchArrivals() {
 		k := oldest
 		oldest, k.next = k.next, nil
 		if !k.over && k.req.RequestId == "" && k.req.Sequence == 0 {
-			k.lane = c.lanes.Take()
+			k.lane = c.lanes.Take(k.to.hash)
 			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
 		}
 		c.dispatch(k)

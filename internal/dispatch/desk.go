@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,8 +28,7 @@ type desk struct {
 	shard uint32
 
 	mu   sync.Mutex
-	tag  uint64
-	open map[uint64]*journey
+	open journeys
 }
 
 // journey is one request, from its arrival to its receipt.
@@ -67,9 +65,7 @@ type leg struct {
 func (d *desk) accept(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	j := &journey{req: req, done: done}
 	d.mu.Lock()
-	d.tag++
-	j.hop.tag = d.tag
-	d.open[d.tag] = j
+	j.hop.tag = d.open.add(j)
 	// The view is read under the lock, so a review after any change sees this request.
 	next := d.aim(j, d.Roster.View().Leaders[d.shard].Link, false)
 	d.mu.Unlock()
@@ -115,7 +111,7 @@ func (d *desk) send(l leg) {
 func (d *desk) redirected(h hop, host string) {
 	var next leg
 	d.mu.Lock()
-	if j := d.open[h.tag]; j != nil && j.hop == h {
+	if j := d.open.find(h.tag); j != nil && j.hop == h {
 		next = d.aim(j, d.Roster.View().Link(host), true)
 	}
 	d.mu.Unlock()
@@ -126,7 +122,7 @@ func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
 	// A final answer counts even if it is to a hop that was given up.
 	final := receipt.Position > 0 || !receipt.Refusal.Retryable()
 	d.mu.Lock()
-	j := d.open[h.tag]
+	j := d.open.find(h.tag)
 	if j == nil || !final && j.hop != h {
 		d.mu.Unlock()
 		return
@@ -139,7 +135,7 @@ func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
 		d.mu.Unlock()
 		return
 	}
-	delete(d.open, h.tag)
+	d.open.remove(h.tag)
 	d.mu.Unlock()
 	if final {
 		j.done(receipt)
@@ -164,7 +160,7 @@ func (d *desk) review() {
 	d.mu.Lock()
 	view := d.Roster.View()
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
-	for tag, j := range d.open {
+	for j := range d.open.all {
 		j.began = cmp.Or(j.began, now)
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
@@ -177,7 +173,6 @@ func (d *desk) review() {
 		}
 		switch {
 		case age >= searchTime:
-			delete(d.open, tag)
 			late = append(late, j)
 		case leader.Name == "":
 			// The next view or patrol comes back to it.
@@ -188,8 +183,10 @@ func (d *desk) review() {
 			legs = append(legs, d.aim(j, leader, false))
 		}
 	}
+	for _, j := range late {
+		d.open.remove(j.hop.tag)
+	}
 	d.mu.Unlock()
-	slices.SortFunc(legs, func(a, b leg) int { return cmp.Compare(a.hop.tag, b.hop.tag) })
 	for _, l := range legs {
 		d.send(l)
 	}

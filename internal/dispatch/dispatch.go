@@ -26,6 +26,7 @@ type Host interface {
 	Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
 	Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool
 	Wake(subject string)
+	Expect(requests []*tesselv1.SendRequest)
 }
 
 // Leader is the shards that this process leads.
@@ -66,7 +67,7 @@ type Dispatcher struct {
 func New(cfg Config) *Dispatcher {
 	d := &Dispatcher{Config: cfg, tasks: wait.NewGroup(), parked: wait.NewBell()}
 	for shard := range cfg.Roster.View().Shards() {
-		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), tag: rand.Uint64() >> 1, open: map[uint64]*journey{}})
+		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), open: journeys{first: rand.Uint64() >> 1}})
 	}
 	cfg.Mesh.Handle(roster.ForwardChannel, d.forwarded)
 	cfg.Mesh.Handle(roster.ReturnChannel, d.returned)
@@ -82,6 +83,9 @@ func (d *Dispatcher) Close() { d.tasks.Stop() }
 func (d *Dispatcher) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	d.desks[subject.Shard(req.Subject, len(d.desks))].accept(req, done)
 }
+
+// Expect says that these requests are about to be sent.
+func (d *Dispatcher) Expect(requests []*tesselv1.SendRequest) { d.Host.Expect(requests) }
 
 // Wake has a subject with work pending run somewhere, if this process leads its shard.
 func (d *Dispatcher) Wake(id string) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -169,7 +170,7 @@ func (t *Tractor) forward(ctx context.Context, r *trip) {
 		r.first(session.Send(ctx, r.req))
 		return
 	}
-	id, req := t.lanes.Take(), r.req.CloneVT()
+	id, req := t.lanes.Take(subject.HashOf(r.req.Subject)), r.req.CloneVT()
 	req.RequestId, req.Sequence = id.Name, id.Sequence
 	receipt := session.Send(ctx, req)
 	if !t.lanes.Finish(id, receipt) {

@@ -32,6 +32,11 @@ type Backend interface {
 	Routes() *tesselv1.Routes
 }
 
+// Expecter is a Backend that is quicker if it is shown requests shortly before they are sent. They may not be valid.
+type Expecter interface {
+	Expect(requests []*tesselv1.SendRequest)
+}
+
 // Operator is what only the operator's calls need of a site.
 type Operator interface {
 	// Status waits for a version of the site map, for as long as ctx allows.

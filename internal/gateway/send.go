@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Send runs one request.
@@ -72,7 +73,7 @@ func (s *service) identify(req *tesselv1.SendRequest, done func(*tesselv1.Receip
 		req.RequestId = name
 		return func(receipt *tesselv1.Receipt) { done(lane.Stamp(receipt, name, 0)) }
 	}
-	id := s.lanes.Take()
+	id := s.lanes.Take(subject.HashOf(req.Subject))
 	req.RequestId, req.Sequence = id.Name, id.Sequence
 	return func(receipt *tesselv1.Receipt) {
 		if !s.lanes.Finish(id, receipt) {

@@ -11,6 +11,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
+// expected is how many requests a backend is told of at a time.
+const expected = 32
+
 // SendStream runs many requests on two goroutines: one reads, and this one writes.
 func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 	out := newOutbox(connOf(stream.Context()))
@@ -29,6 +32,7 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
 	inFlight, forbidden := new(load), allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
+	expecter, expects := s.home.Backend.(Expecter)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -48,6 +52,9 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 			continue
 		}
 		for i, req := range batch.Requests {
+			if expects && i%expected == 0 && len(batch.Requests) > 1 {
+				expecter.Expect(batch.Requests[i:min(i+expected, len(batch.Requests))])
+			}
 			tag := batch.Tags[i]
 			s.submit(req, inFlight, func(receipt *tesselv1.Receipt) { out.put(tag, receipt) })
 		}

@@ -1,6 +1,10 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/fingerprint"
+)
 
 const (
 	sweepEvery = 5 * time.Second
@@ -93,7 +97,7 @@ func (t *table) evict(a *incarnation) {
 func (t *table) remove(a *incarnation) {
 	a.gone = true
 	t.recency.remove(a)
-	delete(t.subjects, a.id)
+	t.subjects.Delete(fingerprint.OfString(a.id))
 	t.host.awake.Add(-1)
 	t.host.bytes.Add(-a.bytes)
 }
@@ -121,7 +125,7 @@ func (h *Host) sweep() {
 func (t *table) sweep() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.sweptAt = t.host.clock.Uptime()
+	t.sweptAt, t.spareWork = t.host.clock.Uptime(), nil
 	since := t.sweptAt - t.host.memory.Idle
 	for range sweepBatch {
 		a := t.recency.oldest

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -14,6 +15,10 @@ import (
 // flight is a step from when it is decided until its result is dealt with.
 type flight struct {
 	decide.Step
+	// by is whose step it is, and work and view are what that had at the time.
+	by   *incarnation
+	work *work
+	view *decide.View
 	// cause identifies the step's input across reloads.
 	cause   any
 	request *request
@@ -31,7 +36,9 @@ type flight struct {
 
 // flights is a subject's work with its shard's verdicts.
 type flights struct {
-	inFlight    fifo[*flight]
+	inFlight fifo.Queue[*flight]
+	// flightRoom is where inFlight starts out.
+	flightRoom  [2]*flight
 	flightBytes int
 	// broken means that a flight was rejected, so the verdicts on those behind it say little.
 	broken bool
@@ -48,7 +55,7 @@ type refusals struct {
 }
 
 func (a *incarnation) flightsFull() bool {
-	return a.inFlight.len() >= maxFlights || a.flightBytes >= maxFlightBytes
+	return a.inFlight.Len() >= maxFlights || a.flightBytes >= maxFlightBytes
 }
 
 func (a *incarnation) paused() bool {
@@ -63,7 +70,7 @@ func (a *incarnation) paused() bool {
 // for good, the draft runs no handler. The subject's own work may have lost a
 // race, so it gets a second try first.
 func (a *incarnation) start(cause any) *flight {
-	f := &flight{cause: cause}
+	f := &flight{by: a, work: a.work, view: a.view, cause: cause}
 	a.draft.Start(&f.Step, a.view, a, a.table.host.clock.Now())
 	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
 		if _, isRequest := cause.(*request); isRequest || refused.count > 1 {
@@ -104,25 +111,30 @@ func (a *incarnation) send(f *flight) {
 	a.noteChanges(f.Entry.Commitments)
 	f.step.Subject, f.step.PreviousHash, f.step.Entry = a.id, f.Previous[:], f.Raw
 	f.oneof.Step, f.command.Command = &f.step, &f.oneof
-	a.inFlight.push(f)
+	a.inFlight.Push(f)
 	a.flightBytes += len(f.Raw)
 	if len(f.releases) > 0 {
 		f.asked = a.uptime()
 	}
-	a.table.submit(&f.command, func(result *pb.Result) {
-		f.result.Store(result)
-		if result.Verdict != pb.Verdict_ACCEPTED {
-			a.tell(nil)
-		} else if a.table.claimTurn(a) {
-			a.table.endClaim(a, a.landAlone())
-		}
-	})
+	a.table.airborne.add(f)
+	a.table.submit(&f.command, f.answered)
+}
+
+func (f *flight) answered(result *pb.Result) {
+	a := f.by
+	a.table.airborne.landOne()
+	f.result.Store(result)
+	if result.Verdict != pb.Verdict_ACCEPTED {
+		a.tell(nil)
+	} else if a.table.claimTurn(a) {
+		a.table.endClaim(a, a.landAlone())
+	}
 }
 
 // landAlone is a short turn on the goroutine that brought a result. For most steps all
 // that is left is the answer, which runs no handler. Anything more gets a turn of its own.
 func (a *incarnation) landAlone() ending {
-	if a.work == nil || a.inFlight.len() != 1 {
+	if a.inFlight.Len() != 1 {
 		return endReady
 	}
 	a.land()
@@ -132,12 +144,12 @@ func (a *incarnation) landAlone() ending {
 
 // land deals with the results that have come, in the order of their steps.
 func (a *incarnation) land() {
-	for a.inFlight.len() > 0 {
-		result := a.inFlight.first().result.Load()
+	for a.inFlight.Len() > 0 {
+		result := a.inFlight.First().result.Load()
 		if result == nil {
 			return
 		}
-		f := a.inFlight.pop()
+		f := a.inFlight.Pop()
 		a.flightBytes -= len(f.Raw)
 		if result.Verdict == pb.Verdict_ACCEPTED {
 			a.accepted(f, result)

@@ -55,7 +55,7 @@ func (a *incarnation) leave() {
 	a.refuseAll(a.moving())
 	a.withdrawAll()
 	switch {
-	case a.inFlight.len() > 0:
+	case a.inFlight.Len() > 0:
 	case a.view == nil || a.epoch == 0:
 		a.view = nil
 		a.load(true)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -82,7 +83,8 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	turns      *pool
-	spareWork  sync.Pool
+	// drafts are lent to subjects for one turn.
+	drafts sync.Pool
 
 	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
@@ -107,7 +109,7 @@ func New(config Config) *Host {
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.turns = newPool(maxTurns, &h.goroutines)
-	h.spareWork.New = func() any { return new(work) }
+	h.drafts.New = func() any { return new(decide.Draft) }
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted)
 	}

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 // inbox is the part of a subject's inbox that was read and is not yet taken.
 type inbox struct {
-	items fifo[*tesselv1.InboxItem]
+	items fifo.Queue[*tesselv1.InboxItem]
 	// endingRuns holds the runs of the RunEnded notices among the items.
 	endingRuns []uint64
 	// wakes counts hints that the inbox grew, and wakesRead those that a whole read has followed.
@@ -31,7 +32,7 @@ func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
 		page.ExpireBy(a.table.host.clock.Now())
 	}
 	for _, item := range page.GetItems() {
-		a.items.push(item)
+		a.items.Push(item)
 		a.inboxRead = item.Sequence
 		if ended := item.GetRunEnded(); ended != nil {
 			a.endingRuns = append(a.endingRuns, ended.Run)
@@ -44,7 +45,7 @@ func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
 
 // readInbox fetches the next page, if the last is used up and there may be another.
 func (a *incarnation) readInbox() {
-	if a.reading || a.items.len() > 0 || !a.moreItems && a.wakesRead == a.wakes {
+	if a.reading || a.items.Len() > 0 || !a.moreItems && a.wakesRead == a.wakes {
 		return
 	}
 	a.reading = true
@@ -77,7 +78,7 @@ func (a *incarnation) read(q *pb.Query, then func(*pb.Answer)) {
 }
 
 func (a *incarnation) stepInbox() bool {
-	item := a.items.first()
+	item := a.items.First()
 	if wish := item.GetMove(); wish != nil && a.epoch != 0 {
 		a.leaving = &departure{to: wish.HandOver.GetTo(), reason: wish.HandOver.GetReason(), wish: item}
 		a.discard()
@@ -94,18 +95,20 @@ func (a *incarnation) stepInbox() bool {
 			return false
 		}
 	}
-	a.items.pop()
+	a.items.Pop()
 	if item.GetRunEnded() != nil {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
 	f := a.start(item.Sequence)
 	a.draft.Take(item, reported)
-	if a.takeOffOwn(f) && item.GetRequest() != nil {
-		id := f.Entry.Request.Id
+	if item.GetRequest() != nil {
+		id := f.Entry.Request.GetId()
 		f.request = &request{
 			send:   &tesselv1.SendRequest{RequestId: id.GetName(), Sequence: id.GetSequence()},
-			digest: f.Entry.Request.Digest, submitted: true,
+			digest: f.Entry.Request.GetDigest(), submitted: true,
 		}
+	}
+	if a.takeOffOwn(f) && f.request != nil {
 		a.byID.replace(f.request)
 	}
 	return true
@@ -122,7 +125,7 @@ func (a *incarnation) commitment(id string) (_ *tesselv1.Commitment, known bool)
 	case q != nil && q.id == id && q.answered:
 		a.asked = nil
 		return q.answer, true
-	case (q == nil || q.id != id) && a.inFlight.len() == 0:
+	case (q == nil || q.id != id) && a.inFlight.Len() == 0:
 		q = &question{id: id}
 		a.asked = q
 		ask := &tesselv1.GetCommitmentRequest{Subject: a.id, Id: id}

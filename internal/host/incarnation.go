@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -21,7 +22,9 @@ type incarnation struct {
 	heldBy atomic.Uint64
 
 	// Guarded by table.mu.
-	mail                     mail
+	mail mail
+	// cue is the request for which its next turn was queued, if that was the reason.
+	cue                      *request
 	older, newer             *incarnation
 	idleSince                time.Duration
 	scheduled, stirred, gone bool
@@ -56,7 +59,8 @@ type work struct {
 	fenced bool
 	// woken means that a Wake is not yet seen to.
 	woken bool
-	draft decide.Draft
+	// draft is nil outside a whole turn.
+	draft *decide.Draft
 
 	requests
 	flights
@@ -69,15 +73,19 @@ type work struct {
 	alarmAt time.Duration
 }
 
+func (w *work) reset() {
+	*w = work{}
+	w.inFlight = fifo.In(w.flightRoom[:])
+}
+
 func (a *incarnation) do() {
 	mail, last := a.table.beginTurn(a)
-	if a.work == nil {
-		a.work = a.table.host.spareWork.Get().(*work)
-	}
 	if last {
 		a.abandon(mail)
 		return
 	}
+	drafts := &a.table.host.drafts
+	a.draft = drafts.Get().(*decide.Draft)
 	if a.run != 0 && a.run != a.table.run.Load() {
 		a.fence()
 		a.loseIfFenced()
@@ -87,6 +95,8 @@ func (a *incarnation) do() {
 	a.loseIfFenced()
 	ready := a.advance()
 	a.passOnSlots()
+	drafts.Put(a.draft)
+	a.draft = nil
 	a.table.endTurn(a, a.rest(ready))
 }
 
@@ -139,7 +149,7 @@ func (a *incarnation) step() bool {
 		return a.stepRequest()
 	case len(a.ended) > 0:
 		return a.stepOutcome()
-	case a.items.len() > 0:
+	case a.items.Len() > 0:
 		return a.stepInbox()
 	case len(a.findings) > 0:
 		return a.stepFinding()
@@ -166,20 +176,17 @@ func (a *incarnation) rest(ready bool) ending {
 	if a.alarm != nil || a.halted() || a.OutboxFull() {
 		return endIdle
 	}
-	w := a.work
-	*w = work{flights: flights{inFlight: w.inFlight}}
-	a.table.host.spareWork.Put(w)
-	a.work = nil
+	a.reset()
 	if a.view == nil {
 		return endEmpty
 	}
-	return endIdle
+	return endBare
 }
 
 // busy reports whether dropping the subject from memory would lose something.
 func (a *incarnation) busy() bool {
-	return a.inFlight.len() > 0 || a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
-		a.reading || a.items.len() > 0 || a.asked != nil ||
+	return a.inFlight.Len() > 0 || a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
+		a.reading || a.items.Len() > 0 || a.asked != nil ||
 		len(a.attempts)+len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
 }
 
@@ -201,7 +208,7 @@ func (a *incarnation) fence() {
 }
 
 func (a *incarnation) loseIfFenced() {
-	if a.fenced && a.inFlight.len() == 0 {
+	if a.fenced && a.inFlight.Len() == 0 {
 		a.lose()
 	}
 }
@@ -229,8 +236,8 @@ func (a *incarnation) abandon(m mail) {
 	for r := m.requests.pop(); r != nil; r = m.requests.pop() {
 		a.waiting.push(r)
 	}
-	for a.inFlight.len() > 0 {
-		if r := a.inFlight.pop().request; r != nil {
+	for a.inFlight.Len() > 0 {
+		if r := a.inFlight.Pop().request; r != nil {
 			a.redo.push(r)
 		}
 	}

@@ -49,7 +49,7 @@ func (a *incarnation) halted() bool { return a.before(a.haltedUntil) }
 // reload gets a subject with no view going again, as soon as it may.
 func (a *incarnation) reload() {
 	switch {
-	case a.inFlight.len() > 0 || !a.wantsView():
+	case a.inFlight.Len() > 0 || !a.wantsView():
 	case a.halted():
 		a.refuseAll(a.haltedBy)
 		a.stale, a.woken = false, false
@@ -80,6 +80,8 @@ func (a *incarnation) load(bare bool) {
 		a.table.loads.submit(l)
 	}
 }
+
+func (*load) Prefetch(int) {}
 
 func (l *load) do() {
 	if l.started.Swap(true) {

@@ -1,12 +1,21 @@
 package host
 
-import "sync"
+import (
+	"sync"
 
-type job interface{ do() }
+	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/prefetch"
+)
+
+type job interface {
+	do()
+	prefetch.Chain
+}
 
 type jobFunc func()
 
-func (f jobFunc) do() { f() }
+func (f jobFunc) do()        { f() }
+func (jobFunc) Prefetch(int) {}
 
 // pool runs jobs on up to limit goroutines. While jobs wait, one more worker is
 // always on its way. So a job that blocks delays no other, and a burst of short
@@ -16,7 +25,7 @@ type pool struct {
 	goroutines *sync.WaitGroup
 
 	mu                 sync.Mutex
-	urgent, background fifo[job]
+	urgent, background fifo.Queue[job]
 	workers            int
 	parked             []chan struct{}
 	coming, closed     bool
@@ -31,10 +40,10 @@ func (p *pool) submit(j job) { p.push(&p.urgent, j) }
 // submitBackground queues a job behind every job from submit.
 func (p *pool) submitBackground(j job) { p.push(&p.background, j) }
 
-func (p *pool) push(queue *fifo[job], j job) {
+func (p *pool) push(queue *fifo.Queue[job], j job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	queue.push(j)
+	queue.Push(j)
 	p.summon()
 }
 
@@ -42,7 +51,7 @@ func (p *pool) push(queue *fifo[job], j job) {
 func (p *pool) backlog() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.background.len()
+	return p.background.Len()
 }
 
 func (p *pool) summon() {
@@ -85,12 +94,13 @@ func (p *pool) work() {
 }
 
 func (p *pool) next() (j job) {
-	if p.urgent.len() > 0 {
-		j = p.urgent.pop()
-	} else if p.background.len() > 0 {
-		j = p.background.pop()
+	if p.urgent.Len() > 0 {
+		prefetch.Ahead(p.urgent.Items(), turnDepths)
+		j = p.urgent.Pop()
+	} else if p.background.Len() > 0 {
+		j = p.background.Pop()
 	}
-	if p.urgent.len()+p.background.len() > 0 {
+	if p.urgent.Len()+p.background.Len() > 0 {
 		p.summon()
 	}
 	return j

@@ -165,7 +165,7 @@ func (a *incarnation) stepOutcome() bool {
 	at := a.ended[0]
 	current := a.current(at)
 	// If the step that overtook the release were lost, the release would look like an orphan.
-	if !current && a.inFlight.len() > 0 {
+	if !current && a.inFlight.Len() > 0 {
 		return false
 	}
 	a.ended = a.ended[1:]

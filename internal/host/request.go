@@ -196,7 +196,7 @@ func (a *incarnation) stepRequest() bool {
 	if r == nil || r.lookups > 0 {
 		return false
 	}
-	behindInbox := a.items.len() > 0 || a.moreItems || a.wakesRead < r.wakes
+	behindInbox := a.items.Len() > 0 || a.moreItems || a.wakesRead < r.wakes
 	if r.known == nil && behindInbox && !a.paused() {
 		return false
 	}

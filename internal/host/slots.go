@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/kind"
 )
 
@@ -31,7 +32,7 @@ func newHostedKind(hosted kind.Hosted) *hostedKind {
 type slots struct {
 	mu      sync.Mutex
 	free    int
-	waiters fifo[*incarnation]
+	waiters fifo.Queue[*incarnation]
 }
 
 // takeSlot takes a slot, or else arranges for the subject's chores to run when one is free.
@@ -42,11 +43,11 @@ func (a *incarnation) takeSlot(s *slots) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Only a subject that was called may pass those that wait.
-	if s.free > 0 && (s.waiters.len() == 0 || slices.Contains(a.offeredSlots, s)) {
+	if s.free > 0 && (s.waiters.Len() == 0 || slices.Contains(a.offeredSlots, s)) {
 		s.free--
 		return true
 	}
-	s.waiters.push(a)
+	s.waiters.Push(a)
 	a.awaitedSlots = append(a.awaitedSlots, s)
 	return false
 }
@@ -55,8 +56,8 @@ func (a *incarnation) takeSlot(s *slots) bool {
 func (s *slots) give(n int) {
 	var next *incarnation
 	s.mu.Lock()
-	if s.free += n; s.free > 0 && s.waiters.len() > 0 {
-		next = s.waiters.pop()
+	if s.free += n; s.free > 0 && s.waiters.Len() > 0 {
+		next = s.waiters.Pop()
 	}
 	s.mu.Unlock()
 	if next != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -20,10 +21,13 @@ type table struct {
 	loads, reads *pool
 	run          atomic.Uint64
 	stepsSaved   atomic.Uint64
+	airborne     airborne
 
 	mu       sync.Mutex
-	subjects map[string]*incarnation
-	recency  recency
+	subjects fingerprint.Map[*incarnation]
+	// spareWork has been reset.
+	spareWork []*work
+	recency   recency
 	// sweptAt is a clock that is good enough for idle times, and costs no system call.
 	sweptAt time.Duration
 	closed  bool
@@ -41,7 +45,7 @@ type mail struct {
 
 func newTable(h *Host, shard uint32, shards int) *table {
 	t := &table{
-		host: h, shard: shard, subjects: map[string]*incarnation{}, sweptAt: h.clock.Uptime(),
+		host: h, shard: shard, sweptAt: h.clock.Uptime(),
 		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
 		reads: newPool(maxShardReads, &h.goroutines),
 	}
@@ -77,7 +81,7 @@ func (t *table) handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) 
 func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (held bool, _ *tesselv1.Refusal) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	a := t.subjects[req.Subject]
+	a := t.find(req.Subject)
 	if a == nil || t.closed || a.heldBy.Load() != t.run.Load() {
 		return false, nil
 	}
@@ -87,7 +91,7 @@ func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (
 func (t *table) wake(id string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.subjects[id] == nil && t.loads.backlog() >= maxWakeBacklog {
+	if t.find(id) == nil && t.loads.backlog() >= maxWakeBacklog {
 		return // The leader will ask again.
 	}
 	if a, refused := t.open(id); refused == nil {
@@ -108,12 +112,20 @@ func (t *table) visit(id string, note func(*incarnation)) *tesselv1.Refusal {
 	return refused
 }
 
+// find returns nil unless the subject is in memory.
+func (t *table) find(id string) *incarnation {
+	if a := t.subjects.Get(fingerprint.OfString(id)); a != nil {
+		return *a
+	}
+	return nil
+}
+
 // open finds a subject or adds it. The caller must schedule it.
 func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	if t.closed {
 		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.host.self.Name)
 	}
-	if a := t.subjects[id]; a != nil {
+	if a := t.find(id); a != nil {
 		return a, nil
 	}
 	parsed, err := subject.Parse(id)
@@ -126,7 +138,7 @@ func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	}
 	// The id may point into a whole batch of requests.
 	a := &incarnation{table: t, kind: hosted, id: strings.Clone(id)}
-	t.subjects[a.id] = a
+	*t.subjects.Add(fingerprint.OfString(id)) = a
 	t.host.awake.Add(1)
 	return a, nil
 }
@@ -137,6 +149,9 @@ func (t *table) deliver(a *incarnation, r *request) *tesselv1.Refusal {
 		return refused
 	}
 	a.mail.requests.push(r)
+	if !a.scheduled {
+		a.cue = r
+	}
 	return nil
 }
 
@@ -144,8 +159,22 @@ func (t *table) deliver(a *incarnation, r *request) *tesselv1.Refusal {
 func (t *table) schedule(a *incarnation) {
 	a.stirred = true
 	if !a.scheduled {
-		a.scheduled, a.idle = true, false
+		t.engage(a)
 		t.host.turns.submit(a)
+	}
+}
+
+// engage readies a subject for a turn.
+func (t *table) engage(a *incarnation) {
+	a.scheduled, a.idle = true, false
+	if a.work != nil {
+		return
+	}
+	if last := len(t.spareWork) - 1; last >= 0 {
+		a.work, t.spareWork = t.spareWork[last], t.spareWork[:last]
+	} else {
+		a.work = new(work)
+		a.reset()
 	}
 }
 
@@ -173,7 +202,7 @@ func (t *table) claimTurn(a *incarnation) bool {
 		a.stirred = true
 		return false
 	}
-	a.scheduled, a.idle = true, false
+	t.engage(a)
 	return true
 }
 
@@ -182,7 +211,7 @@ func (t *table) beginTurn(a *incarnation) (_ mail, last bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m := a.mail
-	a.mail, a.stirred = mail{}, false
+	a.mail, a.cue, a.stirred = mail{}, nil, false
 	if t.closed {
 		t.remove(a)
 	}
@@ -194,6 +223,7 @@ type ending uint8
 
 const (
 	endEmpty   ending = iota // It holds nothing worth keeping.
+	endBare                  // It may leave memory, and needs no work.
 	endIdle                  // It may leave memory.
 	endWaiting               // It waits for an answer or an action.
 	endReady                 // It has more to do at once.
@@ -224,10 +254,13 @@ func (t *table) afterTurn(a *incarnation, how ending) {
 		return
 	}
 	a.scheduled = false
+	if how == endEmpty || how == endBare {
+		t.spareWork, a.work = append(t.spareWork, a.work), nil
+	}
 	switch how {
 	case endEmpty:
 		t.remove(a)
-	case endIdle:
+	case endBare, endIdle:
 		t.noteIdle(a)
 		t.evictOverBudget()
 	}
@@ -240,8 +273,8 @@ func (t *table) close() {
 	for t.recency.oldest != nil {
 		t.evict(t.recency.oldest)
 	}
-	for _, a := range t.subjects {
-		t.schedule(a)
+	for _, a := range t.subjects.From(fingerprint.Print{}) {
+		t.schedule(*a)
 	}
 	t.loads.close()
 	t.reads.close()

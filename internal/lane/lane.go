@@ -8,32 +8,42 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // ID is one request's place in a lane. Its sequence is never 0.
 type ID struct {
 	Name     string
 	Sequence uint64
+	group    uint8
 }
 
+// groups is a multiple of the usual counts of shards, so that a group lies within one.
+const groups = 96
+
 // Pool holds the free lanes. Its zero value is ready, and safe for concurrent use.
+//
+// A lane serves one range of subjects for life. Otherwise each shard would come to
+// keep a record for every lane, and would look for each on disk when it first came.
 type Pool struct {
 	mu   sync.Mutex
-	free []ID
+	free [groups][]ID
 }
 
 // NewName returns 100 random bits as text.
 func NewName() string { return rand.Text()[:20] }
 
-// Take returns the next id of the lane that was freed last, so that few lanes are in use.
-func (p *Pool) Take() ID {
+// Take returns an id for a request to a subject. It is the next of the lane that was freed last, so that few lanes are in use.
+func (p *Pool) Take(to subject.Hash) ID {
+	group := uint8(to.Shard(groups))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.free) == 0 {
-		return ID{NewName(), 1}
+	free := p.free[group]
+	if len(free) == 0 {
+		return ID{NewName(), 1, group}
 	}
-	id := p.free[len(p.free)-1]
-	p.free = p.free[:len(p.free)-1]
+	id := free[len(free)-1]
+	p.free[group] = free[:len(free)-1]
 	id.Sequence++
 	return id
 }
@@ -48,7 +58,7 @@ func (p *Pool) Finish(id ID, last *tesselv1.Receipt) (freed bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.free = append(p.free, id)
+	p.free[id.group] = append(p.free[id.group], id)
 	return true
 }
 

@@ -1,5 +1,6 @@
 // Package prefetch asks the processor for memory that will be needed soon. A miss
-// of its caches costs as much as hashing an entry, and this lets the two overlap.
+// of its caches costs as much as hashing an entry, but dozens of them can overlap.
+// Nothing here reads the memory, so a nil or stale pointer does no harm.
 package prefetch
 
 import "unsafe"
@@ -7,5 +8,38 @@ import "unsafe"
 // Value starts to fetch a value.
 func Value[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
-// Bytes starts to fetch some bytes.
-func Bytes(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+// Bytes starts to fetch some bytes, or the start of many.
+func Bytes(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(len(b), mostBytes))) }
+
+// mostBytes is enough for the processor to go on by itself.
+const mostBytes = 1024
+
+// Text starts to fetch the start of a string.
+func Text(s string) { lines(unsafe.Pointer(unsafe.StringData(s)), uintptr(min(len(s), lineBytes))) }
+
+const lineBytes = 64
+
+// Captured starts to fetch the variables that a function has captured.
+func Captured[T any](f func(T)) { lines(*(*unsafe.Pointer)(unsafe.Pointer(&f)), lineBytes) }
+
+// Held starts to fetch the start of what an interface holds.
+func Held(v any) { lines((*[2]unsafe.Pointer)(unsafe.Pointer(&v))[1], lineBytes) }
+
+// Chain is something whose memory is found by following pointers, one depth after another.
+type Chain interface {
+	// Prefetch starts to fetch what lies behind that many pointers, and may read what lies before.
+	Prefetch(depth int)
+}
+
+// spacing is how many items are dealt with while one depth is on its way.
+const spacing = 2
+
+// Ahead is called before each item of a queue is taken from its front. Each item
+// is then fetched as it moves up, the deepest part last.
+func Ahead[T Chain](queue []T, depths int) {
+	for depth := range depths {
+		if place := (depths - depth) * spacing; place < len(queue) {
+			queue[place].Prefetch(depth)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
@@ -55,8 +56,8 @@ type queue struct {
 	callerBytes atomic.Int64
 
 	mu      sync.Mutex
-	waiting []waiting
-	first   uint64 // the tag of waiting[0]
+	waiting fifo.Queue[waiting]
+	first   uint64 // the tag of the first that waits
 	leader  roster.Leader
 	round   uint32
 	// paused says that the leader turned a command down, so later ones would overtake it.
@@ -73,8 +74,8 @@ type waiting struct {
 func (q *queue) add(command []byte, done func(*pb.Result)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting = append(q.waiting, waiting{command: command, done: done})
-	q.send(len(q.waiting) - 1)
+	q.waiting.Push(waiting{command: command, done: done})
+	q.send(q.waiting.Len() - 1)
 }
 
 func (q *queue) follow(leader roster.Leader) {
@@ -99,8 +100,8 @@ func (q *queue) startRound() {
 	if q.round++; q.round == queryRound {
 		q.round++
 	}
-	for i := range q.waiting {
-		if q.waiting[i].result == nil {
+	for i, w := range q.waiting.Items() {
+		if w.result == nil {
 			q.send(i)
 		}
 	}
@@ -110,7 +111,7 @@ func (q *queue) send(i int) {
 	if q.paused || q.leader.Term == 0 {
 		return
 	}
-	tag, round, command := q.first+uint64(i), q.round, q.waiting[i].command
+	tag, round, command := q.first+uint64(i), q.round, q.waiting.Items()[i].command
 	var sent bool
 	if to := q.leader.Link.Name; to == q.router.roster.Name() {
 		sent = q.router.local.Submit(q.shard, command, func(result *pb.Result) { q.answered(tag, round, result) })
@@ -132,8 +133,8 @@ func (q *queue) pause() {
 func (q *queue) answered(tag uint64, round uint32, result *pb.Result) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	i := tag - q.first
-	if i >= uint64(len(q.waiting)) || q.waiting[i].result != nil {
+	i, all := tag-q.first, q.waiting.Items()
+	if i >= uint64(len(all)) || all[i].result != nil {
 		return
 	}
 	if result == nil {
@@ -142,16 +143,15 @@ func (q *queue) answered(tag uint64, round uint32, result *pb.Result) {
 		}
 		return
 	}
-	q.waiting[i].result = result
+	all[i].result = result
 	if q.delivering {
 		return
 	}
 	// One goroutine at a time calls back, which keeps the order without holding the lock.
 	q.delivering = true
-	for len(q.waiting) > 0 && q.waiting[0].result != nil {
-		next := q.waiting[0]
-		q.waiting[0] = waiting{}
-		q.waiting, q.first = q.waiting[1:], q.first+1
+	for q.waiting.Len() > 0 && q.waiting.First().result != nil {
+		next := q.waiting.Pop()
+		q.first++
 		q.mu.Unlock()
 		next.done(next.result)
 		q.mu.Lock()

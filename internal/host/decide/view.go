@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
 // View is a subject as it will stand once every step decided so far is saved.
@@ -93,6 +94,15 @@ func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
 		Position: v.position, Hash: slices.Clone(v.hash[:]),
 		Version: version, Data: data, Checksum: chain.Checksum(data),
 	}, nil
+}
+
+// Prefetch implements prefetch.Chain, with two depths.
+func (v *View) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Value(v)
+	} else if v != nil {
+		prefetch.Held(v.state)
+	}
 }
 
 // Begins reports whether the next step will begin an epoch.

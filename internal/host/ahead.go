@@ -1,0 +1,97 @@
+package host
+
+import (
+	"sync"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
+	"github.com/tessel-freight/tessel/internal/prefetch"
+)
+
+// A busy host would spend most of its time waiting for memory: each step follows dozens of
+// pointers, to what has long left the processor's cache or lies in another core's. So
+// wherever steps queue, the memory of those next in line is fetched. No result depends on this file.
+
+// Expect says that these requests are about to be offered or handled.
+func (h *Host) Expect(requests []*tesselv1.SendRequest) {
+	h.eachTable(requests, func(t *table, id string) { t.subjects.Expect(fingerprint.OfString(id)) })
+	h.eachTable(requests, func(t *table, id string) { prefetch.Value(t.find(id)) })
+}
+
+// eachTable visits each request's subject under its table's lock, which neighbours share.
+func (h *Host) eachTable(requests []*tesselv1.SendRequest, visit func(t *table, id string)) {
+	var locked *table
+	for _, req := range requests {
+		if t := h.table(req.Subject); t != locked {
+			if locked != nil {
+				locked.mu.Unlock()
+			}
+			locked = t
+			t.mu.Lock()
+		}
+		visit(locked, req.Subject)
+	}
+	if locked != nil {
+		locked.mu.Unlock()
+	}
+}
+
+const turnDepths = 4
+
+// Prefetch implements prefetch.Chain, for a subject that waits for its turn.
+func (a *incarnation) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.Value(a)
+	case depth == 1:
+		prefetch.Text(a.id)
+		prefetch.Value(a.work)
+		prefetch.Value(a.cue)
+		a.view.Prefetch(0)
+	case a.cue == nil:
+	case depth == 2:
+		prefetch.Value(a.cue.send)
+		a.view.Prefetch(1)
+	default:
+		send := a.cue.send
+		prefetch.Text(send.Command)
+		prefetch.Bytes(send.Data)
+		prefetch.Text(send.RequestId)
+	}
+}
+
+// airborne lists a table's flights in about the order that their results will come.
+type airborne struct {
+	mu      sync.Mutex
+	flights fifo.Queue[*flight]
+}
+
+func (x *airborne) add(f *flight) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.flights.Push(f)
+}
+
+func (x *airborne) landOne() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	prefetch.Ahead(x.flights.Items(), 3)
+	x.flights.Pop()
+}
+
+// Prefetch implements prefetch.Chain, for a flight that is about to land.
+func (f *flight) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.Value(f)
+	case depth == 1:
+		prefetch.Value(f.by)
+		prefetch.Value(f.work)
+		prefetch.Value(f.request)
+		f.view.Prefetch(0)
+	case f.request != nil:
+		prefetch.Captured(f.request.done)
+		prefetch.Value(f.request.send)
+	}
+}
