@@ -49,32 +49,58 @@ func devCommand() *cobra.Command {
 		return nil
 	}
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
-		return runDev(cmd.Context(), cmd.OutOrStdout(), options, *laneTime)
+		d := &dev{out: cmd.OutOrStdout(), options: options}
+		return d.run(cmd.Context(), *laneTime)
 	})
 	return cmd
 }
 
-func runDev(ctx context.Context, out io.Writer, options local.Options, laneTime time.Duration) (err error) {
-	standIn, err := crane.Start()
-	if err != nil {
+// dev is all that `tessel dev` runs.
+type dev struct {
+	out          io.Writer
+	options      local.Options
+	crane        *crane.Crane
+	cluster      *local.Cluster
+	tractor      *local.Tractor
+	workerConfig string
+}
+
+func (d *dev) run(ctx context.Context, laneTime time.Duration) (err error) {
+	if d.crane, err = crane.Start(); err != nil {
 		return err
 	}
-	defer standIn.Close()
-	options.Targets = standIn.Targets()
-	cluster, err := local.Start(ctx, options)
-	if errors.Is(err, local.ErrPort) {
+	defer d.crane.Close()
+	d.options.Targets = d.crane.Targets()
+	if d.cluster, err = local.Start(ctx, d.options); errors.Is(err, local.ErrPort) {
 		return fmt.Errorf("%w; --port moves the servers", err)
 	} else if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Close()) }()
-
-	tractor, err := startTractor(ctx, cluster, options)
-	if err != nil {
+	defer func() { err = errors.Join(err, d.cluster.Close()) }()
+	if d.workerConfig, err = d.cluster.WriteWorkerConfig("worker"); err != nil {
 		return err
 	}
+	if err := d.startTractor(ctx); err != nil {
+		return err
+	}
+	d.listParts()
+	d.suggestCommands()
+	return d.tend(ctx, laneTime)
+}
 
-	welcome(out, cluster, tractor, standIn, options)
+func (d *dev) startTractor(ctx context.Context) (err error) {
+	port := 0
+	if d.options.FirstPort != 0 {
+		port = d.options.FirstPort + local.Size
+	}
+	if d.tractor, err = d.cluster.AddTractor("tractor-9", port, d.options.Targets); err != nil {
+		return err
+	}
+	return d.tractor.AwaitHolding(ctx)
+}
+
+// tend drives the tractor in and out of the Wi-Fi, and restarts what dies, until ctx ends.
+func (d *dev) tend(ctx context.Context, laneTime time.Duration) error {
 	lanes, online := time.Tick(laneTime), true
 	for {
 		select {
@@ -82,61 +108,63 @@ func runDev(ctx context.Context, out io.Writer, options local.Options, laneTime 
 			return nil
 		case <-lanes:
 			online = !online
-			tractor.SetWiFi(online)
-			fmt.Fprintln(out, tractor.Name, map[bool]string{true: "is back in the Wi-Fi, and syncs", false: "has dropped off in the lanes, and works on"}[online])
+			d.tractor.SetWiFi(online)
+			if online {
+				fmt.Fprintln(d.out, d.tractor.Name, "is back in the Wi-Fi, and syncs")
+			} else {
+				fmt.Fprintln(d.out, d.tractor.Name, "has dropped off in the lanes, and works on")
+			}
 		case <-time.After(restartGap):
 		}
-		if err := revive(out, cluster, tractor); err != nil {
+		if err := d.revive(); err != nil {
 			return err
 		}
 	}
 }
 
-func startTractor(ctx context.Context, cluster *local.Cluster, options local.Options) (*local.Tractor, error) {
-	port := 0
-	if options.FirstPort != 0 {
-		port = options.FirstPort + local.Size
-	}
-	tractor, err := cluster.AddTractor("tractor-9", port, options.Targets)
-	if err != nil {
-		return nil, err
-	}
-	return tractor, tractor.AwaitHolding(ctx)
-}
-
-func revive(out io.Writer, cluster *local.Cluster, tractor *local.Tractor) error {
-	processes := []*local.Process{tractor.Process}
-	for _, s := range cluster.Servers {
+func (d *dev) revive() error {
+	processes := []*local.Process{d.tractor.Process}
+	for _, s := range d.cluster.Servers {
 		processes = append(processes, s.Process)
 	}
-	for _, s := range processes {
-		if s.Running() {
+	for _, p := range processes {
+		if p.Running() {
 			continue
 		}
-		if err := s.Start(); err != nil {
+		if err := p.Start(); err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "%s died, and is now process %d. Its log is %s\n", s.Name, s.PID(), show.Text(s.LogPath))
+		fmt.Fprintf(d.out, "%s died, and is now process %d. Its log is %s\n", p.Name, p.PID(), show.Text(p.LogPath))
 	}
 	return nil
 }
 
-func welcome(out io.Writer, cluster *local.Cluster, tractor *local.Tractor, standIn *crane.Crane, options local.Options) {
-	fmt.Fprintf(out, "Site %q is up, with gRPC and HTTP/JSON on each address.\n\n", local.Site)
-	for _, s := range cluster.Servers {
-		fmt.Fprintf(out, "  %-9s %s  (process %d)\n", s.Name, s.API, s.PID())
+func (d *dev) listParts() {
+	part := func(name, format string, args ...any) {
+		fmt.Fprintf(d.out, "  %-9s %s\n", name, fmt.Sprintf(format, args...))
 	}
-	fmt.Fprintf(out, "  %-9s %s  (process %d, a tractor)\n", tractor.Name, tractor.API, tractor.PID())
+	fmt.Fprintf(d.out, "Site %q is up, with gRPC and HTTP/JSON on each address.\n\n", local.Site)
+	for _, s := range d.cluster.Servers {
+		part(s.Name, "%s  (process %d)", s.API, s.PID())
+	}
+	part(d.tractor.Name, "%s  (process %d, a tractor)", d.tractor.API, d.tractor.PID())
+	part("console", "http://%s/", d.cluster.Servers[1].API)
+	part(crane.TargetName, "%s", d.crane.URL)
 	fate := "deleted on exit"
-	if options.Dir != "" {
+	if d.options.Dir != "" {
 		fate = "kept"
 	}
-	fmt.Fprintf(out, "  %-9s http://%s/\n", "console", cluster.Servers[1].API)
-	fmt.Fprintf(out, "  %-9s %s\n  %-9s %s  (%s)\n\nTry, in another terminal:\n\n", crane.TargetName, standIn.URL, "data", show.Text(cluster.Dir), fate)
-	if options.FirstPort != devPort {
-		fmt.Fprintf(out, "  export %s=%s\n", serverVariable, strings.Join(cluster.Addresses(), ","))
+	part("data", "%s  (%s)", show.Text(d.cluster.Dir), fate)
+	part("worker", "%s  (settings for a worker with your own kinds)", show.Text(d.workerConfig))
+}
+
+func (d *dev) suggestCommands() {
+	fmt.Fprint(d.out, "\nTry, in another terminal:\n\n")
+	if d.options.FirstPort != devPort {
+		fmt.Fprintf(d.out, "  export %s=%s\n", serverVariable, strings.Join(d.cluster.Addresses(), ","))
 	}
-	fmt.Fprintf(out, `  tessel subject send %[1]s append '{"events":[{"type":"assigned","data":{"container":"K-4471"}}],"commitments":[{"target":"crane","data":{"container":"K-4471"}}]}'
+	victim, survivor := d.cluster.Servers[0], d.cluster.Servers[1]
+	fmt.Fprintf(d.out, `  tessel subject send %[1]s append '{"events":[{"type":"assigned","data":{"container":"K-4471"}}],"commitments":[{"target":"crane","data":{"container":"K-4471"}}]}'
   tessel subject describe %[1]s
   tessel commitment list
   curl http://%[2]s/v1/journal/%[1]s
@@ -146,5 +174,5 @@ func welcome(out io.Writer, cluster *local.Cluster, tractor *local.Tractor, stan
   tessel host list
 
 Press Ctrl-C to stop.
-`, local.Site+"/log/tractor-17", cluster.Servers[1].API, standIn.URL, cluster.Servers[0].PID(), cluster.Servers[0].Name, tractor.Subject, tractor.API)
+`, local.Site+"/log/tractor-17", survivor.API, d.crane.URL, victim.PID(), victim.Name, d.tractor.Subject, d.tractor.API)
 }

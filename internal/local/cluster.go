@@ -160,14 +160,26 @@ func (c *Cluster) settings(name string) config.Process {
 	return config.Process{Cluster: "local", Site: Site, Name: name, Servers: c.members}
 }
 
-func (c *Cluster) newProcess(name, command string, settings any) (*Process, error) {
+func (c *Cluster) writeConfig(name string, settings any) (path string, err error) {
 	text, err := config.Format(settings)
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(c.Dir, name+".generated.yaml")
+	return path, os.WriteFile(path, text, 0o600)
+}
+
+func (c *Cluster) newProcess(name, command string, settings any) (*Process, error) {
+	path, err := c.writeConfig(name, settings)
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(c.Dir, name+".generated.yaml")
-	process := &Process{Name: name, Args: []string{command, "--config", path}, LogPath: filepath.Join(c.Dir, name+".log")}
-	return process, os.WriteFile(path, text, 0o600)
+	return &Process{Name: name, Args: []string{command, "--config", path}, LogPath: filepath.Join(c.Dir, name+".log")}, nil
+}
+
+// WriteWorkerConfig writes a worker's config in Dir, for any program to run with.
+func (c *Cluster) WriteWorkerConfig(name string) (path string, err error) {
+	return c.writeConfig(name, c.settings(name))
 }
 
 // NewWorker writes a worker's config in Dir, and returns a process
