@@ -3,6 +3,8 @@ package tessel
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
@@ -67,7 +69,8 @@ func (s *state[S]) handle(d *Decision) error {
 	}
 	handle := s.kind.commands[d.in.Command]
 	if handle == nil {
-		return refusal.New(refusal.UnknownCommand, "kind %q has no command %q", s.kind.name, d.in.Command)
+		return refusal.New(refusal.UnknownCommand, "kind %q has no command %q; it has %q",
+			s.kind.name, d.in.Command, slices.Sorted(maps.Keys(s.kind.commands)))
 	}
 	return handle(d, &s.value)
 }

@@ -60,6 +60,7 @@ func TestCommandsDecodeStrictly(t *testing.T) {
 	}
 	_, refused := decide(k.Hosted(), kind.Input{Command: "other"})
 	require.Equal(t, "unknown_command", refused.GetCode())
+	require.Contains(t, refused.Reason, `it has ["`)
 }
 
 func TestHandlersRefuseForGood(t *testing.T) {

@@ -2,12 +2,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -29,8 +31,16 @@ const (
 	exitInterrupted = 130
 )
 
-// version is set by deploy/release.
-var version = "development"
+// release is set by deploy/release.
+var release string
+
+// version falls back on what `go install` recorded.
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return cmp.Or(release, build.Main.Version, "(devel)")
+	}
+	return release
+}
 
 // Main runs a command line and returns its exit code. The first interrupt asks
 // the command to end, and a second ends it.
@@ -51,7 +61,7 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
 		subjectCommand(), commitmentCommand(),
 		statusCommand(), hostCommand(), serverCommand(), benchCommand())
-	root.Version = version
+	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetIn(in)
@@ -116,7 +126,21 @@ func explain(err error) string {
 
 // group makes a command that only holds others, and refuses an unknown one.
 func group(name, summary string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd := &cobra.Command{
+		Use: name, Short: summary, Args: refuseUnknown, SuggestionsMinimumDistance: 2,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 	cmd.AddCommand(commands...)
 	return cmd
+}
+
+func refuseUnknown(cmd *cobra.Command, args []string) error {
+	err := cobra.NoArgs(cmd, args)
+	if err == nil {
+		return nil
+	}
+	if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
+		return fmt.Errorf("%w; did you mean %s?", err, strings.Join(near, " or "))
+	}
+	return err
 }

@@ -28,6 +28,7 @@ func TestExitCodesAndMessages(t *testing.T) {
 		{"serve -c missing.yaml", exitFailed, "missing.yaml"},
 		{"serve", exitFailed, "site is not set"},
 		{"subjects", exitUsage, "unknown command"},
+		{"subject describ", exitUsage, "did you mean describe?"},
 		{"subject \x1b[2J", exitUsage, `\x1b`},
 		{"subject describe", exitUsage, "accepts 1 arg"},
 		{"subject describe a/b/c --server nowhere", exitUsage, "HOST:PORT"},
