@@ -11,14 +11,12 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
-const (
-	minServers = 3
-	maxShards  = 1024
-)
+const minServers = 3
 
 // CheckWorker reports every mistake in a worker's settings.
 func CheckWorker(w Worker) error {
@@ -90,8 +88,8 @@ func (p Process) check() error {
 			mistakes = append(mistakes, fmt.Errorf("server %q repeats an earlier server's name or address", m.Name))
 		}
 	}
-	if p.Shards < 0 || p.Shards > maxShards {
-		mistakes = append(mistakes, fmt.Errorf("shards is %d; it must be from 1 to %d", p.Shards, maxShards))
+	if p.Shards < 0 || p.Shards > limits.Shards {
+		mistakes = append(mistakes, fmt.Errorf("shards is %d; it must be from 1 to %d", p.Shards, limits.Shards))
 	}
 	return errors.Join(mistakes...)
 }

@@ -1,4 +1,4 @@
-// Package limits holds the sizes that several layers must agree on.
+// Package limits holds the sizes that several layers must agree on. docs/limits.md lists each.
 package limits
 
 import "time"
@@ -13,6 +13,9 @@ const (
 	// ReasonBytes bounds a reason given by a handler, an operator or an outside system.
 	ReasonBytes = 4 << 10
 )
+
+// Shards bounds those of one site.
+const Shards = 1024
 
 // Sizes.
 const (

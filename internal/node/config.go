@@ -10,17 +10,14 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/placement"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
-const (
-	// DefaultShards spreads leaders over a site of twenty servers, and still batches well on three.
-	DefaultShards = 24
-	// MaxShards bounds Config.Shards.
-	MaxShards = 1024
-)
+// DefaultShards spreads leaders over a site of twenty servers, and still batches well on three.
+const DefaultShards = 24
 
 // Member is a server, as its peers reach it.
 type Member struct{ Name, Address string }
@@ -85,8 +82,8 @@ func (c *Config) complete() error {
 	if err := errors.Join(subject.CheckLabel("site", c.Site), subject.CheckLabel("name", c.Name)); err != nil {
 		return err
 	}
-	if c.Shards < 1 || c.Shards > MaxShards {
-		return fmt.Errorf("a site has 1 to %d shards, not %d", MaxShards, c.Shards)
+	if c.Shards < 1 || c.Shards > limits.Shards {
+		return fmt.Errorf("a site has 1 to %d shards, not %d", limits.Shards, c.Shards)
 	}
 	founders := c.founders()
 	if len(founders) < placement.Copies {

@@ -1,0 +1,141 @@
+package manual
+
+import (
+	"cmp"
+	"go/constant"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// limitsPage gives the rows of the page's final codes, retryable codes and limits.
+func limitsPage(t *testing.T) (final, retryable, limits [][]string) {
+	sections := strings.SplitN(read(t, "docs/limits.md"), "\n## ", 4)
+	return rows(sections[1]), rows(sections[2]), rows(sections[3])
+}
+
+func TestEveryCodeIsListedWithItsStatuses(t *testing.T) {
+	const handlersOwn = "A handler's own code"
+	codes := []string{handlersOwn}
+	for _, c := range newSource(t).constants("internal/refusal") {
+		if strings.HasSuffix(c.Type().String(), ".Code") {
+			codes = append(codes, constant.StringVal(c.Val()))
+		}
+	}
+	var listed []string
+	final, retryable, _ := limitsPage(t)
+	for i, row := range append(final, retryable...) {
+		refused := refusal.New(refusal.Code(strings.Trim(row[0], "`")), "")
+		listed = append(listed, refused.Code)
+		grpc, http := apiwire.Statuses(refused)
+		assert.Equal(t, i >= len(final), refused.Retryable(), row[0])
+		assert.Equal(t, strconv.Itoa(http), row[1], row[0])
+		assert.Equal(t, strings.ToUpper(grpc.String()), strings.NewReplacer("`", "", "_", "").Replace(row[2]), row[0])
+	}
+	assert.ElementsMatch(t, codes, listed)
+}
+
+// limitSources names the constants behind each row of the page, in the row's order.
+var limitSources = map[string]string{
+	"Subject id":                   "limits.SubjectBytes",
+	"Name of a site, kind or host": "limits.LabelBytes",
+	"Request id, key, `by`; name of a command, event, action or timer": "limits.NameBytes",
+	"`reason`":                                "limits.ReasonBytes",
+	"A request's or a message's data":         "limits.RequestBytes",
+	"`queue_seconds`":                         "limits.QueueTime",
+	"A request id is remembered for at least": "limits.RequestMemory",
+	"HTTP body, or gRPC message":              "apiwire.RequestMessageBytes",
+	"JSON nesting":                            "apijson.MaxDepth",
+	"Requests in a batch":                     "apiwire.BatchItems",
+	"Wait for one `Send`":                     "gateway.sendTimeout",
+	"Wait for a read's shard":                 "gateway.readTimeout",
+	"A page of entries or commitments":        "limits.PageItems limits.PageBytes",
+	"A page of subjects":                      "limits.PageSubjects",
+
+	"One step, as a journal entry":          "limits.EntryBytes",
+	"State, as a snapshot":                  "limits.SnapshotBytes",
+	"Commitments that are open or in doubt": "limits.Unsettled limits.UnsettledBytes",
+	"Timers":                                "limits.Timers limits.TimerBytes",
+	"Requests and messages in its inbox":    "limits.InboxItems limits.InboxBytes",
+	"Messages that it has yet to deliver":   "limits.OutboxItems limits.OutboxBytes",
+	"Requests that wait for it on its host": "host.subjectQueueWeight",
+	"Its actions under way":                 "host.subjectActions",
+	"A performer's answer":                  "limits.RequestBytes",
+	"A [target's](log-kind.md#calls) reply": "builtin.replyBytes",
+	"One `Check`":                           "host.checkTimeout",
+
+	"Requests that wait on a host":                                "host.hostQueueWeight",
+	"Actions under way, for each action of a kind":                "host.actionSlots",
+	"Checks under way, for each action of a kind":                 "host.checkSlots",
+	"Requests in flight on a stream":                              "gateway.maxStreamRequests gateway.maxStreamRequestBytes",
+	"Requests in flight on a server":                              "gateway.maxRequests gateway.maxRequestBytes",
+	"A stream's unread receipts":                                  "gateway.pauseReceiptBytes gateway.maxReceiptBytes",
+	"Calls and streams on a connection":                           "gateway.maxCallsPerConnection",
+	"Calls and streams on a server":                               "gateway.maxCalls",
+	"Connections":                                                 "gateway.maxConnections",
+	"Headers":                                                     "gateway.maxHeaderBytes gateway.headerTimeout",
+	"Time for a single request to arrive":                         "gateway.transferTimeout",
+	"Requests that have partly arrived, and answers not yet read": "gateway.maxHeldBytes",
+	"TLS handshakes a second on a port":                           "trust.handshakesPerSecond trust.handshakeQueue",
+
+	"Founding servers, at least": "config.minServers",
+	"Shards":                     "limits.Shards",
+	"Servers' names in its life": "placement.MaxServers",
+
+	"Lease":                           "limits.MinTractorLease limits.MaxTractorLease limits.TractorLease",
+	"Steps that wait to be synced":    "limits.SpoolBytes",
+	"Request ids, with their replies": "limits.TractorRequestMemory limits.TractorRequestBytes",
+	"Requests that it is forwarding":  "edge.maxForwards",
+
+	"Requests in flight":      "client.defaultMaxInFlight client.maxBytesInFlight",
+	"A call with no deadline": "client.defaultTimeout",
+}
+
+var units = map[string]int64{
+	"KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30,
+	"ms": int64(time.Millisecond), "s": int64(time.Second), "min": int64(time.Minute), "h": int64(time.Hour),
+}
+
+// quantities reads the numbers in a text, in bytes or nanoseconds where they have a unit.
+func quantities(t *testing.T, text string) (values []int64) {
+	for _, match := range regexp.MustCompile(`(\d[\d,]*)(?: (\w+))?`).FindAllStringSubmatch(text, -1) {
+		n, err := strconv.ParseInt(strings.ReplaceAll(match[1], ",", ""), 10, 64)
+		require.NoError(t, err)
+		values = append(values, n*cmp.Or(units[match[2]], 1))
+	}
+	return values
+}
+
+func TestEveryLimitIsListedWithItsValue(t *testing.T) {
+	code := newSource(t)
+	unlisted := code.constants("internal/limits")
+	delete(unlisted, "MinSpoolBytes") // Below the least that the settings can say.
+	_, _, limits := limitsPage(t)
+	assert.Len(t, limits, len(limitSources))
+	for _, row := range limits {
+		var values []int64
+		for reference := range strings.FieldsSeq(limitSources[row[0]]) {
+			dir, name, _ := strings.Cut(reference, ".")
+			if dir == "limits" {
+				delete(unlisted, name)
+			}
+			if dir != "client" {
+				dir = "internal/" + dir
+			}
+			c := code.constants(dir)[name]
+			require.NotNil(t, c, reference)
+			value, _ := constant.Int64Val(c.Val())
+			values = append(values, value)
+		}
+		assert.Equal(t, values, quantities(t, row[1]), row[0])
+	}
+	assert.Empty(t, unlisted)
+}
