@@ -27,7 +27,7 @@ func (c *Client) open(ctx context.Context, l *link) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return keys.Greet(ctx, heardConn{conn, &l.heard})
+	return keys.Greet(ctx, env.HeardConn{Conn: conn, Heard: &l.heard})
 }
 
 func deniesAccess(refused *tesselv1.Refusal) bool {

@@ -123,19 +123,6 @@ func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
 	)
 }
 
-type heardConn struct {
-	net.Conn
-	heard *atomic.Bool
-}
-
-func (c heardConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.heard.Store(true)
-	}
-	return n, err
-}
-
 // write sends whatever has gathered since it last sent. An idle link adds no wait.
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 	for {

@@ -26,6 +26,15 @@ type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
+// WriteNow writes as much as a connection takes without waiting, which may be nothing. That spares
+// a small message the way through a writer's goroutine. The caller must have no Write under way, and leaves errors to the next.
+func WriteNow(conn net.Conn, data []byte) (written int) {
+	if eager, ok := conn.(interface{ WriteNow([]byte) int }); ok {
+		return eager.WriteNow(data)
+	}
+	return 0
+}
+
 // Clock tells the two kinds of time. Sleeping and timers use package time.
 type Clock interface {
 	// Now is the wall clock. It may jump either way, so it dates entries and

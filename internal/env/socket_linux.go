@@ -71,6 +71,16 @@ func (s socket) Write(data []byte) (written int, _ error) {
 	return written, s.failure("write", err, errno)
 }
 
+func (s socket) WriteNow(data []byte) (written int) {
+	if len(data) > 0 {
+		_ = s.raw.Write(func(fd uintptr) bool {
+			written, _ = transfer(unix.SYS_WRITE, fd, data)
+			return true
+		})
+	}
+	return written
+}
+
 // failure is the error that package net would give.
 func (s socket) failure(op string, err error, errno syscall.Errno) error {
 	if failed, ok := errors.AsType[*net.OpError](err); ok {

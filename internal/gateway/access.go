@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
@@ -54,8 +53,6 @@ var access = map[string]trust.Role{
 	tesselv1.Admin_AbandonServers_FullMethodName:       trust.Operate,
 	tesselv1.Admin_MoveSubject_FullMethodName:          trust.Operate,
 	tesselv1.Admin_TakeOverSubject_FullMethodName:      trust.Operate,
-
-	pb.Uplink_Link_FullMethodName: trust.Tractor,
 }
 
 // proof is what a connection to a server with TLS has shown: an identity, or why it has none.

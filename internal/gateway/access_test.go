@@ -32,7 +32,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/trust/trusttest"
@@ -70,7 +69,7 @@ func newGuarded(t *testing.T) *guarded {
 	g.revoked = g.credential(trust.Operate)
 	g.authority.Revoke(g.revoked)
 	g.backend, _ = gatewaytest.Serve(t, gatewaytest.NewSite(), &tesselv1.Routes{Site: "north"}, listener, func(config *gateway.Config) {
-		config.Keys, config.Uplink, config.Operator = g.authority.Keys(g.credential(trust.Server)), pb.UnimplementedUplinkServer{}, idleOperator{}
+		config.Keys, config.Operator = g.authority.Keys(g.credential(trust.Server)), idleOperator{}
 		config.Monitor = &gateway.Monitor{Requests: calmMonitor{}, Metrics: http.NotFoundHandler(), Ready: func() error { return nil }}
 	})
 	return g

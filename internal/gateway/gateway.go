@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/uplink"
 )
 
 // Backend is one site's cluster.
@@ -65,8 +66,8 @@ type Config struct {
 	Operator Operator
 	// Visit finds another site, or returns nil for one that is not known. It may be nil.
 	Visit func(site string) *Site
-	// Uplink serves tractors. It may be nil.
-	Uplink pb.UplinkServer
+	// Uplink serves a tractor's link, and returns why it ended. It may be nil.
+	Uplink func(context.Context, *uplink.Wire) error
 	// Monitor may be nil.
 	Monitor *Monitor
 	// Listener is closed by Close.
@@ -96,7 +97,7 @@ func Start(config Config) (*Gateway, error) {
 		return nil, errors.New("a gateway needs shards, a backend and a listener")
 	}
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), log)}
+	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), config.Uplink, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor,
@@ -108,9 +109,6 @@ func Start(config Config) (*Gateway, error) {
 	var ctx context.Context
 	ctx, g.stop = context.WithCancel(context.Background())
 	g.grpc = newGRPCServer(subjects, &g.calls)
-	if config.Uplink != nil {
-		pb.RegisterUplinkServer(g.grpc, config.Uplink)
-	}
 	g.http = newHTTPServer(ctx, routes, &g.calls, log)
 	g.running.Go(func() { g.splitter.run(ctx) })
 	// Both serve until Close, since their listeners have no other way to fail.

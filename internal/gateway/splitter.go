@@ -6,21 +6,24 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // http2Start is how an HTTP/2 connection begins, and no HTTP/1 request.
 const http2Start = "PRI "
 
-// splitter hands HTTP/2 connections to gRPC and the rest to net/http. Serving
+// splitter hands HTTP/2 connections to gRPC, tractors' links to the relay and the rest to net/http. Serving
 // gRPC through net/http would be simpler, but gives up gRPC's own transport.
 type splitter struct {
 	listener   net.Listener
 	door       *trust.Door
+	uplink     func(context.Context, *uplink.Wire) error
 	log        *slog.Logger
 	grpc, http *branch
 
@@ -32,9 +35,9 @@ type splitter struct {
 	held int
 }
 
-func newSplitter(listener net.Listener, door *trust.Door, log *slog.Logger) *splitter {
+func newSplitter(listener net.Listener, door *trust.Door, tractors func(context.Context, *uplink.Wire) error, log *slog.Logger) *splitter {
 	return &splitter{
-		listener: listener, door: door, log: log, open: map[*conn]struct{}{},
+		listener: listener, door: door, uplink: tractors, log: log, open: map[*conn]struct{}{},
 		grpc: newBranch(listener.Addr()), http: newBranch(listener.Addr()),
 	}
 }
@@ -103,6 +106,10 @@ func (s *splitter) sort(ctx context.Context, c *conn) {
 		return
 	}
 	_ = c.raw.SetDeadline(time.Time{})
+	if strings.HasPrefix(start, uplink.Mark) {
+		s.serveTractor(ctx, c)
+		return
+	}
 	to := s.http
 	if start == http2Start {
 		to, c.frames = s.grpc, newFrameMeter()

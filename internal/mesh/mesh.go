@@ -146,6 +146,13 @@ func (m *Mesh) Send(to string, ch Channel, frame []byte) bool {
 	return false
 }
 
+// SendNow is Send for a caller that gathers its own batches. On an idle link it
+// writes a small frame itself, which spares a goroutine's waking.
+func (m *Mesh) SendNow(to string, ch Channel, frame []byte) bool {
+	l := m.linkTo(to)
+	return l != nil && l.out.writeNow(ch, frame) || m.Send(to, ch, frame)
+}
+
 // SetStatus sets what peers see in Peer.Status. It overtakes queued frames.
 // A status over MaxStatus is logged and ignored.
 func (m *Mesh) SetStatus(status []byte) {

@@ -3,15 +3,19 @@ package mesh
 import (
 	"bufio"
 	"context"
-	"io"
+	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 const (
 	bufferSize = 64 << 10
 	// frameOverhead charges a queued frame for its slot, so tiny ones are bounded too.
 	frameOverhead = 32
+	// smallFrame is the largest that costs its sender less to write than to hand over.
+	smallFrame = 8 << 10
 )
 
 // outbox holds what is waiting to be written to one link.
@@ -23,6 +27,10 @@ type outbox struct {
 
 	mu     sync.Mutex
 	frames []frame
+	// idle is the connection while drain has nothing to write, and otherwise nil.
+	idle net.Conn
+	// begun is the rest of a frame that writeNow has begun, and scratch is where it joins one.
+	begun, scratch []byte
 	// The latest status and heartbeat overtake the other frames.
 	status, beat *frame
 }
@@ -50,6 +58,25 @@ func (o *outbox) push(ch Channel, body []byte) bool {
 	return fits
 }
 
+// writeNow writes a small data frame from the caller's goroutine, or reports false if it must be queued.
+func (o *outbox) writeNow(ch Channel, body []byte) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.idle == nil || len(o.frames) > 0 || o.hasUrgent.Load() || len(body) > smallFrame {
+		return false
+	}
+	o.scratch = append(frame{kind: kindData, channel: ch, body: body}.appendHeader(o.scratch[:0]), body...)
+	written := env.WriteNow(o.idle, o.scratch)
+	if written == 0 {
+		return false
+	}
+	if o.wrote.Store(true); written < len(o.scratch) {
+		o.begun, o.idle = o.scratch[written:], nil
+		wake(o.ready)
+	}
+	return true
+}
+
 func (o *outbox) setStatus(status []byte) {
 	o.setUrgent(&o.status, frame{kind: kindStatus, body: status})
 }
@@ -66,10 +93,13 @@ func (o *outbox) setUrgent(slot **frame, f frame) {
 
 // drain writes frames until ctx ends or a write fails. Whatever gathers during
 // one write shares the next, so batches grow with load and an idle link adds no delay.
-func (o *outbox) drain(ctx context.Context, conn io.Writer) {
+func (o *outbox) drain(ctx context.Context, conn net.Conn) {
 	w := bufio.NewWriterSize(conn, bufferSize)
 	var batch []frame
 	for w.Flush() == nil {
+		o.mu.Lock()
+		o.idle = conn
+		o.mu.Unlock()
 		select {
 		case <-ctx.Done():
 			return
@@ -77,7 +107,10 @@ func (o *outbox) drain(ctx context.Context, conn io.Writer) {
 		}
 		o.mu.Lock()
 		batch, o.frames = o.frames, batch[:0]
+		begun := o.begun
+		o.begun, o.idle = nil, nil
 		o.mu.Unlock()
+		_, _ = w.Write(begun) // Flush tells.
 		o.writeUrgent(w)
 		for i, f := range batch {
 			writeFrame(w, f)

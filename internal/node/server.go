@@ -63,7 +63,7 @@ func (n *Node) startServer() error {
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Ready: n.ready},
-		Uplink:  tractors, Listener: api, Keys: cfg.keys, Env: cfg.Env, Log: cfg.Log,
+		Uplink:  tractors.Serve, Listener: api, Keys: cfg.keys, Env: cfg.Env, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

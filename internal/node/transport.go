@@ -40,7 +40,7 @@ func (t raftTransport) name(id consensus.NodeID) string {
 }
 
 func (t raftTransport) Send(to consensus.NodeID, frame []byte) {
-	t.mesh.Send(t.name(to), roster.RaftChannel, binary.LittleEndian.AppendUint64(frame, t.maps.Map().SiteId))
+	t.mesh.SendNow(t.name(to), roster.RaftChannel, binary.LittleEndian.AppendUint64(frame, t.maps.Map().SiteId))
 }
 
 func (t raftTransport) Dial(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {

@@ -233,7 +233,9 @@ type Down struct {
 	// How many more uploads of backlog the tractor may send.
 	Credit uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	// In answer to a link: the API address of the server that leads the subject's shard, if that is another.
-	Leader        string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Why the server ends the link. Nothing follows it.
+	Refusal       *tesselv1.Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *Down) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Down) GetRefusal() *tesselv1.Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
 }
 
 // TractorLink is how one lifetime of a tractor stands.
@@ -1036,7 +1045,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x17.tessel.cluster.CommandH\x00R\acommand\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x15.tessel.cluster.QueryH\x00R\x05query\x12,\n" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04sendB\x06\n" +
-	"\x04call\"\xea\x01\n" +
+	"\x04call\"\x98\x02\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1044,7 +1053,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\areceipt\x18\x04 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x12\n" +
 	"\x04wake\x18\x05 \x01(\bR\x04wake\x12\x16\n" +
 	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x16\n" +
-	"\x06leader\x18\a \x01(\tR\x06leader\"\x89\x02\n" +
+	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
+	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\x89\x02\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1095,9 +1105,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
 	"claimed_at\x18\a \x01(\x04R\tclaimedAt\x12\x16\n" +
 	"\x06ousted\x18\b \x01(\bR\x06ousted\x12\x1a\n" +
-	"\brequests\x18\t \x03(\fR\brequests2>\n" +
-	"\x06Uplink\x124\n" +
-	"\x04Link\x12\x12.tessel.cluster.Up\x1a\x14.tessel.cluster.Down(\x010\x01B.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\brequests\x18\t \x03(\fR\brequestsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_tractor_proto_rawDescOnce sync.Once
@@ -1131,11 +1139,12 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Result)(nil),               // 15: tessel.cluster.Result
 	(*Answer)(nil),               // 16: tessel.cluster.Answer
 	(*tesselv1.Receipt)(nil),     // 17: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),    // 18: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 19: tessel.v1.Report
-	(*Base)(nil),                 // 20: tessel.cluster.Base
-	(*tesselv1.InboxItem)(nil),   // 21: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 22: tessel.v1.Commitment
+	(*tesselv1.Refusal)(nil),     // 18: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),    // 19: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 20: tessel.v1.Report
+	(*Base)(nil),                 // 21: tessel.cluster.Base
+	(*tesselv1.InboxItem)(nil),   // 22: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 23: tessel.v1.Commitment
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
@@ -1145,27 +1154,26 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	15, // 4: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
 	16, // 5: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
 	17, // 6: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	3,  // 7: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	6,  // 8: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	7,  // 9: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	18, // 10: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	19, // 11: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	8,  // 12: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	20, // 13: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	9,  // 14: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	10, // 15: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	21, // 16: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	22, // 17: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	10, // 18: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	20, // 19: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	8,  // 20: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	0,  // 21: tessel.cluster.Uplink.Link:input_type -> tessel.cluster.Up
-	2,  // 22: tessel.cluster.Uplink.Link:output_type -> tessel.cluster.Down
-	22, // [22:23] is the sub-list for method output_type
-	21, // [21:22] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 7: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	3,  // 8: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
+	6,  // 9: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	7,  // 10: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	19, // 11: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	20, // 12: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	8,  // 13: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	21, // 14: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	9,  // 15: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	10, // 16: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	22, // 17: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	23, // 18: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	10, // 19: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	21, // 20: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	8,  // 21: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1197,7 +1205,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			NumEnums:      0,
 			NumMessages:   12,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_tessel_cluster_tractor_proto_goTypes,
 		DependencyIndexes: file_tessel_cluster_tractor_proto_depIdxs,

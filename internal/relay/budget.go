@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 const (
@@ -30,7 +28,7 @@ const (
 type budget struct {
 	mu         sync.Mutex
 	limit, out int
-	line       []*link
+	line       []*account
 	// samples are the times that commands took since the last review.
 	samples []time.Duration
 	// calm is the latency with the least credit out. Backing off cannot get below
@@ -40,6 +38,8 @@ type budget struct {
 
 // account is a link's share of the budget.
 type account struct {
+	// tell gives the tractor more credit.
+	tell         func(more int)
 	inLine, left bool
 	// granted is credit that the tractor has, and spent is credit whose upload is under way.
 	granted, spent int
@@ -81,55 +81,55 @@ func (b *budget) review() {
 }
 
 // want puts a link in line, or takes it out and takes back what it has not spent.
-func (b *budget) want(l *link, wanted bool) {
+func (b *budget) want(a *account, wanted bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
-	case wanted == l.inLine, wanted && l.left:
+	case wanted == a.inLine, wanted && a.left:
 		return
 	case wanted:
-		b.line = append(b.line, l)
+		b.line = append(b.line, a)
 	default:
-		b.line = slices.DeleteFunc(b.line, func(other *link) bool { return other == l })
-		b.out, l.granted = b.out-l.granted, 0
+		b.line = slices.DeleteFunc(b.line, func(other *account) bool { return other == a })
+		b.out, a.granted = b.out-a.granted, 0
 	}
-	l.inLine = wanted
+	a.inLine = wanted
 	b.grant()
 }
 
-func (b *budget) leave(l *link) {
+func (b *budget) leave(a *account) {
 	b.mu.Lock()
-	l.left = true
+	a.left = true
 	b.mu.Unlock()
-	b.want(l, false)
+	b.want(a, false)
 }
 
 // spend reports false if the credit was taken back while it was on its way.
-func (b *budget) spend(l *link) bool {
+func (b *budget) spend(a *account) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if l.granted == 0 {
+	if a.granted == 0 {
 		return false
 	}
-	l.granted, l.spent = l.granted-1, l.spent+1
+	a.granted, a.spent = a.granted-1, a.spent+1
 	return true
 }
 
-func (b *budget) repay(l *link) {
+func (b *budget) repay(a *account) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l.spent, b.out = l.spent-1, b.out-1
+	a.spent, b.out = a.spent-1, b.out-1
 	b.grant()
 }
 
 func (b *budget) grant() {
-	for _, l := range b.line {
+	for _, a := range b.line {
 		if b.out >= b.limit {
 			return
 		}
-		if more := min(tractorCredits-l.granted-l.spent, b.limit-b.out); more > 0 {
-			l.granted, b.out = l.granted+more, b.out+more
-			l.send(&pb.Down{Credit: uint32(more)})
+		if more := min(tractorCredits-a.granted-a.spent, b.limit-b.out); more > 0 {
+			a.granted, b.out = a.granted+more, b.out+more
+			a.tell(more)
 		}
 	}
 }

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
-func lineOf(b *budget, count int) (links []*link) {
+func lineOf(b *budget, count int) (links []*account) {
 	for range count {
-		l := &link{ready: wait.NewBell()}
+		l := &account{tell: func(int) {}}
 		b.want(l, true)
 		links = append(links, l)
 	}
@@ -30,7 +28,7 @@ func settle(b *budget, latency func(out int) time.Duration) (least, most int) {
 		}
 		b.review()
 		for _, l := range b.line {
-			for l.unsent = nil; l.spent > 0; {
+			for l.spent > 0 {
 				b.repay(l)
 			}
 		}

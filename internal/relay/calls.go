@@ -75,13 +75,13 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 }
 
 func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.Down)) {
-	charged := onCredit && l.budget.spend(l)
+	charged := onCredit && l.budget.spend(&l.account)
 	began := time.Now()
 	l.Site.Submit(to, c, func(result *pb.Result) {
 		l.budget.measure(time.Since(began))
 		answer(&pb.Down{Result: result})
 		if charged {
-			l.budget.repay(l)
+			l.budget.repay(&l.account)
 		}
 	})
 }

@@ -12,21 +12,20 @@ import (
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // maxUnsent ends a link whose tractor has stopped reading.
 const maxUnsent = 4 * uplink.MaxCalls
 
-// link is one stream from one tractor.
+// link is one connection from one tractor.
 type link struct {
 	*Relay
-	ctx   context.Context
-	end   context.CancelCauseFunc
-	ready wait.Bell
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	wire *uplink.Wire
 	// subject is guarded by Relay.mu, and account by the budget's lock.
 	subject string
-	account
+	account account
 	// reported is the attachment that the fleet last heard of. It belongs to the relay's reporter.
 	reported uint64
 
@@ -36,16 +35,20 @@ type link struct {
 	heardAt, usedAt  time.Duration
 	calls, callBytes int
 	// spoke says that something was sent since the last beat, or a call began.
-	spoke  bool
-	unsent []*pb.Down
+	spoke bool
 }
 
-func (l *link) receive(stream pb.Uplink_LinkServer) error {
+// receive returns why the link ended.
+func (l *link) receive() error {
+	if err := l.wire.ReceiveGreeting(); err != nil {
+		return err
+	}
 	var joiner uplink.Joiner
 	for {
-		up, err := stream.Recv()
+		up := new(pb.Up)
+		err := l.wire.Receive(up)
 		if err != nil {
-			return refusal.New(refusal.Unavailable, "the link broke: %v", err)
+			return err
 		}
 		if up.Tag == 0 || up.Link != nil {
 			err = l.heartbeat(up)
@@ -71,11 +74,11 @@ func (l *link) heartbeat(up *pb.Up) error {
 		}
 		if earlier.GetAttachment() != up.Link.Attachment {
 			// The tractor has dropped the credit of any earlier use of this link.
-			l.budget.want(l, false)
+			l.budget.want(&l.account, false)
 		}
 		down.Leader = l.otherLeader()
 	}
-	l.budget.want(l, up.WantsCredit)
+	l.budget.want(&l.account, up.WantsCredit)
 	if up.Tag == 0 || down.Leader != "" {
 		l.send(down)
 	}
@@ -163,32 +166,10 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 // send never blocks.
 func (l *link) send(down *pb.Down) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.unsent) >= maxUnsent {
+	l.spoke = true
+	l.mu.Unlock()
+	if l.wire.Send(down) >= maxUnsent {
 		l.end(refusal.New(refusal.Overloaded, "the tractor does not read its link"))
-		return
-	}
-	l.unsent, l.spoke = append(l.unsent, down), true
-	l.ready.Ring()
-}
-
-func (l *link) transmit(stream pb.Uplink_LinkServer) error {
-	var batch []*pb.Down
-	for {
-		select {
-		case <-l.ctx.Done():
-			return l.ctx.Err()
-		case <-l.ready:
-		}
-		l.mu.Lock()
-		batch, l.unsent = l.unsent, batch[:0]
-		l.mu.Unlock()
-		for _, down := range batch {
-			if err := stream.Send(down); err != nil {
-				return err
-			}
-		}
-		clear(batch)
 	}
 }
 
@@ -217,7 +198,7 @@ func (l *link) beat(now time.Duration, ledAt []time.Duration) {
 	case stranded:
 		l.end(refusal.New(refusal.Unavailable, "this server cannot reach the leader of the subject's shard"))
 	case !used:
-		l.budget.want(l, false)
+		l.budget.want(&l.account, false)
 	case owed:
 		l.send(new(pb.Down))
 		l.mu.Lock()

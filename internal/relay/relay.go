@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/fleet"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -42,9 +41,8 @@ type Config struct {
 	Clock  env.Clock
 }
 
-// Relay serves the Uplink service.
+// Relay serves tractors' links.
 type Relay struct {
-	pb.UnimplementedUplinkServer
 	Config
 	tasks  *wait.Group
 	budget *budget
@@ -68,21 +66,22 @@ func New(cfg Config) *Relay {
 	return r
 }
 
-// Close stops the relay. Its streams end with their gRPC server.
+// Close stops the relay. Its links end with their gateway.
 func (r *Relay) Close() { r.tasks.Stop() }
 
-// Link serves one link until it breaks or falls silent.
-func (r *Relay) Link(stream pb.Uplink_LinkServer) error {
-	ctx, cancel := context.WithCancelCause(stream.Context())
-	l := &link{Relay: r, ctx: ctx, end: cancel, ready: wait.NewBell(), heardAt: r.Clock.Uptime()}
+// Serve serves one link until it breaks or falls silent, and returns why.
+func (r *Relay) Serve(ctx context.Context, wire *uplink.Wire) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	l := &link{Relay: r, ctx: ctx, end: cancel, wire: wire, heardAt: r.Clock.Uptime()}
+	l.account.tell = func(more int) { l.send(&pb.Down{Credit: uint32(more)}) }
 	r.mu.Lock()
 	r.links[l] = struct{}{}
 	r.mu.Unlock()
 	r.opened.Ring()
 	defer r.remove(l)
-	r.tasks.Go(func(context.Context) { cancel(l.receive(stream)) })
-	cancel(l.transmit(stream))
-	return refusal.From(context.Cause(ctx))
+	defer context.AfterFunc(ctx, wire.Interrupt)()
+	cancel(l.receive())
+	return context.Cause(ctx)
 }
 
 func (r *Relay) remove(l *link) {
@@ -94,7 +93,7 @@ func (r *Relay) remove(l *link) {
 		}
 	}
 	r.mu.Unlock()
-	r.budget.leave(l)
+	r.budget.leave(&l.account)
 }
 
 // index files a link under its subject, unless it has ended.

@@ -122,7 +122,7 @@ func (c *Client) keepLinked(ctx context.Context) {
 func (c *Client) addLink(ctx context.Context) *link {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l := &link{client: c, ready: wait.NewBell()}
+	l := &link{client: c, owed: true}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	for range 2 {
 		l.address = c.cfg.Servers[c.nextServer]
@@ -132,7 +132,6 @@ func (c *Client) addLink(ctx context.Context) *link {
 		}
 	}
 	c.links = append(c.links, l)
-	l.send(new(pb.Up))
 	return l
 }
 

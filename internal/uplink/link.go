@@ -3,36 +3,26 @@ package uplink
 import (
 	"context"
 	"errors"
-	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
-	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
-// bufferBytes is small, since most messages are.
-const bufferBytes = 4 << 10
-
-// link is one connection to one server, with its stream.
+// link is one connection to one server.
 type link struct {
 	client  *Client
 	address string
 	ctx     context.Context
 	end     context.CancelCauseFunc
-	ready   wait.Bell
 	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
 	heard atomic.Bool
 
 	// The rest is guarded by client.mu.
-	unsent []*pb.Up
+	// wire is set before the link is lively.
+	wire *Wire
 	// lively says that the server has spoken and has not fallen silent since.
 	lively, everLively bool
 	// owed says that nothing has come since owedBytes were sent.
@@ -44,9 +34,9 @@ type link struct {
 func (l *link) inUse() bool { return l.client.session != nil && l.client.session.link == l }
 
 func (l *link) send(up *pb.Up) {
-	l.unsent, l.owed = append(l.unsent, up), true
+	l.owed = true
 	l.owedBytes += len(up.Body)
-	l.ready.Ring()
+	l.wire.Send(up)
 }
 
 func (l *link) heartbeat() {
@@ -86,79 +76,48 @@ func (l *link) tick() {
 
 // run returns why the link ended.
 func (l *link) run() error {
-	conn, err := grpc.NewClient("passthrough:///"+l.address,
-		grpc.WithContextDialer(l.dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiwire.Codec{}), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
-		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes), grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
-		grpc.WithReadBufferSize(bufferBytes), grpc.WithDisableRetry(), grpc.WithNoProxy(),
-	)
+	wire, err := l.dial()
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	stream, err := pb.NewUplinkClient(conn).Link(l.ctx)
-	if err != nil {
-		return err
-	}
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	writer.Go(func() { l.write(stream) })
-	for {
-		down, err := stream.Recv()
-		if err != nil {
-			l.end(err)
-			if refused, answered := apiwire.FromStatus(err); !refused.Retryable() && (!answered || !refusal.Is(refused, refusal.Internal)) {
-				l.client.cfg.Log.Error("a server refuses this tractor", "server", l.address, "reason", refused)
+	defer wire.close()
+	defer context.AfterFunc(l.ctx, wire.Interrupt)()
+	l.client.mu.Lock()
+	l.wire = wire
+	l.send(new(pb.Up))
+	l.client.mu.Unlock()
+	for log := l.client.cfg.Log; ; {
+		down := new(pb.Down)
+		if err := wire.Receive(down); err != nil {
+			if errors.Is(err, errFrame) {
+				log.Error("what answers this tractor is not the API port of a server", "address", l.address)
 			}
 			return err
+		}
+		if refused := down.Refusal; refused != nil {
+			if !refused.Retryable() {
+				log.Error("a server refuses this tractor", "server", l.address, "reason", refused)
+			}
+			return refused
 		}
 		l.receive(down)
 	}
 }
 
-func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := l.client.cfg.Net.Dial(ctx, address)
+func (l *link) dial() (*Wire, error) {
+	cfg := &l.client.cfg
+	raw, err := cfg.Net.Dial(l.ctx, l.address)
 	if err != nil {
 		return nil, err
 	}
-	if conn, err = l.client.cfg.Keys.Greet(ctx, heardConn{conn, &l.heard}); errors.Is(err, trust.ErrRejected) {
-		l.client.cfg.Log.Error("this tractor refuses a server", "server", l.address, "reason", err)
-	}
-	return conn, err
-}
-
-type heardConn struct {
-	net.Conn
-	heard *atomic.Bool
-}
-
-func (c heardConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.heard.Store(true)
-	}
-	return n, err
-}
-
-// write leaves it to the reader to learn why a stream failed.
-func (l *link) write(stream pb.Uplink_LinkClient) {
-	var batch []*pb.Up
-	for {
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-l.ready:
+	conn, err := cfg.Keys.Greet(l.ctx, env.HeardConn{Conn: raw, Heard: &l.heard})
+	if err != nil {
+		if errors.Is(err, trust.ErrRejected) {
+			cfg.Log.Error("this tractor refuses a server", "server", l.address, "reason", err)
 		}
-		l.client.mu.Lock()
-		batch, l.unsent = l.unsent, batch[:0]
-		l.client.mu.Unlock()
-		for _, up := range batch {
-			if stream.Send(up) != nil {
-				return
-			}
-		}
-		clear(batch)
+		return nil, err
 	}
+	return dialled(conn), nil
 }
 
 func (l *link) receive(down *pb.Down) {

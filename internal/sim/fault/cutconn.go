@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // cutConn is a real connection that obeys Cuts. Until its first fault it
@@ -87,6 +89,17 @@ func (c *cutConn) Write(data []byte) (int, error) {
 	}
 	n, err := detour.Write(data)
 	return n, opError("write", c, err)
+}
+
+// WriteNow is for env.WriteNow.
+func (c *cutConn) WriteNow(data []byte) int {
+	c.mu.Lock()
+	detour := c.route()
+	c.mu.Unlock()
+	if detour != nil {
+		return 0
+	}
+	return env.WriteNow(c.Conn, data)
 }
 
 // route returns the detour, which it opens if there is a fault. The caller holds mu.

@@ -74,7 +74,8 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS boo
 
 // threads shares the cores out, twice over so that a busy server can use an
 // idle one's. Go's threads spin when they have no work, and many would starve the rest.
-func threads(cores, servers int) int { return min(cores, max(2, 2*cores/servers)) }
+// With fewer than four, a collection takes turns with the requests.
+func threads(cores, servers int) int { return min(cores, max(4, 2*cores/servers)) }
 
 // network tells both ends of each cut.
 type network struct {

@@ -1,0 +1,58 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// grudging takes a random part of what is written at once.
+type grudging struct{ net.Conn }
+
+func (c grudging) WriteNow(data []byte) int {
+	n, _ := c.Write(data[:min(len(data), 1+rand.N(2*len(data)))])
+	return n
+}
+
+func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
+	near, far := net.Pipe()
+	out := outbox{ready: make(chan struct{}, 1)}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer near.Close()
+	defer cancel()
+	const count = 5000
+	body := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i%50) }
+	ahead := make(chan struct{}, 2)
+	running.Go(func() { out.drain(ctx, grudging{near}) })
+	running.Go(func() {
+		for i := 0; i < count && ctx.Err() == nil; i++ {
+			select {
+			case ahead <- struct{}{}:
+			case <-ctx.Done():
+			}
+			if i%7 == 0 || !out.writeNow(1, body(i)) {
+				out.push(1, body(i))
+			}
+			if i%11 == 0 {
+				out.heartbeat(kindHearing)
+			}
+		}
+	})
+	frames := frameReader{from: far, limit: MaxFrame}
+	for i := 0; i < count; {
+		f, err := frames.next()
+		require.NoError(t, err)
+		if f.kind != kindHearing {
+			require.Equal(t, frame{kindData, 1, body(i)}, f)
+			<-ahead
+			i++
+		}
+	}
+}

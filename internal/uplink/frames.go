@@ -1,0 +1,175 @@
+package uplink
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// A tractor begins with Mark and a byte for its version. Then both ends send
+// frames: a big-endian 32-bit length, and a pb.Up or pb.Down.
+const (
+	// Mark tells a tractor's link from the other connections to an API port.
+	Mark    = "TUP"
+	version = 1
+
+	headerBytes = 4
+	// bufferBytes is small, since most frames are and a server has thousands of links.
+	bufferBytes = 2 << 10
+	maxUpBytes  = 2 * pieceBytes
+	// partingTime is how long a server tries to say why it ends a link.
+	partingTime = 100 * time.Millisecond
+)
+
+var errFrame = errors.New("a frame is too large or malformed")
+
+// Message is a pb.Up or a pb.Down.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// Wire is one end of a link. One goroutine receives, and any may send.
+type Wire struct {
+	conn  net.Conn
+	from  *bufio.Reader
+	limit uint32
+
+	mu sync.Mutex
+	// unsent holds the frames that the network has had no room for, and waiting counts them.
+	unsent           []byte
+	waiting          int
+	draining, closed bool
+	drainer          sync.WaitGroup
+}
+
+// dialled returns a tractor's end.
+func dialled(conn net.Conn) *Wire {
+	return &Wire{conn: conn, from: bufio.NewReaderSize(conn, bufferBytes), limit: apiwire.ReplyMessageBytes, unsent: append([]byte(Mark), version)}
+}
+
+// Accepted returns a server's end, whose first call is ReceiveGreeting.
+func Accepted(conn net.Conn) *Wire {
+	return &Wire{conn: conn, from: bufio.NewReaderSize(conn, bufferBytes), limit: maxUpBytes}
+}
+
+// ReceiveGreeting refuses a tractor of another version.
+func (w *Wire) ReceiveGreeting() error {
+	var greeting [len(Mark) + 1]byte
+	if _, err := io.ReadFull(w.from, greeting[:]); err != nil {
+		return err
+	}
+	if theirs := greeting[len(Mark)]; theirs != version {
+		return refusal.New(refusal.Invalid, "the tractor's link has version %d, and this server speaks version %d", theirs, version)
+	}
+	return nil
+}
+
+// Receive waits for the next frame, and decodes it into an empty message.
+func (w *Wire) Receive(into Message) error {
+	header, err := w.take(headerBytes)
+	if err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > w.limit {
+		return errFrame
+	}
+	body, err := w.take(int(size))
+	if err == nil && into.UnmarshalVT(body) != nil {
+		return errFrame
+	}
+	return err
+}
+
+// take returns bytes that are valid until the next call.
+func (w *Wire) take(count int) (data []byte, err error) {
+	if count > bufferBytes {
+		data = make([]byte, count)
+		_, err = io.ReadFull(w.from, data)
+	} else if data, err = w.from.Peek(count); err == nil {
+		_, err = w.from.Discard(count)
+	}
+	return data, err
+}
+
+// Send never blocks, and returns how many frames wait for the network. It writes
+// from the caller's goroutine if it can. It leaves a failure for Receive to find.
+func (w *Wire) Send(m Message) (waiting int) {
+	size := m.SizeVT()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.closed {
+		return 0
+	}
+	w.unsent = binary.BigEndian.AppendUint32(slices.Grow(w.unsent, headerBytes+size), uint32(size))
+	at := len(w.unsent)
+	w.unsent = w.unsent[:at+size]
+	_, _ = m.MarshalToSizedBufferVT(w.unsent[at:]) // It cannot fail with room for its size.
+	if !w.draining {
+		written := env.WriteNow(w.conn, w.unsent)
+		if written == len(w.unsent) {
+			if w.unsent = w.unsent[:0]; cap(w.unsent) > bufferBytes {
+				w.unsent = nil
+			}
+			return 0
+		}
+		w.unsent, w.draining = w.unsent[written:], true
+		w.drainer.Go(w.drain)
+	}
+	w.waiting++
+	return w.waiting
+}
+
+func (w *Wire) drain() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.unsent) > 0 {
+		data := w.unsent
+		w.unsent, w.waiting = nil, 0
+		w.mu.Unlock()
+		_, err := w.conn.Write(data)
+		if w.mu.Lock(); err != nil {
+			w.unsent, w.closed = nil, true
+		}
+	}
+	w.draining = false
+}
+
+// Part closes a server's end. If the reason is a refusal, it tries to tell the tractor first.
+func (w *Wire) Part(reason error) {
+	if refused, ok := errors.AsType[*tesselv1.Refusal](reason); ok {
+		_ = w.conn.SetWriteDeadline(time.Now().Add(partingTime)) // A broken connection needs none.
+		w.Send(&pb.Down{Refusal: refused})
+		w.finish()
+	}
+	w.close()
+}
+
+func (w *Wire) close() {
+	_ = w.conn.Close()
+	w.finish()
+}
+
+// finish takes no more frames, and waits until the rest are written or have failed.
+func (w *Wire) finish() {
+	w.mu.Lock()
+	w.closed = true
+	w.mu.Unlock()
+	w.drainer.Wait()
+}
+
+// Interrupt makes Receive fail from now on.
+func (w *Wire) Interrupt() { _ = w.conn.SetReadDeadline(time.Now()) }
