@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,83 +26,83 @@ var (
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	binary := filepath.Join(t.TempDir(), "tessel")
-	out, err := exec.Command("go", "build", "-o", binary, "../../cmd/tessel").CombinedOutput()
+	bin := t.TempDir()
+	out, err := exec.Command("go", "build", "-o", bin, "../../cmd/tessel", "./office/cmd/office").CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	for _, servers := range []int{3, 5} {
-		t.Run(fmt.Sprint(servers, " servers"), func(t *testing.T) {
+	built := programs{filepath.Join(bin, "tessel"), filepath.Join(bin, "office")}
+	for _, sh := range []shape{{"two sites of three", 3, true}, {"a site of five", 5, false}} {
+		t.Run(sh.name, func(t *testing.T) {
 			t.Parallel()
-			s := startSite(t, binary, folder(t, servers), servers)
-			defer s.save()
-			s.play(rand.New(rand.NewPCG(*seed, uint64(servers))))
-			s.settle()
-			r := s.finish()
-			for rule, found := range judge(r).broken {
-				t.Errorf("%s: broken %d times, such as", rule, len(found))
-				for _, text := range found[:min(3, len(found))] {
-					t.Logf("%.1500s", text)
-				}
-			}
-			if !t.Failed() && servers == 3 { // Once is enough.
+			m := startMachine(t, built, folder(t, sh.name), sh)
+			defer m.save(m.dir)
+			m.play(rand.New(rand.NewPCG(*seed, uint64(sh.servers))), m.harms())
+			m.settle()
+			m.stopAll()
+			r := m.summarize()
+			m.report(r)
+			if !t.Failed() && sh.full { // Its record has something for every rule.
 				t.Run("doctored", func(t *testing.T) { doctor(t, r) })
 			}
 		})
 	}
 }
 
-func folder(t *testing.T, servers int) string {
+func folder(t *testing.T, name string) string {
 	if *keep == "" {
 		return t.TempDir()
 	}
-	dir, err := os.MkdirTemp(*keep, fmt.Sprintf("seed%d-of%d-", *seed, servers))
+	dir, err := os.MkdirTemp(*keep, fmt.Sprintf("seed%d-%s-", *seed, strings.ReplaceAll(name, " ", "-")))
 	require.NoError(t, err)
 	return dir
 }
 
-// play runs the load and the faults. Afterwards every process is up, and every link whole.
-func (s *site) play(seeds *rand.Rand) {
+// actor does its part until the context ends, and leaves no fault behind.
+type actor func(context.Context, *rand.Rand)
+
+// play runs the load beside those who disturb it.
+func (s *system) play(seeds *rand.Rand, disturbers []actor) {
 	ctx, cancel := context.WithTimeout(context.Background(), *duration)
 	defer cancel()
 	var all sync.WaitGroup
-	spawn := func(actor func(context.Context, *rand.Rand)) {
+	for _, act := range append(s.load(), disturbers...) {
 		rng := rand.New(rand.NewPCG(seeds.Uint64(), 0))
-		all.Go(func() { actor(ctx, rng) })
-	}
-	call := func(c caller) {
-		spawn(func(ctx context.Context, rng *rand.Rand) {
-			c.site, c.rng = s, rng
-			c.run(ctx)
-		})
-	}
-	for i := range 10 {
-		call(caller{name: fmt.Sprint("caller", i), overHTTP: i < 2})
-	}
-	for i, subject := range s.subjects[plainSubjects-2:] {
-		call(caller{name: fmt.Sprint("lane", i), lane: subject})
-		spawn(func(ctx context.Context, rng *rand.Rand) { s.follow(ctx, rng, subject, false, s.servers...) })
-	}
-	for _, tr := range s.tractors {
-		call(caller{name: tr.name, onBoard: tr})
-		spawn(func(ctx context.Context, rng *rand.Rand) { s.follow(ctx, rng, tr.subject, true, tr.process) })
-		spawn(func(ctx context.Context, rng *rand.Rand) { s.harmTractor(ctx, rng, tr) })
-	}
-	for _, actor := range []func(context.Context, *rand.Rand){s.browse, s.browse, s.browse, s.decide, s.shuffleSubjects, s.harmServers} {
-		spawn(actor)
+		all.Go(func() { act(ctx, rng) })
 	}
 	all.Wait()
 }
 
-// finish stops every process, logs what the run covered, and gives the record.
-func (s *site) finish() *record {
-	var cpu time.Duration
-	all := s.servers
+func (s *system) load() []actor {
+	all := []actor{s.browse, s.browse, s.browse, s.decide, s.shuffleSubjects, s.useLibrary}
+	call := func(c caller) {
+		c.system = s
+		all = append(all, c.run)
+	}
+	follow := func(subject string, onBoard bool, vias ...*node) {
+		all = append(all, func(ctx context.Context, rng *rand.Rand) { s.follow(ctx, rng, subject, onBoard, vias...) })
+	}
+	for i := range 10 {
+		c := caller{name: fmt.Sprint("caller", i)}
+		if i < 2 {
+			c.overHTTP = s.httpAs(operator)
+		}
+		call(c)
+	}
+	if s.TLS {
+		call(caller{name: onlooker, overHTTP: s.httpAs(onlooker)})
+	}
+	for i, subject := range s.subjects[len(s.boxes)-2:] {
+		call(caller{name: fmt.Sprint("lane", i), lane: subject})
+		follow(subject, false, s.servers...)
+	}
 	for _, tr := range s.tractors {
-		all = append(all, tr.process)
+		call(caller{name: tr.name, onBoard: tr})
+		follow(tr.subject, true, tr.node)
 	}
-	for _, p := range all {
-		p.kill()
-		cpu += p.cpu
-	}
+	return all
+}
+
+// summarize logs what the run covered, and gives the record.
+func (s *system) summarize() *record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	answers, faults, ends := map[string]int{}, map[string]int{}, map[string]int{}
@@ -115,18 +116,37 @@ func (s *site) finish() *record {
 	}
 	for _, e := range s.Endings {
 		ends["entries"] += len(e.Journal)
-		ends["epochs"] += int(e.Description.Epoch)
+		ends["epochs"] += int(e.Description.GetEpoch())
 		ends["rejected"] += len(e.Rejected)
 		for _, c := range e.Commitments {
 			ends[c.State.String()+"/"+c.Settlement.GetBasis().String()]++
 		}
+		for _, link := range e.Journal {
+			for _, event := range link.Entry.Events {
+				ends[event.Type]++
+			}
+			if begin := link.Entry.Begin; begin != nil {
+				ends["epochs on a "+begin.Host.GetClass().String()]++
+			}
+		}
 	}
-	s.t.Logf("seed %d: %d requests, %d reads, %d crane calls, %d faults, %.1f cores\nanswers: %v\nfaults: %v\nendings: %v", *seed,
-		len(s.Requests), len(s.Reads), len(s.Calls), len(s.Faults), cpu.Seconds()/s.now().Seconds(), answers, faults, ends)
+	s.t.Logf("seed %d: %d requests, %d reads, %d crane calls, %d faults\nanswers: %v\nfaults: %v\nendings: %v", *seed,
+		len(s.Requests), len(s.Reads), len(s.Calls), len(s.Faults), answers, faults, ends)
 	return s.copyToDoctor()
 }
 
-func (s *site) save() {
+func (s *system) report(r *record) {
+	j := judge(r)
+	for rule, found := range j.broken {
+		s.t.Errorf("%s: broken %d times, such as", rule, len(found))
+		for _, text := range found[:min(3, len(found))] {
+			s.t.Logf("%.1500s", text)
+		}
+	}
+	s.t.Logf("%d rules were applied, and %d broken", len(j.cases), len(j.broken))
+}
+
+func (s *system) save(dir string) {
 	if *keep == "" {
 		return
 	}
@@ -134,5 +154,5 @@ func (s *site) save() {
 	defer s.mu.Unlock()
 	data, err := json.Marshal(map[string]any{"Began": s.began, "Record": s.record})
 	must(err)
-	must(os.WriteFile(s.dir+"/record.json", data, 0o600))
+	must(os.WriteFile(dir+"/record.json", data, 0o600))
 }

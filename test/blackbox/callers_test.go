@@ -9,34 +9,34 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc/status"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 // caller sends one request at a time: to any server, or else to its tractor alone.
 type caller struct {
-	*site
+	*system
 	rng      *rand.Rand
 	name     string
 	onBoard  *tractor
-	overHTTP bool
+	overHTTP *http.Client
 	// lane is the subject of a caller that numbers its requests instead of naming them.
 	lane string
 	seen map[string]uint64
 	sent []request
 }
 
-func (c *caller) run(ctx context.Context) {
-	c.seen = map[string]uint64{}
+func (c *caller) run(ctx context.Context, rng *rand.Rand) {
+	c.rng, c.seen = rng, map[string]uint64{}
 	for n := uint64(1); pause(ctx, between(c.rng, 10, 90)); n++ {
-		q := c.invent(n)
-		c.mu.Lock()
-		c.Requests[q.Tag] = q
-		c.mu.Unlock()
+		q := c.invent(n, pick(rng, c.subjects...))
+		c.noteRequest(q)
 		c.sent = append(c.sent, q)
 		c.deliver(ctx, q)
 		if c.rng.IntN(3) == 0 {
@@ -45,9 +45,9 @@ func (c *caller) run(ctx context.Context) {
 	}
 }
 
-func (c *caller) invent(n uint64) request {
+func (c *caller) invent(n uint64, subject string) request {
 	tag := fmt.Sprint(c.name, "-", n)
-	q := request{Tag: tag, ID: tag, Subject: pick(c.rng, c.subjects...), Events: 1 + c.rng.IntN(3)}
+	q := request{Tag: tag, ID: tag, Subject: subject, Events: 1 + c.rng.IntN(3), Forbidden: c.name == onlooker}
 	switch {
 	case c.lane != "":
 		q.Subject, q.ID, q.Sequence = c.lane, c.name, n
@@ -56,7 +56,9 @@ func (c *caller) invent(n uint64) request {
 	case c.rng.IntN(3) == 0:
 		q.QueueSeconds = pick[uint32](c.rng, 2, 3600, 3600)
 	}
-	if c.rng.IntN(5) == 0 {
+	if kindOf(q.Subject) != "log" {
+		c.addLettersAndAlarms(&q)
+	} else if c.rng.IntN(5) == 0 {
 		q.Expected = new(c.seen[q.Subject])
 	}
 	if c.rng.IntN(4) == 0 {
@@ -71,10 +73,25 @@ func (c *caller) invent(n uint64) request {
 	return q
 }
 
+func (c *caller) addLettersAndAlarms(q *request) {
+	hearers := slices.DeleteFunc(slices.Clone(c.subjects), func(subject string) bool { return kindOf(subject) == "log" })
+	to := pick(c.rng, hearers...)
+	for i := range pick(c.rng, 0, 0, 0, 0, 1, 3) {
+		q.Letters = append(q.Letters, office.Letter{To: to, Text: fmt.Sprint(q.Tag, "/", i)})
+	}
+	if c.rng.IntN(4) == 0 { // With few names, timers are often replaced or cancelled just as they fall due.
+		alarm := office.Alarm{Name: pick(c.rng, "a", "b", "c"), Text: q.Tag}
+		if c.rng.IntN(5) > 0 {
+			alarm.Due = time.Now().Add(between(c.rng, 0, 1500))
+		}
+		q.Alarms = []office.Alarm{alarm}
+	}
+}
+
 // deliver retries under the same id. Only a lane must go on until there is a final answer.
 func (c *caller) deliver(ctx context.Context, q request) {
 	for tries := c.rng.IntN(6); ; tries-- {
-		r := c.try(c.route(), q, send)
+		r := c.try(q, send)
 		c.seen[q.Subject] = max(c.seen[q.Subject], r.Position)
 		if r.Status != pb.Status_UNKNOWN && !retryable(r) || tries <= 0 && c.lane == "" || !pause(ctx, 50*time.Millisecond) {
 			return
@@ -85,27 +102,28 @@ func (c *caller) deliver(ctx context.Context, q request) {
 // revisit asks about an earlier request, sends it again, or misuses its id.
 func (c *caller) revisit(q request) {
 	if c.rng.IntN(2) == 0 {
-		c.try(c.route(), q, send)
+		c.try(q, send)
 		return
 	}
-	r := c.try(c.route(), q, lookUp)
+	r := c.try(q, lookUp)
 	switch {
 	case r.Status == pb.Status_REJECTED && c.rng.IntN(2) == 0:
-		c.try(c.route(), q, send)
+		c.try(q, send)
 	case r.Status == pb.Status_SAVED && c.onBoard == nil && c.lane == "":
 		q.Events++
-		c.try(c.route(), q, misuse)
+		c.try(q, misuse)
 	}
 }
 
-func (c *caller) route() *process {
+func (c *caller) route(q request) *node {
 	if c.onBoard != nil {
-		return c.onBoard.process
+		return c.onBoard.node
 	}
-	return pick(c.rng, c.servers...)
+	return c.towards(c.rng, q.Subject)
 }
 
-func (c *caller) try(via *process, q request, v verb) *pb.Receipt {
+func (c *caller) try(q request, v verb) *pb.Receipt {
+	via := c.route(q)
 	// Giving up early leaves attempts in flight beside their retries.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(pick(c.rng, 5, 300, 1000, 1000, 2000))*time.Millisecond)
 	defer cancel()
@@ -114,32 +132,26 @@ func (c *caller) try(via *process, q request, v verb) *pb.Receipt {
 	switch {
 	case v == lookUp:
 		r = receiptOf(via.subjects.GetOutcome(ctx, &pb.GetOutcomeRequest{Subject: q.Subject, RequestId: q.ID, Sequence: q.Sequence}))
-	case c.overHTTP:
-		r = post(ctx, via.api, q)
+	case c.overHTTP != nil:
+		r = c.post(ctx, via.api, q)
 	default:
-		r = receiptOf(via.subjects.Send(ctx, &pb.SendRequest{Subject: q.Subject, Command: "append", Data: q.payload(),
-			RequestId: q.ID, Sequence: q.Sequence, QueueSeconds: q.QueueSeconds}))
+		r = receiptOf(via.subjects.Send(ctx, q.message()))
 	}
 	note(c.recorder, &c.Attempts, attempt{c.since(start), q.Tag, via.name, v, r})
 	return r
 }
 
+func (q request) message() *pb.SendRequest {
+	return &pb.SendRequest{Subject: q.Subject, Command: "append", Data: q.payload(), RequestId: q.ID, Sequence: q.Sequence, QueueSeconds: q.QueueSeconds}
+}
+
 func (q request) payload() []byte {
-	type object = map[string]any
-	var events []object
+	all := office.Append{Expected: q.Expected, Letters: q.Letters, Alarms: q.Alarms}
 	for i := range q.Events {
-		events = append(events, object{"type": "noted", "data": json.RawMessage(q.eventData(i))})
+		all.Events = append(all.Events, office.Note{Type: office.Noted, Data: json.RawMessage(q.eventData(i))})
 	}
-	all := object{"events": events}
-	if q.Expected != nil {
-		all["expected_position"] = *q.Expected
-	}
-	if q.Order != nil {
-		call := object{"target": "crane", "key": q.Order.Key, "data": json.RawMessage(q.body())}
-		if !q.Order.Deadline.IsZero() {
-			call["deadline"] = q.Order.Deadline.UTC()
-		}
-		all["commitments"] = []object{call}
+	if o := q.Order; o != nil {
+		all.Commitments = []office.Order{{Target: "crane", Key: o.Key, Data: json.RawMessage(q.body()), Deadline: o.Deadline.UTC()}}
 	}
 	data, err := json.Marshal(all)
 	must(err)
@@ -175,13 +187,19 @@ func retryable(r *pb.Receipt) bool {
 	return r.Status == pb.Status_REFUSED && r.Refusal.GetRetryAfterMs() > 0
 }
 
-var plainHTTP = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+func (s *system) httpAs(name string) *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: s.tlsAs(name)}}
+}
 
-func post(ctx context.Context, api string, q request) *pb.Receipt {
+func (c *caller) post(ctx context.Context, api string, q request) *pb.Receipt {
+	scheme := "http://"
+	if c.TLS {
+		scheme = "https://"
+	}
 	body := fmt.Sprintf(`{"command":"append","request_id":%q,"queue_seconds":%d,"data":%s}`, q.ID, q.QueueSeconds, q.payload())
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+api+"/v1/subjects/"+q.Subject, strings.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+api+"/v1/subjects/"+q.Subject, strings.NewReader(body))
 	must(err)
-	resp, err := plainHTTP.Do(req)
+	resp, err := c.overHTTP.Do(req)
 	if err != nil {
 		return failure(nil)
 	}

@@ -30,13 +30,13 @@ func (c conduct) answers() bool { return c == prompt || c == slow || c == declin
 
 // crane is the outside system. It logs every call, and does not protect itself from a repeat.
 type crane struct {
-	site                  *site
-	mu                    sync.Mutex
+	*system
+	keys                  sync.Mutex
 	acted, closed, jammed map[string]bool
 }
 
-func startCrane(s *site, l net.Listener) *crane {
-	c := &crane{site: s, acted: map[string]bool{}, closed: map[string]bool{}, jammed: map[string]bool{}}
+func startCrane(s *system, l net.Listener) *crane {
+	c := &crane{system: s, acted: map[string]bool{}, closed: map[string]bool{}, jammed: map[string]bool{}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /offer", c.offer)
 	mux.HandleFunc("POST /check", c.check)
@@ -52,12 +52,12 @@ func (c *crane) offer(w http.ResponseWriter, r *http.Request) {
 	var order struct{ Conduct conduct }
 	_ = json.Unmarshal(body, &order) // The checks find a wrong body or epoch.
 	epoch, _ := strconv.ParseUint(r.Header.Get("Tessel-Epoch"), 10, 64)
-	got := call{At: c.site.now(), Key: r.Header.Get("Idempotency-Key"), Subject: r.Header.Get("Tessel-Subject"),
+	got := call{At: c.now(), Key: r.Header.Get("Idempotency-Key"), Subject: r.Header.Get("Tessel-Subject"),
 		ID: r.Header.Get("Tessel-Commitment"), Body: string(body), Epoch: epoch}
 	got.Acted = order.Conduct != decline && order.Conduct != crash && c.act(got.Key, order.Conduct == jam)
-	note(c.site.recorder, &c.site.Calls, got)
+	note(c.recorder, &c.Calls, got)
 	if order.Conduct == slow {
-		c.site.look(got.Subject, got.ID, true)
+		c.look(got.Subject, got.ID, true)
 		time.Sleep(700 * time.Millisecond)
 	}
 	switch {
@@ -71,8 +71,8 @@ func (c *crane) offer(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *crane) act(key string, jams bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.keys.Lock()
+	defer c.keys.Unlock()
 	if c.closed[key] {
 		return false
 	}
@@ -82,8 +82,8 @@ func (c *crane) act(key string, jams bool) bool {
 
 // inquire says whether the crane acted on a key. If it did not, it never will.
 func (c *crane) inquire(key string) (acted, jammed bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.keys.Lock()
+	defer c.keys.Unlock()
 	c.closed[key] = !c.acted[key]
 	return c.acted[key], c.jammed[key]
 }

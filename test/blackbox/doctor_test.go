@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 // doctor forges one wrong thing at a time into a sound record, and requires the rule against it to notice.
@@ -35,7 +37,9 @@ type forgery struct {
 	*record
 }
 
-var box = subjectOf("box-0")
+const box, desk = home + "/log/box-0", home + "/" + office.Desk + "/box-1"
+
+func carriedBy(tractor string) string { return (&layout{Office: true}).carriedBy(tractor) }
 
 var doctorings = map[rule]func(forgery){
 	"no process fails": func(f forgery) { f.Exits = []string{"s1: exit status 2"} },
@@ -61,7 +65,8 @@ var doctorings = map[rule]func(forgery){
 
 	"a request is handled once": func(f forgery) {
 		first := f.entry(box, ran)
-		f.entry(box, func(e *pb.Entry) bool { return ran(e) && e != first }).Request = first.Request
+		again := f.entry(box, func(e *pb.Entry) bool { return ran(e) && e != first })
+		again.Request, again.Events, again.Takes = first.Request, first.Events, 0
 	},
 	"a refused attempt does not run": func(f forgery) {
 		tag := f.saved().Tag
@@ -102,11 +107,32 @@ var doctorings = map[rule]func(forgery){
 	"a release is saved before its action starts": func(f forgery) {
 		f.Sights = []sight{{ID: f.fulfilled().Id, Commitment: waiting, ByCrane: true}}
 	},
+	"a ruling bears its maker's name": func(f forgery) {
+		f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil }).
+			Commitments[0].GetSettle().Basis = pb.Basis_RULING
+	},
+	"a site's listings have everything once": func(f forgery) { f.ListedCommitments = f.ListedCommitments[1:] },
+	"a caller without the role changes nothing": func(f forgery) {
+		find(f, f.Attempts, func(a attempt) bool { return f.Requests[a.Tag].Forbidden && a.Verb == send }).Receipt = &pb.Receipt{Status: pb.Status_QUEUED}
+	},
+
+	"messages are applied once and in order":   func(f forgery) { e := f.having(office.Heard); e.Events = append(e.Events, e.Events...) },
+	"no message is lost":                       func(f forgery) { f.having(office.Heard).Events = nil },
+	"only a timer that is set fires, and once": func(f forgery) { e := f.having(office.Rang); e.Events = append(e.Events, e.Events...) },
+	"a timer does not fire early": func(f forgery) {
+		f.having(office.Rang).Events[0].Data = bytes.Replace(f.having(office.Rang).Events[0].Data, []byte(`"At":"2`), []byte(`"At":"1`), 1)
+	},
+	"no timer is lost": func(f forgery) {
+		e := f.Endings[desk]
+		e.Journal = e.Journal[:f.having(office.Rang).Position-1]
+		f.Endings[desk] = e
+	},
+	"a handler hears of each outcome once": func(f forgery) { f.having(office.Settled).Events = nil },
 
 	"a rejected step is never merged": func(f forgery) { f.reject(rough) },
 	"cuts and docking reject nothing": func(f forgery) { f.reject(gentle) },
 	"cuts and docking put nothing in doubt": func(f forgery) {
-		for _, link := range f.Endings[subjectOf(gentle)].Journal {
+		for _, link := range f.Endings[carriedBy(gentle)].Journal {
 			for _, change := range link.Entry.Commitments {
 				if change.GetSettle() != nil {
 					change.Change = &pb.CommitmentChange_Doubt{Doubt: "forged"}
@@ -141,6 +167,11 @@ func (f forgery) entry(subject string, suits func(*pb.Entry) bool) *pb.Entry {
 	return (*find(f, f.Endings[subject].Journal, func(e *pb.JournalEntry) bool { return suits(e.Entry) })).Entry
 }
 
+// having is a desk's first entry with an event of that type.
+func (f forgery) having(eventType string) *pb.Entry {
+	return f.entry(desk, func(e *pb.Entry) bool { return len(e.Events) > 0 && e.Events[0].Type == eventType })
+}
+
 // saved is a request's first attempt, which was saved.
 func (f forgery) saved() *attempt {
 	tried := map[string]int{}
@@ -167,7 +198,7 @@ func (f forgery) lose(a *attempt) {
 }
 
 func (f forgery) reject(tractor string) {
-	e := f.Endings[subjectOf(tractor)]
+	e := f.Endings[carriedBy(tractor)]
 	e.Rejected = append(e.Rejected, &pb.RejectedStep{Entry: e.Journal[0].Entry, Hash: e.Journal[0].Hash})
-	f.Endings[subjectOf(tractor)] = e
+	f.Endings[carriedBy(tractor)] = e
 }

@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -11,8 +12,10 @@ import (
 )
 
 // settle waits until the site has done all that it can, and then records how everything ended.
-func (s *site) settle() {
-	s.expect("the site to be well", s.unwell)
+func (s *system) settle() {
+	for _, at := range s.sites {
+		s.expect("a site to be well", at.unwell)
+	}
 	for _, tr := range s.tractors {
 		s.expect("a tractor to carry its subject", func() error {
 			err := s.carrying(tr)
@@ -33,7 +36,7 @@ func (s *site) settle() {
 	var lookUps errgroup.Group
 	lookUps.SetLimit(16)
 	for _, q := range s.Requests {
-		if q.Sequence == 0 {
+		if q.Sequence == 0 && q.ID != "" {
 			lookUps.Go(func() error { return s.await(func() error { return s.lookUpAtLast(q) }) })
 		}
 	}
@@ -44,11 +47,23 @@ func (s *site) settle() {
 	for _, subject := range s.subjects {
 		s.require("a subject's ending", func() error { return s.collect(subject) })
 	}
+	for _, at := range s.sites {
+		s.require("a site's listings", func() error { return s.list(at) })
+	}
 }
 
-// unfinished is nil once inboxes are empty, and all that is owed is jammed and has been told of its deadline.
-func (s *site) unfinished() error {
+// unfinished is nil once messages have arrived, timers have fired, inboxes are empty, and all that is owed is jammed and has been told of its deadline.
+func (s *system) unfinished() error {
+	sent, heard := s.post()
+	for way, texts := range sent {
+		if len(heard[way]) < len(texts) {
+			return fmt.Errorf("%v: %d of %d messages have arrived", way, len(heard[way]), len(texts))
+		}
+	}
 	for subject, e := range s.Endings {
+		if len(e.Description.Timers) > 0 {
+			return fmt.Errorf("%s has timers: %v", subject, e.Description.Timers)
+		}
 		if e.Description.InboxCount > 0 {
 			return fmt.Errorf("%s has an inbox: %v", subject, e.Description.Inbox[0])
 		}
@@ -65,13 +80,13 @@ func (s *site) unfinished() error {
 }
 
 func (c *crane) isJammed(key string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.keys.Lock()
+	defer c.keys.Unlock()
 	return c.jammed[key]
 }
 
-func (s *site) lookUpAtLast(q request) error {
-	via, start := s.anyServer(), s.now()
+func (s *system) lookUpAtLast(q request) error {
+	via, start := s.near(q.Subject), s.now()
 	r := receiptOf(ask(via.subjects.GetOutcome, &pb.GetOutcomeRequest{Subject: q.Subject, RequestId: q.ID}))
 	if r.Status == pb.Status_UNKNOWN || retryable(r) {
 		return fmt.Errorf("no outcome for %s: %v", q.Tag, r)
@@ -80,38 +95,62 @@ func (s *site) lookUpAtLast(q request) error {
 	return nil
 }
 
-// collect reads a subject whole, and fails if it changed meanwhile.
-func (s *site) collect(subject string) error {
-	api := s.anyServer().subjects
-	var e ending
+func (s *system) collect(subject string) error {
+	e, err := readWhole(s.near(subject).subjects, subject)
+	if err == nil {
+		s.Endings[subject] = e
+	}
+	return err
+}
+
+// readWhole reads all about a subject, and fails if it changed meanwhile.
+func readWhole(api pb.SubjectsClient, subject string) (e ending, err error) {
 	for more := true; more; {
 		page, err := ask(api.ReadJournal, &pb.ReadJournalRequest{Subject: subject, After: uint64(len(e.Journal)), Raw: true})
 		if err != nil {
-			return err
+			return e, err
 		}
 		e.Journal, more = append(e.Journal, page.Entries...), len(page.Entries) > 0
 	}
-	for token, more := "", true; more; more = token != "" {
+	err = errors.Join(pages(func(token string) (string, error) {
 		page, err := ask(api.ListRejected, &pb.ListRejectedRequest{Subject: subject, PageToken: token})
-		if err != nil {
-			return err
-		}
-		e.Rejected, token = append(e.Rejected, page.Steps...), page.NextPageToken
-	}
-	for token, more := "", true; more; more = token != "" {
+		e.Rejected = append(e.Rejected, page.GetSteps()...)
+		return page.GetNextPageToken(), err
+	}), pages(func(token string) (string, error) {
 		page, err := ask(api.ListCommitments, &pb.ListCommitmentsRequest{Subject: subject, PageToken: token, Limit: 100})
-		if err != nil {
-			return err
-		}
-		e.Commitments, token = append(e.Commitments, page.Commitments...), page.NextPageToken
+		e.Commitments = append(e.Commitments, page.GetCommitments()...)
+		return page.GetNextPageToken(), err
+	}))
+	if err != nil {
+		return e, err
 	}
-	var err error
 	if e.Description, err = ask(api.Describe, &pb.DescribeRequest{Subject: subject}); err != nil {
-		return err
+		return e, err
 	}
 	if e.Description.Position != uint64(len(e.Journal)) {
-		return fmt.Errorf("%s is at %d, and %d entries were read", subject, e.Description.Position, len(e.Journal))
+		return e, fmt.Errorf("%s is at %d, and %d entries were read", subject, e.Description.Position, len(e.Journal))
 	}
-	s.Endings[subject] = e
-	return nil
+	return e, nil
+}
+
+// list records a whole site's listings, taking each page from any server.
+func (s *system) list(at *site) error {
+	var subjects, ids []string
+	err := errors.Join(pages(func(token string) (string, error) {
+		page, err := ask(at.anyServer().subjects.ListSubjects, &pb.ListSubjectsRequest{PageToken: token, Limit: 4})
+		for _, summary := range page.GetSubjects() {
+			subjects = append(subjects, summary.Subject)
+		}
+		return page.GetNextPageToken(), err
+	}), pages(func(token string) (string, error) {
+		page, err := ask(at.anyServer().subjects.ListCommitments, &pb.ListCommitmentsRequest{PageToken: token, Limit: 300})
+		for _, c := range page.GetCommitments() {
+			ids = append(ids, c.Id)
+		}
+		return page.GetNextPageToken(), err
+	}))
+	if err == nil {
+		s.Listed, s.ListedCommitments = append(s.Listed, subjects...), append(s.ListedCommitments, ids...)
+	}
+	return err
 }

@@ -7,30 +7,23 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"time"
-
-	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
 
 const oldDisk, emptyDisk = "old disk", "empty disk"
 
-// blow is one fault, which is over when do returns.
-type blow struct {
-	kind string
-	do   func()
-}
-
-// deal plays the blows in shuffled rounds, so that a short run has most kinds.
-func (s *site) deal(ctx context.Context, rng *rand.Rand, target func() string, blows []blow) {
-	for {
-		for _, i := range rng.Perm(len(blows)) {
-			if !pause(ctx, between(rng, 300, 3000)) {
-				return
-			}
-			name, start := target(), s.now()
-			blows[i].do()
-			note(s.recorder, &s.Faults, fault{s.since(start), blows[i].kind, name})
-		}
+// harms are all who harm this machine's processes and links.
+func (m *machine) harms() []actor {
+	all := []actor{m.cutServers}
+	for _, at := range m.sites {
+		all = append(all, func(ctx context.Context, rng *rand.Rand) { m.harmServers(ctx, rng, at) })
 	}
+	for _, tr := range m.tractors {
+		all = append(all, func(ctx context.Context, rng *rand.Rand) { m.harmTractor(ctx, rng, tr) })
+	}
+	if len(m.Workers) > 0 {
+		all = append(all, m.harmWorkers)
+	}
+	return all
 }
 
 func restart(d time.Duration, all ...*process) {
@@ -63,13 +56,15 @@ func (p *process) restartAfter(s syscall.Signal, meanwhile func()) {
 }
 
 // harmServers lets one disk at a time forget, and only once every shard has three current copies.
-func (s *site) harmServers(ctx context.Context, rng *rand.Rand) {
-	for _, p := range s.servers {
+func (m *machine) harmServers(ctx context.Context, rng *rand.Rand, at *site) {
+	servers := m.processesOf(at)
+	for _, p := range servers {
 		p.restartAfter(syscall.SIGKILL, p.backUp)
 	}
 	var a, b *process
+	var first *node
 	while := func() time.Duration { return between(rng, 100, 3500) }
-	whole := func() bool { return s.expect("every shard to have three copies", s.unwell) }
+	whole := func() bool { return m.expect("every shard to have three copies", at.unwell) }
 	forget := func(empty bool) func() {
 		return func() {
 			if whole() {
@@ -81,14 +76,14 @@ func (s *site) harmServers(ctx context.Context, rng *rand.Rand) {
 		{"kill", func() { restart(while(), a) }},
 		{"kill and back up", func() { a.restartAfter(syscall.SIGKILL, a.backUp) }},
 		{"kill two", func() { restart(while(), a, b) }},
-		{"kill all", func() { restart(0, s.servers...) }},
-		{"kill all, one returns late", func() { s.killAllBut(a, while()+2*time.Second) }},
+		{"kill all", func() { restart(0, servers...) }},
+		{"kill all, one returns late", func() { killAllBut(a, servers, while()+2*time.Second) }},
 		{"freeze", func() { freeze(while(), a) }},
 		{"freeze briefly", func() { freeze(between(rng, 300, 700), a) }},
 		{"freeze two", func() { freeze(while(), a, b) }},
 		{"SIGTERM", func() { a.restartAfter(syscall.SIGTERM, func() {}) }},
-		{"drain until safe to stop", func() { s.drain(a, func() { s.expect("a drain", func() error { return s.unsafeToStop(a) }) }) }},
-		{"kill in a drain", func() { s.drain(a, func() { restart(while(), pick(rng, a, b)) }) }},
+		{"drain until safe to stop", func() { m.drainUntilSafe(first) }},
+		{"kill in a drain", func() { m.drain(first, func() { restart(while(), pick(rng, a, b)) }) }},
 		{oldDisk, forget(false)},
 		{emptyDisk, forget(true)},
 		{"one away, and an old disk", func() {
@@ -101,19 +96,19 @@ func (s *site) harmServers(ctx context.Context, rng *rand.Rand) {
 			}
 		}},
 	}
-	if len(s.servers) > 3 {
+	if len(servers) > 3 {
 		blows = append(blows, blow{"away until replaced", func() { restart(between(rng, 30000, 35000), a) }})
 	}
-	s.deal(ctx, rng, func() string {
-		order := rng.Perm(len(s.servers))
-		a, b = s.servers[order[0]], s.servers[order[1]]
+	m.deal(ctx, rng, func() string {
+		order := rng.Perm(len(servers))
+		first, a, b = at.servers[order[0]], servers[order[0]], servers[order[1]]
 		return a.name + " (second: " + b.name + ")"
 	}, blows)
 }
 
-func (s *site) killAllBut(late *process, d time.Duration) {
+func killAllBut(late *process, servers []*process, d time.Duration) {
 	var others []*process
-	for _, p := range s.servers {
+	for _, p := range servers {
 		if p != late {
 			others = append(others, p)
 		}
@@ -123,44 +118,50 @@ func (s *site) killAllBut(late *process, d time.Duration) {
 	restart(d, late)
 }
 
-func (s *site) drain(p *process, meanwhile func()) {
-	req := &pb.ServerRequest{Server: p.name}
-	s.expect("a drain to be decided", func() error {
-		_, err := ask(s.anyServer().admin.DrainServer, req)
-		return err
-	})
-	meanwhile()
-	s.expect("an undrain", func() error {
-		_, err := ask(s.anyServer().admin.UndrainServer, req)
-		return err
+func (m *machine) harmWorkers(ctx context.Context, rng *rand.Rand) {
+	var a, b *process
+	while := func() time.Duration { return between(rng, 100, 3500) }
+	m.deal(ctx, rng, func() string {
+		order := rng.Perm(len(m.Workers))
+		a, b = m.processes[m.Workers[order[0]]], m.processes[m.Workers[order[1]]]
+		return a.name
+	}, []blow{
+		{"kill a worker", func() { restart(while(), a) }},
+		{"kill both workers", func() { restart(while(), a, b) }},
+		{"freeze a worker", func() { freeze(while(), a) }},
+		{"SIGTERM a worker", func() { a.restartAfter(syscall.SIGTERM, func() {}) }},
+		{"cut a worker off", func() {
+			m.network.sever(anyCut(rng, []string{a.name}, m.site(home).names()), func() { time.Sleep(while()) })
+		}},
 	})
 }
 
-func (s *site) harmTractor(ctx context.Context, rng *rand.Rand, tr *tractor) {
+func (m *machine) harmTractor(ctx context.Context, rng *rand.Rand, tr *tractor) {
+	p := m.processes[tr.name]
 	while := func() { pause(ctx, between(rng, 300, 4000)) }
 	cut := func(meanwhile func()) func() {
 		return func() {
-			tr.set(pick(rng, reset, silent, deaf))
-			while()
-			meanwhile()
-			tr.set(linked)
+			m.network.sever(anyCut(rng, []string{tr.name}, m.site(home).names()), func() {
+				while()
+				meanwhile()
+			})
 		}
 	}
-	dock := func() { _ = s.move(&pb.MoveSubjectRequest{Subject: tr.subject, ToAnyServer: true}) }
+	dock := func() { m.dock(tr) }
 	thenUndock := func(first func()) func() {
 		return func() {
 			first()
 			while()
-			s.undock(tr)
+			m.undock(tr)
 		}
 	}
-	reboot := func() { tr.restartAfter(syscall.SIGKILL, func() {}) }
+	reboot := func() { p.restartAfter(syscall.SIGKILL, func() {}) }
 	forget := func(empty bool) func() {
-		return cut(func() { tr.restartAfter(syscall.SIGKILL, func() { tr.forget(empty) }); while() })
+		return cut(func() { p.restartAfter(syscall.SIGKILL, func() { p.forget(empty) }); while() })
 	}
 	blows := []blow{
 		{"cut", cut(func() {})},
-		{"freeze", func() { freeze(between(rng, 300, 4000), tr.process) }},
+		{"freeze", func() { freeze(between(rng, 300, 4000), p) }},
 		{"dock", thenUndock(dock)},
 		{"dock, then cut", thenUndock(func() { dock(); cut(func() {})() })},
 		{"undock, then cut", func() { thenUndock(dock)(); cut(func() {})() }},
@@ -168,51 +169,17 @@ func (s *site) harmTractor(ctx context.Context, rng *rand.Rand, tr *tractor) {
 	if tr.name != gentle {
 		blows = append(blows,
 			blow{"kill", reboot},
-			blow{"SIGTERM", func() { tr.restartAfter(syscall.SIGTERM, while) }},
+			blow{"SIGTERM", func() { p.restartAfter(syscall.SIGTERM, while) }},
 			blow{"reboot offline", cut(func() { reboot(); while() })},
 			blow{"kill while docking", thenUndock(func() { dock(); reboot() })},
-			blow{"take over", thenUndock(func() { s.takeOver(tr.subject) })},
-			blow{"take over offline", thenUndock(cut(func() { s.takeOver(tr.subject); while() }))},
+			blow{"take over", thenUndock(func() { m.takeOver(tr.subject) })},
+			blow{"take over offline", thenUndock(cut(func() { m.takeOver(tr.subject); while() }))},
 			blow{"lapse", cut(func() { pause(ctx, 11*time.Second) })})
 	}
 	if tr.name == forgetful {
-		backUp := func() { tr.restartAfter(syscall.SIGKILL, tr.backUp) }
+		backUp := func() { p.restartAfter(syscall.SIGKILL, p.backUp) }
 		backUp()
 		blows = append(blows, blow{"back up offline", cut(backUp)}, blow{oldDisk, forget(false)}, blow{emptyDisk, forget(true)})
 	}
-	s.deal(ctx, rng, func() string { return tr.name }, blows)
-}
-
-func (s *site) shuffleSubjects(ctx context.Context, rng *rand.Rand) {
-	var subject string
-	s.deal(ctx, rng, func() string {
-		subject = pick(rng, s.subjects[:plainSubjects]...)
-		return subject
-	}, []blow{
-		{"move", func() { _ = s.move(&pb.MoveSubjectRequest{Subject: subject, To: pick(rng, s.servers...).name}) }},
-		{"unpin", func() { _ = s.move(&pb.MoveSubjectRequest{Subject: subject}) }},
-		{"take over", func() { s.takeOver(subject) }},
-	})
-}
-
-func (s *site) move(req *pb.MoveSubjectRequest) error {
-	req.By = "test"
-	_, err := ask(s.anyServer().admin.MoveSubject, req)
-	return err
-}
-
-func (s *site) undock(tr *tractor) {
-	s.expect("an undock", func() error { return s.move(&pb.MoveSubjectRequest{Subject: tr.subject, To: tr.name}) })
-}
-
-func (s *site) takeOver(subject string) {
-	via := s.anyServer()
-	before, err := ask(via.subjects.Describe, &pb.DescribeRequest{Subject: subject})
-	if err != nil || before.Epoch == 0 {
-		return
-	}
-	after, err := ask(via.admin.TakeOverSubject, &pb.TakeOverSubjectRequest{Subject: subject, Epoch: before.Epoch, By: "test", Reason: "a fault"})
-	if err == nil {
-		note(s.recorder, &s.Takeovers, takeover{subject, before.Epoch, after.Position})
-	}
+	m.deal(ctx, rng, func() string { return tr.name }, blows)
 }

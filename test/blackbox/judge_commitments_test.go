@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,9 +24,9 @@ type history struct {
 
 func (h *history) key(id string) string {
 	if h.promise.Key != "" {
-		return "yard/k/" + h.promise.Key
+		return siteOf(h.subject) + "/k/" + h.promise.Key
 	}
-	return "yard/c/" + id
+	return siteOf(h.subject) + "/c/" + id
 }
 
 // apply reports whether the change was allowed.
@@ -94,8 +95,8 @@ func (j *judgement) commitments() {
 		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
 	}
 	claims := map[string]int{}
-	for _, h := range histories {
-		claims[h.promise.Key]++
+	for id, h := range histories {
+		claims[h.key(id)]++
 	}
 	for id, h := range histories {
 		c, called := calls[id]
@@ -105,9 +106,10 @@ func (j *judgement) commitments() {
 		wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
 		if basis == pb.Basis_UNSTARTED {
 			// One that was in doubt is never released again, even if its run then says that it did not start it.
-			wanted = h.doubted || slices.Contains(j.Cancels, id) || h.promise.Key != "" && claims[h.promise.Key] > 1
+			wanted = h.doubted || slices.Contains(j.Cancels, id) || claims[h.key(id)] > 1
 		}
 		j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
+		j.holds(basis != pb.Basis_RULING || h.settlement.By == j.Signer, "a ruling bears its maker's name", "%s %+v", id, h)
 		j.undoubted(id, h)
 	}
 	for _, id := range j.Ruled {
@@ -133,6 +135,9 @@ func (j *judgement) listings(histories map[string]*history) {
 	for id, h := range histories {
 		j.holds(listed[id], "no commitment vanishes", "%s %+v", id, h)
 	}
+	whole := slices.Equal(j.Listed, slices.Sorted(maps.Keys(j.Endings))) &&
+		slices.Equal(slices.Sorted(slices.Values(j.ListedCommitments)), slices.Sorted(maps.Keys(histories)))
+	j.holds(whole, "a site's listings have everything once", "%q, and %d of %d commitments", j.Listed, len(j.ListedCommitments), len(histories))
 }
 
 func (j *judgement) sights(histories map[string]*history) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 func (j *judgement) journals() {
@@ -61,7 +62,7 @@ func (j *judgement) steps(subject string, journal []*pb.JournalEntry) {
 		if e.Request != nil {
 			j.handled[q.Tag] = append(j.handled[q.Tag], e)
 		}
-		whole := len(e.Events) == 0 && len(opened(e)) == 0
+		whole := len(eventsOf[json.RawMessage](e, office.Noted)) == 0 && len(opened(e)) == 0
 		if ran(e) {
 			whole = known && q.Subject == subject && q.isIn(e)
 		}
@@ -70,8 +71,8 @@ func (j *judgement) steps(subject string, journal []*pb.JournalEntry) {
 		if ran(e) || e.Request.GetRefusal().GetCode() == "wrong_position" {
 			j.holds(fits == ran(e), "an expected position decides", "%s: %v for %s after an event at %d", subject, e, q.payload(), lastEvent)
 		}
-		if ran(e) {
-			events, lastEvent = events+uint64(len(e.Events)), e.Position
+		if events += uint64(len(e.Events)); ran(e) {
+			lastEvent = e.Position
 			j.holds(eventCount(e.Request.Data) == events, "state is the sum of the journal", "%s: %v after %d events", subject, e, events)
 		}
 	}

@@ -36,6 +36,8 @@ func (j *judgement) answer(q request, a attempt, e *pb.Entry) {
 	j.holds(r.Status != pb.Status_STATUS_UNSPECIFIED && explained, "every answer has a status, and a refusal a reason", "%v", a)
 	switch {
 	case r.Status == pb.Status_UNKNOWN || retryable(r) || r.ProvisionalRun != 0:
+	case q.Forbidden && a.Verb == send:
+		j.holds(code == "forbidden" && e == nil, "a caller without the role changes nothing", "%v, and the journal has %v", a, e)
 	case a.Verb == misuse:
 		j.holds(code == "id_conflict", "other content under an id is refused", "%v", a)
 	case r.Status == pb.Status_SAVED:

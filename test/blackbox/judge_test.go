@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"bytes"
 	"fmt"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
@@ -33,6 +34,7 @@ func judge(r *record) *judgement {
 	j.reads()
 	j.commitments()
 	j.tractors()
+	j.handlers()
 	j.holds(len(r.Exits) == 0, "no process fails", "%q", r.Exits)
 	return j
 }
@@ -55,6 +57,9 @@ func (j *judgement) at(subject string, position uint64) *pb.JournalEntry {
 }
 
 func tagOf(e *pb.Entry) string {
+	if events := e.GetEvents(); len(events) > 0 && bytes.HasPrefix(events[0].Data, []byte(`["`+unnamed)) {
+		return string(bytes.Split(events[0].Data, []byte(`"`))[1])
+	}
 	id := e.GetRequest().GetId()
 	if id.GetSequence() > 0 {
 		return fmt.Sprint(id.Name, "-", id.Sequence)

@@ -23,7 +23,7 @@ func (j *judgement) tractors() {
 		for _, r := range end.Rejected {
 			rejected[stepOf(r.Entry)] = true
 			j.holds(!slices.Equal(j.at(subject, r.Entry.Position).GetHash(), r.Hash), "a rejected step is never merged", "%s: %v", subject, r)
-			j.holds(subject == subjectOf(rough) || subject == subjectOf(forgetful), "cuts and docking reject nothing", "%s: %v", subject, r)
+			j.holds(nameOf(subject) == rough || nameOf(subject) == forgetful, "cuts and docking reject nothing", "%s: %v", subject, r)
 		}
 	}
 	for tag, tries := range j.attempts {
@@ -32,7 +32,7 @@ func (j *judgement) tractors() {
 			if r := a.Receipt; r.ProvisionalRun != 0 && r.Status != pb.Status_REJECTED || r.Status == pb.Status_PROVISIONAL {
 				s := step{r.ProvisionalRun, r.Position, tag}
 				kept := stepOf(j.at(subject, r.Position).GetEntry()) == s || rejected[s] || j.diskLostAfter(a.Via, a.Start)
-				j.holds(kept && subjectOf(a.Via) == subject, "a provisional step is saved or listed as rejected", "%v", a)
+				j.holds(kept && a.Via == nameOf(subject), "a provisional step is saved or listed as rejected", "%v", a)
 			}
 		}
 		j.verdict(tries)
@@ -77,7 +77,7 @@ func (j *judgement) withdrawals() {
 
 // undoubted checks what was released to the gentle tractor, which never stops and so always has the crane's answer.
 func (j *judgement) undoubted(id string, h *history) {
-	if h.subject != subjectOf(gentle) || !h.doubted || h.release == nil {
+	if nameOf(h.subject) != gentle || !h.doubted || h.release == nil {
 		return
 	}
 	journal := j.Endings[h.subject].Journal

@@ -6,65 +6,43 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
-
-	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-// process is a server or a tractor. One goroutine at a time starts and stops it.
+// process is a server, a worker or a tractor on this machine. One goroutine at a time starts and stops it.
 type process struct {
-	site           *site
-	name, dir, api string
-	args           []string
-	subjects       pb.SubjectsClient
-	admin          pb.AdminClient
+	*machine
+	name, dir        string
+	program, command string
+	env              []string
 
 	cmd     *exec.Cmd
+	pid     atomic.Int64
 	exited  chan struct{}
 	stopped *atomic.Bool
 	cpu     time.Duration
-}
-
-func (s *site) newProcess(name string, args ...string) *process {
-	p := &process{site: s, name: name, dir: s.dir + "/" + name, api: s.freeAddress()}
-	p.args = slices.Concat(args, []string{"--name", name, "--data-dir", p.dir, "--api-listen", p.api})
-	conn, err := grpc.NewClient("passthrough:///"+p.api, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
-		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 5 * time.Second,
-			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 300 * time.Millisecond}}))
-	must(err)
-	p.subjects, p.admin = pb.NewSubjectsClient(conn), pb.NewAdminClient(conn)
-	s.t.Cleanup(func() {
-		_ = conn.Close()
-		p.kill()
-	})
-	return p
 }
 
 func (p *process) start() {
 	log, err := os.OpenFile(p.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
-	cmd := exec.Command(p.site.binary, p.args...)
-	cmd.Stderr, cmd.Env = log, []string{"GOMAXPROCS=2"}
+	cmd := exec.Command(p.program, p.command, "-c", p.dir+".yaml")
+	cmd.Stderr, cmd.Env = log, p.env
 	// A group of its own keeps a frozen process from the signals of the shell that started the test.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	must(cmd.Start())
 	exited, stopped := make(chan struct{}), new(atomic.Bool)
 	p.cmd, p.exited, p.stopped = cmd, exited, stopped
+	p.pid.Store(int64(cmd.Process.Pid))
 	go func() {
 		defer close(exited)
 		err := cmd.Wait()
 		p.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 		if !stopped.Load() || cmd.ProcessState.ExitCode() > 0 {
-			note(p.site.recorder, &p.site.Exits, fmt.Sprintf("%s at %v: %v", p.name, p.site.now(), err))
+			note(p.recorder, &p.Exits, fmt.Sprintf("%s at %v: %v", p.name, p.now(), err))
 		}
 	}()
 }
@@ -86,6 +64,16 @@ func (p *process) stop(s syscall.Signal) {
 }
 
 func (p *process) kill() { p.stop(syscall.SIGKILL) }
+
+// stopAll ends every process, and logs what they cost.
+func (m *machine) stopAll() {
+	var cpu time.Duration
+	for _, p := range m.processes {
+		p.kill()
+		cpu += p.cpu
+	}
+	m.t.Logf("%d processes used %.1f cores", len(m.processes), cpu.Seconds()/m.now().Seconds())
+}
 
 // backUp copies the folder of a stopped process.
 func (p *process) backUp() {

@@ -20,7 +20,7 @@ func links(entries []*pb.JournalEntry) []link {
 }
 
 // notePage records a page, and moves the reader's cursor past it.
-func (s *site) notePage(r read, cursor *pb.ReadJournalRequest, page *pb.JournalPage, err error) {
+func (s *system) notePage(r read, cursor *pb.ReadJournalRequest, page *pb.JournalPage, err error) {
 	r.Subject, r.After, r.End = cursor.Subject, cursor.After, s.now()
 	if err != nil {
 		if r.Code = codeOf(err); r.Code == "wrong_cursor" || r.Code == "not_found" && cursor.After > 0 {
@@ -36,13 +36,14 @@ func (s *site) notePage(r read, cursor *pb.ReadJournalRequest, page *pb.JournalP
 }
 
 // browse reads pages and descriptions, each from another server.
-func (s *site) browse(ctx context.Context, rng *rand.Rand) {
+func (s *system) browse(ctx context.Context, rng *rand.Rand) {
 	var cursors []*pb.ReadJournalRequest
 	for _, subject := range s.subjects {
 		cursors = append(cursors, &pb.ReadJournalRequest{Subject: subject})
 	}
 	for pause(ctx, between(rng, 10, 50)) {
-		via, cursor := pick(rng, s.servers...), pick(rng, cursors...)
+		cursor := pick(rng, cursors...)
+		via := s.towards(rng, cursor.Subject)
 		r := read{span: span{Start: s.now()}, Via: via.name, Fresh: true}
 		if rng.IntN(2) == 0 {
 			page, err := ask(via.subjects.ReadJournal, cursor)
@@ -58,7 +59,7 @@ func (s *site) browse(ctx context.Context, rng *rand.Rand) {
 }
 
 // follow keeps a stream open, and resumes it elsewhere when it breaks. On board it takes provisional entries too.
-func (s *site) follow(ctx context.Context, rng *rand.Rand, subject string, onBoard bool, vias ...*process) {
+func (s *system) follow(ctx context.Context, rng *rand.Rand, subject string, onBoard bool, vias ...*node) {
 	cursor := &pb.ReadJournalRequest{Subject: subject, Provisional: onBoard}
 	for pause(ctx, 100*time.Millisecond) {
 		via := pick(rng, vias...)
@@ -75,16 +76,16 @@ func (s *site) follow(ctx context.Context, rng *rand.Rand, subject string, onBoa
 }
 
 // look records how one commitment stands.
-func (s *site) look(subject, id string, byCrane bool) {
+func (s *system) look(subject, id string, byCrane bool) {
 	start := s.now()
-	c, err := ask(s.anyServer().subjects.GetCommitment, &pb.GetCommitmentRequest{Subject: subject, Id: id})
+	c, err := ask(s.near(subject).subjects.GetCommitment, &pb.GetCommitmentRequest{Subject: subject, Id: id})
 	if err == nil || codeOf(err) == "not_found" {
 		note(s.recorder, &s.Sights, sight{s.since(start), subject, id, c, byCrane})
 	}
 }
 
 // decide is an operator, who cancels some open commitments and rules truthfully on some in doubt.
-func (s *site) decide(ctx context.Context, rng *rand.Rand) {
+func (s *system) decide(ctx context.Context, rng *rand.Rand) {
 	var last *pb.Commitment
 	for pause(ctx, between(rng, 50, 200)) {
 		if last != nil {
@@ -104,17 +105,17 @@ func (s *site) decide(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-func (s *site) decideOn(via *process, c *pb.Commitment) (*pb.Decided, error) {
+func (s *system) decideOn(via *node, c *pb.Commitment) (*pb.Decided, error) {
 	if c.State == pb.CommitmentState_OPEN {
 		note(s.recorder, &s.Cancels, c.Id)
-		return ask(via.subjects.CancelCommitment, &pb.CancelCommitmentRequest{Subject: c.Subject, Id: c.Id, By: "test", Reason: "not needed"})
+		return ask(via.subjects.CancelCommitment, &pb.CancelCommitmentRequest{Subject: c.Subject, Id: c.Id, By: claimedName, Reason: "not needed"})
 	}
 	state := pb.CommitmentState_CANCELLED
 	if acted, _ := s.crane.inquire(c.IdempotencyKey); acted {
 		state = pb.CommitmentState_FULFILLED
 	}
 	note(s.recorder, &s.Rulings, c.Id)
-	decided, err := ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{Subject: c.Subject, Id: c.Id, State: state, By: "test", Reason: "looked"})
+	decided, err := ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{Subject: c.Subject, Id: c.Id, State: state, By: claimedName, Reason: "looked"})
 	if err == nil {
 		note(s.recorder, &s.Ruled, c.Id)
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 // span is when a call began and ended, on the test's monotonic clock. It only ever decides order.
@@ -24,6 +25,10 @@ type request struct {
 	Expected         *uint64
 	QueueSeconds     uint32
 	Order            *order
+	Letters          []office.Letter
+	Alarms           []office.Alarm
+	// Forbidden says that its sender's role is not enough.
+	Forbidden bool
 }
 
 // order is a commitment to call the crane.
@@ -118,6 +123,11 @@ type record struct {
 	// Exits are the processes that ended unasked, or badly after SIGTERM.
 	Exits   []string
 	Endings map[string]ending
+	// Listed are the subjects, and ListedCommitments the ids, that the sites list as a whole at the end.
+	Listed, ListedCommitments []string
+	// Signer is the name that the operator's decisions must bear.
+	Signer    string
+	ClockSkew time.Duration
 }
 
 // recorder lets many goroutines add to a record.
@@ -125,6 +135,23 @@ type recorder struct {
 	mu    sync.Mutex
 	began time.Time
 	record
+}
+
+// claimedName is who the operator says that they are. With TLS, their credential outranks it.
+const claimedName = "test"
+
+func newRecorder(l *layout) *recorder {
+	r := &recorder{began: time.Now(), record: record{Requests: map[string]request{}, Endings: map[string]ending{}, Signer: claimedName, ClockSkew: l.Skew}}
+	if l.TLS {
+		r.Signer = operator
+	}
+	return r
+}
+
+func (r *recorder) noteRequest(q request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Requests[q.Tag] = q
 }
 
 func (r *recorder) now() time.Duration { return time.Since(r.began) }

@@ -1,0 +1,101 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"encoding/json"
+	"slices"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
+)
+
+// eventsOf decodes an entry's events of one type. One that does not decode is left zero, which no rule accepts.
+func eventsOf[E any](e *pb.Entry, eventType string) []E {
+	var all []E
+	for _, event := range e.Events {
+		if event.Type == eventType {
+			var value E
+			_ = json.Unmarshal(event.Data, &value)
+			all = append(all, value)
+		}
+	}
+	return all
+}
+
+type route struct{ from, to string }
+
+// post lists, for each pair of subjects, the texts that saved steps were asked to send, and those that were applied.
+func (r *record) post() (sent, heard map[route][]string) {
+	sent, heard = map[route][]string{}, map[route][]string{}
+	for subject, end := range r.Endings {
+		for _, link := range end.Journal {
+			if ran(link.Entry) {
+				for _, l := range r.Requests[tagOf(link.Entry)].Letters {
+					sent[route{subject, l.To}] = append(sent[route{subject, l.To}], l.Text)
+				}
+			}
+			for _, h := range eventsOf[office.Hearing](link.Entry, office.Heard) {
+				heard[route{h.From, subject}] = append(heard[route{h.From, subject}], h.Text)
+			}
+		}
+	}
+	return sent, heard
+}
+
+// handlers judges what only the application has: messages, timers, and handlers of outcomes.
+func (j *judgement) handlers() {
+	sent, heard := j.post()
+	for way, texts := range heard {
+		for i, text := range texts {
+			if !j.holds(i < len(sent[way]) && sent[way][i] == text, "messages are applied once and in order", "%v: %q is number %d", way, text, i) {
+				break
+			}
+		}
+	}
+	for way, texts := range sent {
+		j.holds(len(heard[way]) >= len(texts), "no message is lost", "%v: %d of %d", way, len(heard[way]), len(texts))
+	}
+	for subject, end := range j.Endings {
+		if kindOf(subject) != "log" {
+			j.timers(subject, end.Journal)
+			j.outcomes(subject, end.Journal)
+		}
+	}
+}
+
+func (j *judgement) timers(subject string, journal []*pb.JournalEntry) {
+	set := map[string]office.Alarm{}
+	for _, link := range journal {
+		for _, r := range eventsOf[office.Ringing](link.Entry, office.Rang) {
+			alarm, isSet := set[r.Name]
+			j.holds(isSet && alarm.Text == r.Text, "only a timer that is set fires, and once", "%s: %v while %+v was set", subject, link.Entry, alarm)
+			j.holds(!r.At.Add(j.ClockSkew).Before(alarm.Due), "a timer does not fire early", "%s: %+v for %+v", subject, r, alarm)
+			delete(set, r.Name)
+		}
+		if !ran(link.Entry) {
+			continue
+		}
+		for _, alarm := range j.Requests[tagOf(link.Entry)].Alarms {
+			if set[alarm.Name] = alarm; alarm.Due.IsZero() {
+				delete(set, alarm.Name)
+			}
+		}
+	}
+	j.holds(len(set) == 0, "no timer is lost", "%s: %+v", subject, set)
+}
+
+func (j *judgement) outcomes(subject string, journal []*pb.JournalEntry) {
+	for _, link := range journal {
+		var ended, late []office.Ending
+		for _, change := range link.Entry.Commitments {
+			if s := change.GetSettle(); s != nil {
+				ended = append(ended, office.Ending{ID: change.Id, Fulfilled: s.State == pb.CommitmentState_FULFILLED})
+			} else if change.GetOverdue() {
+				late = append(late, office.Ending{ID: change.Id})
+			}
+		}
+		told := slices.Equal(ended, eventsOf[office.Ending](link.Entry, office.Settled)) && slices.Equal(late, eventsOf[office.Ending](link.Entry, office.Overdue))
+		j.holds(told, "a handler hears of each outcome once", "%s: %v", subject, link.Entry)
+	}
+}

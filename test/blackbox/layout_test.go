@@ -1,0 +1,166 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessel-freight/tessel/test/blackbox/office"
+)
+
+const (
+	// home is the site of the workers and the tractors.
+	home = "yard"
+	// The gentle tractor is only cut off, frozen and docked. The rough one is also stopped and taken over, and
+	// its lease lapses. The forgetful one also loses its disk.
+	gentle, rough, forgetful = "gentle", "rough", "forgetful"
+	// The credentials of the operator, who makes most calls, and of someone who may only read.
+	operator, onlooker = "operator", "onlooker"
+	shards             = 6
+)
+
+// layout says which processes there are, and where. docs/promises.md describes its file.
+type layout struct {
+	TLS bool
+	// Office says that the processes are those of the application, and not of the tessel command.
+	Office bool
+	// Crane is the address at which the processes call this test. It listens there, or on CraneListen.
+	Crane       string
+	CraneListen string `yaml:"crane_listen"`
+	// Skew bounds the difference between any two processes' wall clocks.
+	Skew     time.Duration
+	Sites    map[string][]place
+	Workers  []string
+	Tractors []place
+}
+
+type place struct{ Name, API, Peer string }
+
+func siteOf(subject string) string { return strings.Split(subject, "/")[0] }
+
+func kindOf(subject string) string { return strings.Split(subject, "/")[1] }
+
+func nameOf(subject string) string { return filepath.Base(subject) }
+
+func (l *layout) carriedBy(tractor string) string {
+	if l.Office {
+		return home + "/" + office.Desk + "/" + tractor
+	}
+	return home + "/log/" + tractor
+}
+
+// stationary names a site's subjects that no tractor carries.
+func (l *layout) stationary(site string) []string {
+	kinds := []string{"log"}
+	if l.Office {
+		kinds = append(kinds, office.Desk)
+	}
+	if site == home && len(l.Workers) > 0 {
+		kinds = append(kinds, office.Clerk)
+	}
+	count := 12
+	if site != home {
+		count = 4
+	}
+	var subjects []string
+	for i := range count {
+		subjects = append(subjects, fmt.Sprint(site, "/", kinds[i%len(kinds)], "/box-", i))
+	}
+	return subjects
+}
+
+type object = map[string]any
+
+// prepare writes NAME.yaml for each process and, with TLS, NAME.pem for each process and caller.
+func (l *layout) prepare(tessel, dir string) {
+	if l.TLS {
+		l.issueCredentials(tessel, dir)
+	}
+	targets := object{"crane": object{"url": "http://" + l.Crane + "/offer", "check_url": "http://" + l.Crane + "/check", "timeout": office.Patience.String()}}
+	write := func(name string, config object) {
+		config["name"] = name
+		if l.TLS {
+			config["credential"], config["revocations"] = name+".pem", "authority/revocations.pem"
+		}
+		text, err := json.MarshalIndent(config, "", "  ") // JSON is YAML.
+		must(err)
+		must(os.WriteFile(filepath.Join(dir, name+".yaml"), text, 0o600))
+	}
+	sites := object{}
+	for site := range l.Sites {
+		sites[site] = object{"servers": l.members(site), "shards": shards, "host": true}
+	}
+	for site, servers := range l.Sites {
+		for _, p := range servers {
+			write(p.Name, object{"cluster": "blackbox", "site": site, "servers": l.members(site), "shards": shards, "sites": sites,
+				"targets": targets, "data_dir": p.Name, "api_listen": p.API, "api_advertise": p.API, "peer_advertise": p.Peer})
+		}
+	}
+	for _, name := range l.Workers {
+		write(name, object{"cluster": "blackbox", "site": home, "servers": l.members(home), "shards": shards})
+	}
+	for _, p := range l.Tractors {
+		lease := "10s"
+		if p.Name == gentle {
+			lease = "30m"
+		}
+		write(p.Name, object{"subject": l.carriedBy(p.Name), "uplinks": l.apis(home), "lease": lease,
+			"targets": targets, "data_dir": p.Name, "api_listen": p.API})
+	}
+}
+
+func (l *layout) members(site string) []object {
+	var all []object
+	for _, p := range l.Sites[site] {
+		all = append(all, object{"name": p.Name, "address": p.Peer})
+	}
+	return all
+}
+
+func (l *layout) apis(site string) []string {
+	var all []string
+	for _, p := range l.Sites[site] {
+		all = append(all, p.API)
+	}
+	return all
+}
+
+func (l *layout) issueCredentials(tessel, dir string) {
+	run := func(args ...string) {
+		cmd := exec.Command(tessel, append(args, "--dir", "authority")...)
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("tessel %v: %v: %s", args, err, out))
+		}
+	}
+	found := []string{"cluster", "init", "--cluster", "blackbox", "--operator", operator}
+	made := map[string]string{operator: "operator.pem"}
+	for site, servers := range l.Sites {
+		var hosts []string
+		for _, p := range servers {
+			host, _, err := net.SplitHostPort(p.API)
+			must(err)
+			hosts, made[p.Name] = append(hosts, p.Name+"@"+host), filepath.Join(site, p.Name, "credential.pem")
+		}
+		found = slices.Concat(found, []string{"--site", site + "=" + strings.Join(hosts, ",")})
+	}
+	run(found...)
+	for name, path := range made {
+		must(os.Rename(filepath.Join(dir, "authority", path), filepath.Join(dir, name+".pem")))
+	}
+	run("credential", "issue", "read", onlooker)
+	for _, name := range l.Workers {
+		run("credential", "issue", "worker", name, "--site", home)
+	}
+	for _, p := range l.Tractors {
+		run("credential", "issue", "tractor", p.Name, "--subject", l.carriedBy(p.Name))
+	}
+}

@@ -1,0 +1,77 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+)
+
+// unnamed starts the tag of a request that is sent without an id.
+const unnamed = "unnamed"
+
+// useLibrary sends bursts through the Go client, so that steps are decided on others that are not yet saved.
+func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
+	var addresses []string
+	for _, n := range s.servers {
+		addresses = append(addresses, n.api)
+	}
+	library, err := client.New(addresses, client.WithCredential(s.credential(operator)), client.WithGivenAddressesOnly())
+	must(err)
+	defer library.Close()
+	var all sync.WaitGroup
+	defer all.Wait()
+	all.Go(func() { s.followWithLibrary(ctx, library, s.boxes[0]) })
+	c := caller{system: s, rng: rng, seen: map[string]uint64{}}
+	for n := uint64(1); pause(ctx, between(rng, 100, 500)); {
+		subject, deadline := pick(rng, s.subjects...), time.Now().Add(time.Duration(pick(rng, 20, 1000, 5000, 5000))*time.Millisecond)
+		for range 1 + rng.IntN(30) {
+			c.name = pick(rng, "library", unnamed)
+			q := c.invent(n, subject)
+			if n++; c.name == unnamed { // Only its events can tie such a request to its entry, so nothing may refuse it.
+				q.ID, q.Expected, q.QueueSeconds = "", nil, 0
+			}
+			s.noteRequest(q)
+			all.Add(1)
+			s.sendAsync(library, q, q.message(), deadline, all.Done)
+		}
+	}
+}
+
+// sendAsync tries once more, as the docs advise, if the first try ends unknown.
+func (s *system) sendAsync(library *client.Client, q request, req *pb.SendRequest, deadline time.Time, done func()) {
+	start := s.now()
+	answered := func(r *pb.Receipt) {
+		note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, "the Go client", send, r})
+		start = s.now()
+	}
+	library.SendAsync(req, deadline, func(r *pb.Receipt) {
+		if answered(r); r.Status != pb.Status_UNKNOWN {
+			done()
+			return
+		}
+		library.SendAsync(client.Again(req, r), time.Now().Add(3*time.Second), func(r *pb.Receipt) {
+			answered(r)
+			done()
+		})
+	})
+}
+
+func (s *system) followWithLibrary(ctx context.Context, library *client.Client, subject string) {
+	cursor := &pb.ReadJournalRequest{Subject: subject}
+	for e, err := range library.Follow(ctx, &pb.ReadJournalRequest{Subject: subject}) {
+		r := read{Via: "the Go client", Subject: subject}
+		if err == nil {
+			s.notePage(r, cursor, &pb.JournalPage{Entries: []*pb.JournalEntry{e}}, nil)
+		} else if deadline, _ := ctx.Deadline(); time.Now().Before(deadline) {
+			r.Code = fmt.Sprint(err)
+			note(s.recorder, &s.Reads, r)
+		}
+	}
+}
