@@ -30,7 +30,7 @@ func (h *history) key(id string) string {
 }
 
 // apply reports whether the change was allowed.
-func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange) bool {
+func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, skew time.Duration) bool {
 	ok := !settled(h.state)
 	switch c := change.Change.(type) {
 	case *pb.CommitmentChange_Open:
@@ -48,7 +48,7 @@ func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange) bool {
 		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.state == pb.CommitmentState_IN_DOUBT)
 		h.state, h.settlement = c.Settle.State, c.Settle
 	case *pb.CommitmentChange_Overdue:
-		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Before(h.promise.Deadline.AsTime())
+		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Add(skew).Before(h.promise.Deadline.AsTime())
 		h.overdue = true
 	case *pb.CommitmentChange_Contradict:
 		ok = false // The operator and the crane never lie.
@@ -66,7 +66,7 @@ func (j *judgement) histories() map[string]*history {
 					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN}
 					continue
 				}
-				j.holds(h != nil && h.apply(link.Entry, change), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
+				j.holds(h != nil && h.apply(link.Entry, change, j.ClockSkew), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
 			}
 		}
 		for _, step := range end.Rejected {

@@ -53,7 +53,7 @@ func (j *judgement) answer(q request, a attempt, e *pb.Entry) {
 		j.holds(code == e.GetRequest().GetRefusal().GetCode(), "a final refusal is final", "%s: %v, but the journal has %v", q.Subject, a, e)
 	}
 	if code == "expired" && r.ProvisionalRun == 0 {
-		waited := a.End - j.attempts[q.Tag][0].Start
+		waited := a.End - j.attempts[q.Tag][0].Start + j.ClockSkew
 		j.holds(waited.Seconds() >= float64(cmp.Or(q.QueueSeconds, 60)), "a request does not expire early", "%+v: %v", q, a)
 	}
 }

@@ -10,11 +10,20 @@ import (
 	"github.com/tessel-freight/tessel"
 )
 
-// Desk is the kind that servers and tractors host. Only workers host Clerk.
-const Desk, Clerk = "desk", "clerk"
+// The kinds. Servers and tractors host Desk, and only workers host Clerk.
+const (
+	Desk  = "desk"
+	Clerk = "clerk"
+)
 
 // The types of event. A Noted event holds what the caller sent; the others hold a Hearing, a Ringing or an Ending.
-const Noted, Heard, Rang, Settled, Overdue = "noted", "heard", "rang", "settled", "overdue"
+const (
+	Noted   = "noted"
+	Heard   = "heard"
+	Rang    = "rang"
+	Settled = "settled"
+	Overdue = "overdue"
+)
 
 // Append is the one command that callers send. Without letters and alarms it suits the built-in kind too.
 type Append struct {
