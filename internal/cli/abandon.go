@@ -17,10 +17,11 @@ func abandonCommand() *cobra.Command {
 		Use: "abandon NAME...", Args: cobra.MinimumNArgs(1),
 		Short: "Last resort: have the shards that wait for a lost server go on without it, which may lose saved steps",
 	}
-	site := cmd.Flags().String("site", "", "the server's site (default: that of the server that is asked)")
+	var site string
+	siteFlag(cmd, &site, "the server's site")
 	yes := cmd.Flags().Bool("yes", false, "go ahead: the server is stopped, and its disk is gone for good")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, servers []string) error {
-		result, err := paging.Call(ctx, r.Timeout, r.client.Admin().AbandonServers, &tesselv1.AbandonRequest{Site: *site, Servers: servers, Yes: *yes})
+		result, err := paging.Call(ctx, r.Timeout, r.client.Admin().AbandonServers, &tesselv1.AbandonRequest{Site: site, Servers: servers, Yes: *yes})
 		if err == nil {
 			err = emit(r, result, show.Abandonment)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tessel-freight/tessel/internal/bench"
 )
@@ -24,20 +25,10 @@ func benchCommand() *cobra.Command {
 		Example: "  tessel bench --local --rate 50000\n  tessel bench --local --concurrency 4096 --server-cores 4\n  tessel bench --local --kill-at 10s --duration 20s",
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&shape.Rate, "rate", 50_000, "open loop: requests a second")
-	flags.IntVar(&shape.Concurrency, "concurrency", 0, "closed loop: requests in flight")
-	flags.IntVar(&shape.Subjects, "subjects", 200_000, "how many subjects")
-	flags.IntVar(&shape.Size, "size", 200, "bytes in each event")
-	flags.Float64Var(&shape.Skew, "skew", 0.8, "Zipf exponent of the choice of subject, capped at 1% each; 0 is even")
-	flags.DurationVar(&shape.Duration, "duration", time.Minute, "how long to measure")
-	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
-	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
+	shapeFlags(flags, &shape)
+	rigFlags(flags, &rig)
 	servers, credential := serverFlag(flags), credentialFlag(flags)
 	own := flags.Bool("local", false, "start three servers in a temporary folder, and measure them too")
-	flags.IntVar(&rig.ServerCores, "server-cores", 0, "with --local: pin each server to this many cores, and the load to the rest")
-	flags.BoolVar(&rig.TLS, "tls", false, "with --local: use mutual TLS on every connection")
-	flags.DurationVar(&rig.KillAt, "kill-at", 0, "with --local: kill a server this far into the measured time")
-	flags.DurationVar(&rig.FreezeAt, "freeze-at", 0, "with --local: freeze a server this far into the measured time")
 	cmd.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	cmd.MarkFlagsMutuallyExclusive("local", "server")
 
@@ -72,4 +63,22 @@ func benchCommand() *cobra.Command {
 		return figures.Err()
 	})
 	return cmd
+}
+
+func shapeFlags(flags *pflag.FlagSet, shape *bench.Shape) {
+	flags.IntVar(&shape.Rate, "rate", 50_000, "open loop: requests a second")
+	flags.IntVar(&shape.Concurrency, "concurrency", 0, "closed loop: requests in flight")
+	flags.IntVar(&shape.Subjects, "subjects", 200_000, "how many subjects")
+	flags.IntVar(&shape.Size, "size", 200, "bytes in each event")
+	flags.Float64Var(&shape.Skew, "skew", 0.8, "Zipf exponent of the choice of subject, capped at 1% each; 0 is even")
+	flags.DurationVar(&shape.Duration, "duration", time.Minute, "how long to measure")
+	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
+	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
+}
+
+func rigFlags(flags *pflag.FlagSet, rig *bench.Rig) {
+	flags.IntVar(&rig.ServerCores, "server-cores", 0, "with --local: pin each server to this many cores, and the load to the rest")
+	flags.BoolVar(&rig.TLS, "tls", false, "with --local: use mutual TLS on every connection")
+	flags.DurationVar(&rig.KillAt, "kill-at", 0, "with --local: kill a server this far into the measured time")
+	flags.DurationVar(&rig.FreezeAt, "freeze-at", 0, "with --local: freeze a server this far into the measured time")
 }

@@ -5,27 +5,28 @@ import (
 	"fmt"
 	"os/user"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/show"
 )
 
 func commitmentCommand() *cobra.Command {
 	return group("commitment", "List, cancel and resolve what subjects owe",
-		listCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand())
+		listCommitmentsCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand())
 }
 
-func listCommand() *cobra.Command {
+func listCommitmentsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list [SUBJECT]", Short: "List the commitments of a subject, or of the whole site", Args: cobra.MaximumNArgs(1),
 		Example: "  tessel commitment list --state in-doubt",
 	}
 	var request tesselv1.ListCommitmentsRequest
 	states := cmd.Flags().StringSlice("state", nil, "only these of open, in-doubt, fulfilled and cancelled")
-	cmd.Flags().StringVar(&request.Site, "site", "", "the site (default: that of the server that is asked)")
+	siteFlag(cmd, &request.Site, "the site")
 	cmd.Flags().StringVar(&request.Key, "key", "", "only those with this idempotency key, or this chosen key")
 	cmd.Flags().BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")
 	dueBefore := cmd.Flags().String("due-before", "", "only those that are unsettled and due before this RFC 3339 time, or within this span, such as 15m")
@@ -58,11 +59,7 @@ func parseState(name string) tesselv1.CommitmentState {
 func describeCommitmentCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT ID", Short: "Say all that is known of a commitment", Args: cobra.ExactArgs(2)}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		commitment, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: args[0], Id: args[1]})
-		if err != nil {
-			return err
-		}
-		return emit(r, commitment, show.Commitment)
+		return emitAnswer(ctx, r, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: args[0], Id: args[1]}, show.Commitment)
 	})
 }
 
@@ -71,11 +68,7 @@ func cancelCommand() *cobra.Command {
 	by, reason := signatureFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.CancelCommitmentRequest{Subject: args[0], Id: args[1], By: *by, Reason: *reason}
-		decided, err := paging.Call(ctx, r.Timeout, r.API.CancelCommitment, request)
-		if err != nil {
-			return err
-		}
-		return emit(r, decided, show.Decided)
+		return emitAnswer(ctx, r, r.API.CancelCommitment, request, show.Decided)
 	})
 }
 
@@ -92,11 +85,7 @@ func resolveCommand() *cobra.Command {
 	by, reason := signatureFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason}
-		decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
-		if err != nil {
-			return err
-		}
-		return emit(r, decided, show.Decided)
+		return emitAnswer(ctx, r, r.API.ResolveCommitment, request, show.Decided)
 	})
 }
 
@@ -113,4 +102,19 @@ func byFlag(cmd *cobra.Command) *string {
 		name = me.Username
 	}
 	return cmd.Flags().String("by", name, "who decides; a credential's name replaces it")
+}
+
+// parseMoment reads a time, or a span from now. It gives nil for no text.
+func parseMoment(flag, text string) (*timestamppb.Timestamp, error) {
+	if text == "" {
+		return nil, nil
+	}
+	if span, err := time.ParseDuration(text); err == nil {
+		return timestamppb.New(time.Now().Add(span)), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s %q is neither a span such as 15m nor a time such as 2027-01-05T10:42:00Z", flag, text)
+	}
+	return timestamppb.New(at), nil
 }

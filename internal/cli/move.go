@@ -51,13 +51,6 @@ func takeoverCommand() *cobra.Command {
 			return err
 		}
 		request := &tesselv1.TakeOverSubjectRequest{Subject: args[0], To: append(args, "")[1], Epoch: now.Epoch, Stopped: *stopped, By: *by, Reason: *reason}
-		if now, err = paging.Call(ctx, r.Timeout, r.client.Admin().TakeOverSubject, request); err != nil {
-			return err
-		}
-		return emit(r, now, show.Description)
+		return emitAnswer(ctx, r, r.client.Admin().TakeOverSubject, request, show.Description)
 	})
-}
-
-func (r *remote) describe(ctx context.Context, subject string) (*tesselv1.Description, error) {
-	return paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: subject})
 }

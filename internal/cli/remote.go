@@ -13,13 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/show"
 )
 
 const (
@@ -77,24 +75,11 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 	return cmd
 }
 
-// report gives a script the refusal, if there is one, as JSON too.
-func (r *remote) report(err error) error {
-	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok && r.json {
-		if text, err := show.JSON(refused); err == nil {
-			fmt.Fprintf(r.out, "{\"refusal\":%s}\n", text)
-		}
-	}
-	return err
+func (r *remote) describe(ctx context.Context, subject string) (*tesselv1.Description, error) {
+	return paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: subject})
 }
 
-// emit prints a message in the form that the user chose.
-func emit[M proto.Message](r *remote, message M, words func(M) string) (err error) {
-	var text string
-	if !r.json {
-		text = words(message)
-	} else if text, err = show.JSON(message); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(r.out, text)
-	return err
+// siteFlag adds --site, whose help starts with what.
+func siteFlag(cmd *cobra.Command, site *string, what string) {
+	cmd.Flags().StringVar(site, "site", "", what+" (default: that of the server that is asked)")
 }

@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
+	"github.com/tessel-freight/tessel/edge"
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/server"
 )
@@ -22,62 +22,19 @@ func serveCommand() *cobra.Command {
 	return cmd
 }
 
-func configCommand() *cobra.Command {
-	return group("config", "Check or print settings without starting anything",
-		configVerb("check", "Report every mistake in the settings", func(any) ([]byte, error) { return []byte("The settings are valid.\n"), nil }),
-		configVerb("print", "Print the settings in effect, with defaults and overrides", config.Format))
-}
-
-func configVerb(name, summary string, report func(settings any) ([]byte, error)) *cobra.Command {
-	cmd := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
-	source := settingsFlags(cmd, config.ServerSettings())
-	forWorker := cmd.Flags().Bool("worker", false, "the settings are a worker's")
-	forTractor := cmd.Flags().Bool("tractor", false, "the settings are a tractor's")
-	cmd.MarkFlagsMutuallyExclusive("worker", "tractor")
-	load := func() (any, error) {
-		if *forTractor {
-			settings, err := config.LoadTractor(source())
-			return settings.Redacted(), err
-		}
-		if *forWorker {
-			return config.LoadWorker(source())
-		}
-		settings, err := config.LoadServer(source())
-		return settings.Redacted(), err
+func edgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "edge", Short: "Run one tractor, which works on without a network", Args: cobra.NoArgs,
+		Example: "  tessel edge --name t17 --subject yard/log/t17 --uplinks 127.0.0.1:7411,127.0.0.1:7412 --data-dir t17",
 	}
+	source := settingsFlags(cmd, config.TractorSettings())
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
-		settings, err := load()
+		settings, err := config.LoadTractor(source())
 		if err != nil {
 			return err
 		}
-		text, err := report(settings)
-		if err == nil {
-			_, err = cmd.OutOrStdout().Write(text)
-		}
-		return err
+		collector.KeepSmall()
+		return edge.Run(cmd.Context(), settings)
 	})
 	return cmd
-}
-
-// settingsFlags adds a flag for the file and for each setting, and returns a function that reads them.
-func settingsFlags(cmd *cobra.Command, settings []config.Setting) func() (string, config.Flags) {
-	flags := cmd.Flags()
-	path := flags.StringP("config", "c", "", "the YAML file of settings")
-	for _, s := range settings {
-		help := fmt.Sprintf("%s [$%s]", s.Help, s.Variable())
-		if s.Switch {
-			flags.Bool(s.Flag(), false, help)
-		} else {
-			flags.String(s.Flag(), "", help)
-		}
-	}
-	return func() (string, config.Flags) {
-		given := config.Flags{}
-		for _, s := range settings {
-			if flag := flags.Lookup(s.Flag()); flag.Changed {
-				given[s.Key] = flag.Value.String()
-			}
-		}
-		return *path, given
-	}
 }

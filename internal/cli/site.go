@@ -63,13 +63,14 @@ type serverCall func(tesselv1.AdminClient, context.Context, *tesselv1.ServerRequ
 
 func serverStateCommand(verb, summary string, call serverCall, finished func(*tesselv1.HostStatus) bool) *cobra.Command {
 	cmd := &cobra.Command{Use: verb + " NAME", Short: summary, Args: cobra.ExactArgs(1)}
-	site := cmd.Flags().String("site", "", "the server's site (default: that of the server that is asked)")
+	var site string
+	siteFlag(cmd, &site, "the server's site")
 	detach := cmd.Flags().Bool("no-wait", false, "return once it is decided; it goes on in any case")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		ask := func(ctx context.Context, req *tesselv1.ServerRequest, _ ...grpc.CallOption) (*tesselv1.SiteStatus, error) {
 			return call(r.client.Admin(), ctx, req)
 		}
-		status, err := paging.Call(ctx, r.Timeout, ask, &tesselv1.ServerRequest{Site: *site, Server: args[0]})
+		status, err := paging.Call(ctx, r.Timeout, ask, &tesselv1.ServerRequest{Site: site, Server: args[0]})
 		for shown, begun := "", false; err == nil; status, err = r.site(ctx, status.Site) {
 			if i := slices.IndexFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.Name == args[0] }); i >= 0 {
 				host := status.Hosts[i]
@@ -91,4 +92,17 @@ func serverStateCommand(verb, summary string, call serverCall, finished func(*te
 		}
 		return err
 	})
+}
+
+func hostCommand() *cobra.Command {
+	list := &cobra.Command{Use: "list", Short: "List a site's servers, workers and tractors, with each tractor's link and backlog", Args: cobra.NoArgs}
+	var site string
+	siteFlag(list, &site, "the site")
+	return group("host", "See the hosts of a site", remoteCommand(list, func(ctx context.Context, r *remote, _ []string) error {
+		status, err := r.site(ctx, site)
+		if err != nil {
+			return err
+		}
+		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Hosts: status.Hosts, Tractors: status.Tractors}, show.Hosts)
+	}))
 }

@@ -22,6 +22,22 @@ func subjectCommand() *cobra.Command {
 		listSubjectsCommand(), sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand())
 }
 
+func listSubjectsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "list", Short: "List a site's subjects, without waking any", Args: cobra.NoArgs,
+		Example: "  tessel subject list --kind log --prefix tractor-",
+	}
+	var request tesselv1.ListSubjectsRequest
+	siteFlag(cmd, &request.Site, "the site")
+	cmd.Flags().StringVar(&request.Kind, "kind", "", "only this kind")
+	cmd.Flags().StringVar(&request.NamePrefix, "prefix", "", "only names that start with this")
+	cmd.Flags().StringVar(&request.Host, "host", "", "only those that this server, worker or tractor holds")
+	cmd.Flags().BoolVar(&request.Rejected, "rejected", false, "only those that have rejected steps")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		return emitAll(cmd, r, r.Subjects(ctx, &request), show.SubjectLine, "No subjects.")
+	})
+}
+
 func sendCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "send SUBJECT COMMAND [DATA | -]", Short: "Ask a subject to run a command", Args: cobra.RangeArgs(2, 3),
@@ -94,11 +110,7 @@ func describeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT", Short: "Say who a subject is, what it did and what it owes", Args: cobra.ExactArgs(1)}
 	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: as the tractor has it, offline too")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		description, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional})
-		if err != nil {
-			return err
-		}
-		return emit(r, description, show.Description)
+		return emitAnswer(ctx, r, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional}, show.Description)
 	})
 }
 

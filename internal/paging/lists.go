@@ -27,6 +27,14 @@ func (r Reader) Subjects(ctx context.Context, first *tesselv1.ListSubjectsReques
 	})
 }
 
+// Rejected yields the steps of a subject that its tractor recorded and the site rejected.
+func (r Reader) Rejected(ctx context.Context, subject string) iter.Seq2[*tesselv1.RejectedStep, error] {
+	return items("", func(token string) ([]*tesselv1.RejectedStep, string, error) {
+		page, err := Call(ctx, r.Timeout, r.API.ListRejected, &tesselv1.ListRejectedRequest{Subject: subject, PageToken: token})
+		return page.GetSteps(), page.GetNextPageToken(), err
+	})
+}
+
 func items[T any](first string, read func(token string) (page []*T, next string, err error)) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		for token := first; ; {
