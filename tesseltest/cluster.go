@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // maxCommands is how many of the shard's commands one call may lead to. It
@@ -60,7 +61,7 @@ func startCluster(t testing.TB, kinds []kind.Hosted) (*cluster, error) {
 func (c *cluster) startHost() {
 	c.boots++
 	self := &tesselv1.Host{Name: "host", Class: tesselv1.HostClass_SERVER, Boot: c.boots, LeaseMs: uint32(time.Minute.Milliseconds())}
-	c.link = &link{cluster: c, stirred: make(chan struct{}, 1), cut: make(chan struct{})}
+	c.link = &link{cluster: c, stirred: wait.NewBell(), cut: make(chan struct{})}
 	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log})
 	c.link.running.Go(c.link.run)
 }
@@ -138,9 +139,7 @@ func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
 func (c *cluster) apply(command *pb.Command) *pb.Result {
 	batch := &pb.Batch{Format: shard.BatchFormat, ClockMs: uint64(c.clock.Uptime().Milliseconds()), WallUnixMs: c.clock.Now().UnixMilli()}
 	if command != nil {
-		encoded, err := command.MarshalVT()
-		c.check(err)
-		batch.Commands = [][]byte{encoded}
+		batch.Commands = [][]byte{pb.Encode(command)}
 	}
 	if c.commands++; c.commands > c.allowed {
 		c.check(fmt.Errorf("one call led to over %d writes; do subjects or timers set each other off for ever?", c.allowed))

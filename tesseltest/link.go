@@ -5,12 +5,13 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // link is one host's way to the shard.
 type link struct {
 	cluster *cluster
-	stirred chan struct{}
+	stirred wait.Bell
 	cut     chan struct{}
 	running sync.WaitGroup
 
@@ -22,10 +23,7 @@ func (l *link) Submit(_ uint32, command *pb.Command, done func(*pb.Result)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, func() { done(l.cluster.submit(command)) })
-	select {
-	case l.stirred <- struct{}{}:
-	default:
-	}
+	l.stirred.Ring()
 }
 
 func (l *link) Query(_ context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {

@@ -19,36 +19,33 @@ import (
 // environment and the flags, fills in defaults and checks the result.
 func LoadServer(path string, flags Flags) (Server, error) {
 	var s Server
-	if err := read(path, &s); err != nil {
-		return s, err
-	}
-	resolve(path, &s.DataDir, &s.Credential, &s.Revocations)
-	if err := override(s.settings(), flags); err != nil {
+	if err := load(path, flags, &s, &s.DataDir, &s.Credential, &s.Revocations); err != nil {
 		return s, err
 	}
 	return s.Complete()
 }
 
-// resolve lets a process find the same files whichever folder it is started from.
-func resolve(file string, paths ...*string) {
+// LoadWorker is LoadServer for a worker.
+func LoadWorker(path string, flags Flags) (Worker, error) {
+	var w Worker
+	if err := load(path, flags, &w, &w.Credential, &w.Revocations); err != nil {
+		return w, err
+	}
+	return w, CheckWorker(w)
+}
+
+// load applies the file, the environment and the flags. Those of its paths that are
+// relative in the file start at its folder, so that the working folder does not matter.
+func load(file string, flags Flags, into interface{ settings() []Setting }, paths ...*string) error {
+	if err := read(file, into); err != nil {
+		return err
+	}
 	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(filepath.Dir(file), *path)
 		}
 	}
-}
-
-// LoadWorker is LoadServer for a worker.
-func LoadWorker(path string, flags Flags) (Worker, error) {
-	var w Worker
-	if err := read(path, &w); err != nil {
-		return w, err
-	}
-	resolve(path, &w.Credential, &w.Revocations)
-	if err := override(w.settings(), flags); err != nil {
-		return w, err
-	}
-	return w, CheckWorker(w)
+	return override(into.settings(), flags)
 }
 
 func read(path string, into any) error {

@@ -38,10 +38,7 @@ func (p *Process) settings() []Setting {
 		text("name", "this process's name", &p.Name),
 		{Key: "servers", Help: "the site's servers, as NAME=HOST:PORT,...", set: members(&p.Servers)},
 		{Key: "contacts", Help: "later servers to find the site through, as NAME=HOST:PORT,...", set: members(&p.Contacts)},
-		{Key: "shards", Help: "how many shards the site has", set: func(v string) (err error) {
-			p.Shards, err = strconv.Atoi(v)
-			return err
-		}},
+		number("shards", "how many shards the site has", &p.Shards),
 		logLevel(&p.LogLevel),
 	}, tlsSettings(&p.Credential, &p.Revocations)...)
 }
@@ -74,6 +71,13 @@ func text(key, help string, field *string) Setting {
 	return Setting{Key: key, Help: help, set: func(v string) error {
 		*field = v
 		return nil
+	}}
+}
+
+func number(key, help string, field *int) Setting {
+	return Setting{Key: key, Help: help, set: func(v string) (err error) {
+		*field, err = strconv.Atoi(v)
+		return err
 	}}
 }
 

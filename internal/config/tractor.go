@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strconv"
 	"strings"
 	"time"
 
@@ -54,11 +53,7 @@ type Tractor struct {
 // LoadTractor is LoadServer for a tractor.
 func LoadTractor(path string, flags Flags) (Tractor, error) {
 	var t Tractor
-	if err := read(path, &t); err != nil {
-		return t, err
-	}
-	resolve(path, &t.DataDir, &t.Credential, &t.Revocations)
-	if err := override(t.settings(), flags); err != nil {
+	if err := load(path, flags, &t, &t.DataDir, &t.Credential, &t.Revocations); err != nil {
 		return t, err
 	}
 	return t.Complete()
@@ -118,10 +113,7 @@ func (t *Tractor) settings() []Setting {
 			t.Lease, err = time.ParseDuration(v)
 			return err
 		}},
-		{Key: "spool_mib", Help: "how much it may record before it syncs (default 256)", set: func(v string) (err error) {
-			t.SpoolMiB, err = strconv.Atoi(v)
-			return err
-		}},
+		number("spool_mib", "how much it may record before it syncs (default 256)", &t.SpoolMiB),
 		logLevel(&t.LogLevel),
 	}, tlsSettings(&t.Credential, &t.Revocations)...)
 }

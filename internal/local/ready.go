@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -29,10 +30,8 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 			if ended := c.Obituary(); ended != nil {
 				return ended
 			}
-			select {
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, probeGap) {
 				return fmt.Errorf("%s is not ready: %w", s.Name, err)
-			case <-time.After(probeGap):
 			}
 		}
 	}

@@ -70,17 +70,17 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	}
 	for _, mischief := range m.day.Mischief {
 		if cluster.SleepUntil(ctx, start.Add(mischief.At)) {
-			busy.Go(func() { m.make(ctx, mischief) })
+			busy.Go(func() { m.strike(ctx, mischief) })
 		}
 	}
 }
 
-func (m *meddler) make(day context.Context, mischief Mischief) {
+func (m *meddler) strike(day context.Context, mischief Mischief) {
 	ctx, cancel := context.WithTimeout(day, mischief.For)
 	defer cancel()
 	d := newDice(mischief.Dice, 0)
 	one, other := pick(d, m.machines...), pick(d, m.machines...)
-	from, to := one.cfg.Name, other.cfg.Name
+	from := one.cfg.Name
 	say := func(args ...any) { m.log.Info(string(mischief.Kind), append(args, "for", mischief.For)...) }
 	switch mischief.Kind {
 	case OneWayCut:
@@ -92,16 +92,7 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 		<-ctx.Done()
 		m.network.SetDelay(from, other.cfg.Name, 0)
 	case Move:
-		subject := pick(d, m.plan.Groups[pick(d, "hot", "subjects")].Subjects...)
-		if other.site.name != m.cluster.Home(subject).Name {
-			to = other.site.name + "." + to
-		}
-		say("subject", m.cluster.IDs[subject], "to", to)
-		m.move(ctx, m.callersOf(one), subject, to)
-		wait.Sleep(day, mischief.For)
-		if d.oneIn(2) {
-			m.move(day, m.callersOf(one), subject, "")
-		}
+		m.pin(day, d, m.callersOf(one), other, mischief.For)
 	case Restart:
 		say("server", from)
 		one.restart(ctx)
@@ -127,6 +118,22 @@ func (m *meddler) make(day context.Context, mischief Mischief) {
 		say("server", from)
 		one.remove(ctx, m.callersOf(one))
 		_, _ = m.callersOf(one).Client.Admin().UndrainServer(day, one.request()) // If not, the removal goes ahead.
+	}
+}
+
+// pin moves some subject to a host, and may unpin it later.
+func (m *meddler) pin(day context.Context, d dice, via *reach.Site, host *machine, lasts time.Duration) {
+	ctx, cancel := context.WithTimeout(day, lasts)
+	defer cancel()
+	subject, to := pick(d, m.plan.Groups[pick(d, "hot", "subjects")].Subjects...), host.cfg.Name
+	if host.site.name != m.cluster.Home(subject).Name {
+		to = host.site.name + "." + to
+	}
+	m.log.Info(string(Move), "subject", m.cluster.IDs[subject], "to", to, "for", lasts)
+	m.move(ctx, via, subject, to)
+	wait.Sleep(day, lasts)
+	if d.oneIn(2) {
+		m.move(day, via, subject, "")
 	}
 }
 
