@@ -25,6 +25,8 @@ func TestExitCodesAndMessages(t *testing.T) {
 		{"config print --name s2" + example, exitOK, "peer_listen: 127.0.0.1:7422"},
 		{"config check --worker" + example, exitFailed, `unknown key "data_dir"`},
 		{"config check --api-listen 0.0.0.0:7411" + example, exitFailed, "insecure_network"},
+		{"config print --tractor --name t --subject a/b/c --uplinks h:1 --data-dir d --lease 5m", exitOK, "lease: 5m"},
+		{"config check --lease 5m" + example, exitFailed, "--lease is for another kind"},
 		{"serve -c missing.yaml", exitFailed, "missing.yaml"},
 		{"serve", exitFailed, "site is not set"},
 		{"subjects", exitUsage, "unknown command"},

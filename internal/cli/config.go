@@ -16,7 +16,7 @@ func configCommand() *cobra.Command {
 
 func configVerb(name, summary string, report func(settings any) ([]byte, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
-	source := settingsFlags(cmd, config.ServerSettings())
+	source := settingsFlags(cmd, append(config.ServerSettings(), config.TractorSettings()...))
 	forWorker := cmd.Flags().Bool("worker", false, "the settings are a worker's")
 	forTractor := cmd.Flags().Bool("tractor", false, "the settings are a tractor's")
 	cmd.MarkFlagsMutuallyExclusive("worker", "tractor")
@@ -50,6 +50,9 @@ func settingsFlags(cmd *cobra.Command, settings []config.Setting) func() (string
 	flags := cmd.Flags()
 	path := flags.StringP("config", "c", "", "the YAML file of settings")
 	for _, s := range settings {
+		if flags.Lookup(s.Flag()) != nil {
+			continue // Servers and tractors share it.
+		}
 		help := fmt.Sprintf("%s [$%s]", s.Help, s.Variable())
 		if s.Switch {
 			flags.Bool(s.Flag(), false, help)

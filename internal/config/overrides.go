@@ -3,7 +3,9 @@ package config
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -96,6 +98,11 @@ func members(field *[]Member) func(string) error {
 }
 
 func override(settings []Setting, flags Flags) error {
+	for _, key := range slices.Sorted(maps.Keys(flags)) {
+		if !slices.ContainsFunc(settings, func(s Setting) bool { return s.Key == key }) {
+			return fmt.Errorf("--%s is for another kind of process", Setting{Key: key}.Flag())
+		}
+	}
 	for _, s := range settings {
 		source := "--" + s.Flag()
 		value, given := flags[s.Key]
