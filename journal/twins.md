@@ -19,16 +19,20 @@ The first version took the lifetime that was heard later for the later one. A te
 only one copy, and then cut them apart. One server had heard only the clone, lost it, heard the long-running original, and took that for a
 restart. Afterwards one replica could never catch up: it had committed entry 14 of a log, and refused what the leader sent after it.
 
-So a lifetime is taken as a successor only if it is under a second old, holds the lock of the same data folder, or another server saw the
-succession. Otherwise neither is believed, and after two seconds both are replaced. The same goes when two servers hear different lifetimes.
+So a lifetime was taken as a successor only if it was under a second old, held the lock of the same data folder, or another server saw the
+succession. The first is a clock, and a test beat it: a copy joined and was cut off, the site restarted and saved a step, and the copy was heard
+again within its first second. It and a lagging replica then gave that step's position to another.
+
+Now the order is causal. Nobody believes a lifetime until it has *introduced* itself, once, by naming the lifetimes of its server that others
+already knew. It succeeds only those, and those whose folder's lock it holds. If a server meets one that does not name the last, both are replaced.
+The same goes, after two seconds, when two servers know different lifetimes. They tell each other the latest that they know, and not only
+those that they hear, so one that restarts and forgets learns of a rival that is cut off. A start waits 100 ms only if nobody knows the server.
 
 A review found a stale read on sites with witnesses. The original and one replica were cut off together, and the twin and the other
-replica shut that one out. The original could save nothing, but its quorum still confirmed reads. While a voter is silent, a read is now
-confirmed by an empty entry, which needs a third server.
+replica shut that one out. The original could save nothing, but its quorum still confirmed reads. The first fix confirmed reads by an entry
+while a voter was silent, which an original that was frozen as well does not notice at once. So every read now asks the witnesses for their
+term too, in the same round and with no flush. If neither answers in 20 ms, an empty entry confirms it.
 
 ## Not covered
 
-That rests on noticing the silence. An original that was frozen as well can still serve stale reads for a moment after it thaws.
-
-This is tested in three scenarios and is not in a model. A server that restarts forgets what it knew until it hears the others. Two
-copies that start within a second of each other, while another server restarts as well, could still be taken in the wrong order.
+This is tested in six scenarios and is not in a model. A copy counts as a disk that forgot, so the limits on those apply to it.

@@ -114,3 +114,40 @@ func TestTwinsThatEachReachPartOfTheSiteAreHarmless(t *testing.T) {
 		load.Verify()
 	})
 }
+
+// The twin is heard last, and is still under a second old, but it began first.
+func TestOfTwoCopiesThatStartTogetherTheEarlierIsNotTakenForTheLater(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		id := subjectLedBy(s, "s1")
+		s.Kill("s1")
+		time.Sleep(time.Second)
+		startTwin(s)
+		time.Sleep(150 * time.Millisecond)
+		s.Net.CutBoth("twin", fault.Anyone)
+		s.Kill("s2", "s3")
+		s.Start("s1", "s2", "s3")
+		time.Sleep(250 * time.Millisecond)
+		s.Net.CutBoth("s3", "s1")
+		s.Net.CutBoth("s3", "s2")
+		saved, err := bare(t, s, "s1").Send(t.Context(), nodetest.Append(id, "precious"))
+		require.NoError(t, err)
+
+		s.Kill("s1", "s2")
+		s.Net.HealAll()
+		caller := s.Client()
+		receipt, err := trySend(t, caller, id, "usurper", 10*time.Second)
+		require.Error(t, err, "both copies of a saved event are away, yet: %v", receipt)
+		s.Start("s2")
+		s.AwaitHealth()
+		require.Equal(t, "precious", nodetest.Events(t, caller, id)[saved.Position])
+	})
+}
+
+func subjectLedBy(s *nodetest.Site, server string) string {
+	shards := s.AwaitHealth().Shards
+	for i := 0; ; i++ {
+		if id := fmt.Sprint("s/log/", i); shards[subject.Shard(id, nodetest.Shards)].Leader == server {
+			return id
+		}
+	}
+}

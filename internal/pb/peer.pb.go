@@ -59,12 +59,14 @@ type Presence struct {
 	SetAside []string `protobuf:"bytes,32,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// What the comparison of replicas has found and not mended, by shard.
 	Findings map[uint32]string `protobuf:"bytes,33,rep,name=findings,proto3" json:"findings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The lifetime of each other server that it hears.
+	// The latest lifetime that it knows of each other server, unless that was replaced.
 	Boots map[string]uint64 `protobuf:"bytes,34,rep,name=boots,proto3" json:"boots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Lifetimes whose place another has taken: the latest, and those that someone still hears.
 	ReplacedBoots []uint64 `protobuf:"fixed64,35,rep,packed,name=replaced_boots,json=replacedBoots,proto3" json:"replaced_boots,omitempty"`
-	// This lifetime has not only just begun.
-	Seasoned      bool `protobuf:"varint,36,opt,name=seasoned,proto3" json:"seasoned,omitempty"`
+	// It has settled earlier_boots. Until then nobody believes it.
+	Introduced bool `protobuf:"varint,36,opt,name=introduced,proto3" json:"introduced,omitempty"`
+	// Lifetimes of this server that others knew of before it was introduced.
+	EarlierBoots  []uint64 `protobuf:"fixed64,37,rep,packed,name=earlier_boots,json=earlierBoots,proto3" json:"earlier_boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,11 +248,18 @@ func (x *Presence) GetReplacedBoots() []uint64 {
 	return nil
 }
 
-func (x *Presence) GetSeasoned() bool {
+func (x *Presence) GetIntroduced() bool {
 	if x != nil {
-		return x.Seasoned
+		return x.Introduced
 	}
 	return false
+}
+
+func (x *Presence) GetEarlierBoots() []uint64 {
+	if x != nil {
+		return x.EarlierBoots
+	}
+	return nil
 }
 
 // Ask goes to a shard's leader.
@@ -680,7 +689,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb8\b\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe1\b\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -706,8 +715,11 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +
 	"\bfindings\x18! \x03(\v2&.tessel.cluster.Presence.FindingsEntryR\bfindings\x129\n" +
 	"\x05boots\x18\" \x03(\v2#.tessel.cluster.Presence.BootsEntryR\x05boots\x12%\n" +
-	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x12\x1a\n" +
-	"\bseasoned\x18$ \x01(\bR\bseasoned\x1a8\n" +
+	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x12\x1e\n" +
+	"\n" +
+	"introduced\x18$ \x01(\bR\n" +
+	"introduced\x12#\n" +
+	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

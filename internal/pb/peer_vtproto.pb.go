@@ -38,7 +38,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Recovered = m.Recovered
 	r.DiskFull = m.DiskFull
 	r.FlushLagMs = m.FlushLagMs
-	r.Seasoned = m.Seasoned
+	r.Introduced = m.Introduced
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -98,6 +98,11 @@ func (m *Presence) CloneVT() *Presence {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReplacedBoots = tmpContainer
+	}
+	if rhs := m.EarlierBoots; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierBoots = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -306,9 +311,20 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Seasoned {
+	if len(m.EarlierBoots) > 0 {
+		for iNdEx := len(m.EarlierBoots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierBoots[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierBoots)*8))
 		i--
-		if m.Seasoned {
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.Introduced {
+		i--
+		if m.Introduced {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1126,8 +1142,11 @@ func (m *Presence) SizeVT() (n int) {
 	if len(m.ReplacedBoots) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReplacedBoots)*8)) + len(m.ReplacedBoots)*8
 	}
-	if m.Seasoned {
+	if m.Introduced {
 		n += 3
+	}
+	if len(m.EarlierBoots) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlierBoots)*8)) + len(m.EarlierBoots)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2252,7 +2271,7 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 		case 36:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Seasoned", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Introduced", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2269,7 +2288,59 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Seasoned = bool(v != 0)
+			m.Introduced = bool(v != 0)
+		case 37:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierBoots = append(m.EarlierBoots, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierBoots) == 0 {
+					m.EarlierBoots = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierBoots = append(m.EarlierBoots, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBoots", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4318,7 +4389,7 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 36:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Seasoned", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Introduced", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4335,7 +4406,59 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Seasoned = bool(v != 0)
+			m.Introduced = bool(v != 0)
+		case 37:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierBoots = append(m.EarlierBoots, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierBoots) == 0 {
+					m.EarlierBoots = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierBoots = append(m.EarlierBoots, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierBoots", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
