@@ -40,10 +40,6 @@ It still drains slowly. Eight such servers on four cores, with a load average of
 
 ## Left as it is
 
-Two replicas that both forget, with the third away, can [lose steps](../docs/architecture.md#witnesses). Closing that needs a witness's flush in every
-step, and a second round [measured](witnesses.md#when-to-ask-a-witness) 1,458 µs at the median against 855. A site that is restored
-whole would still pass for a power cut.
-
 A tractor takes any refusal of an upload for a rejection, and drops the steps. The shard keeps none from an upload that it refuses whole, as
 forbidden or malformed. No way was found for a sound tractor to meet that, but a new reason for such a refusal would lose steps.
 

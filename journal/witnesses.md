@@ -51,7 +51,7 @@ slow replica takes 20 ms. Times are p50 / p99 in µs, over 5,000 writes.
 | no witnesses | 687 / 1,178 | 0 | 755 / 1,529 |
 | at every quorum | 856 / 1,529 | 97 | 1,458 / 2,268 |
 | on a 1 ms timer | 855 / 1,614 | 18 | 2,457 / 3,333 |
-| on the timer, but at once while the last replica is behind a witness (chosen) | 855 / 1,615 | 18 | 1,458 / 2,268 |
+| on the timer, but at once while the last replica is behind a witness (chosen at first) | 855 / 1,615 | 18 | 1,458 / 2,268 |
 
 When all is well a write waits for the slower follower, not the faster. With a slow or dead replica it takes a second round of one
 hop and one flush, however slow that disk is. This run also showed that my test of the last row could not fail: the commit index hid the
@@ -70,6 +70,42 @@ The median p50 of five runs rose from 3.0 to 4.5 ms with witnesses, and from 3.1
 
 In `scenarios/site/power-cut-one-missing.yaml` (one run) the longest wait was 3.9 s, of which the power was off for 2.
 
+## A fourth copy
+
+Three copies of a position cover one server away and one that forgot. Two replicas that lost their last flushes, with the leader away, went on
+without those steps, where a site of three servers waits. That traded saved steps for a faster recovery, so the choice above was undone.
+
+No note that is sent *soon* can close this. Take a step that three replicas flushed and no witness has heard of, and let two disks lose it.
+The survivors see just what they would see had only the missing leader flushed it, and then they must go on. So a witness must flush before the
+answer. It cannot be told together with the entry either (`NOTE_EARLY`), unless it keeps the entry too, which makes five replicas.
+
+| option | verdict |
+| --- | --- |
+| Notes every 100 ms, as before | Loses what is newer than the last note. |
+| Witnesses keep the log's tail | One round, but twice the leader's traffic. Not built. |
+| Always four of five | Any two crashes in a group stop it, and it cannot commit the change that would replace a witness. |
+| Four of five, and three while two are silent or a tick or two late (chosen) | To lose such a step unnoticed, all five must fail: two late, two forgetful and one away. |
+
+The cost is the second round. On fake time, as above, p50 / p99 in µs:
+
+| | all well | one slow replica |
+| --- | --- | --- |
+| three copies | 854 / 1,635 | 1,466 / 2,343 |
+| four | 1,386 / 1,985 | 1,650 / 2,694 |
+
+`-bench Witnesses/slow=false/witnesses=true`, alternating, on shared cores with a load average of 35:
+
+| | p50, ms | frames a second, thousands |
+| --- | --- | --- |
+| three copies | 4.3, 3.7, 4.1, 4.1, 2.9 | 8.0, 8.5, 7.9, 7.8, 10.0 |
+| four | 4.8, 4.6, 4.4, 2.5, 3.1 | 12.2, 12.5, 12.9, 22.2, 18.4 |
+
+Since a witness now knows of every step, a restarted replica asks one even when all replicas answer, and the loss of both copies stops the
+shard. My first version asked at the start. With `FORGETFUL=2` the model lost an entry in 17 steps: the entry committed after the witnesses had
+answered, the leader forgot it too, and its lower answer was believed. So a witness is asked again after each answer that is new or lower.
+
+A site of three or four has no such report. Only two servers knew of the step, and asking a third would stop a shard whenever one is away.
+
 ## Forced recovery
 
 When the missing server is gone for good and nothing can vouch for the rest, `Group.Force` takes the best surviving log as committed
@@ -84,6 +120,4 @@ server sits out, rollbacks of replicas and witnesses, and in half of them consta
 the finer clauses: with a clause taken out, the 12 everyday seeds caught only the missing third copy and the missing floor. The scripted
 tests caught the rest.
 
-Three copies of a position cover one server away and one that forgot. Two rolled-back replicas with the third away used to wait, and can
-now lose steps. Against that, leaders send their position to both witnesses every 100 ms, so such a pair still waits unless both
-copies are newer than the last note, or the witnesses were rolled back too. A group with a replica and both witnesses dead no longer saves.
+A group with a replica and both witnesses dead no longer saves.

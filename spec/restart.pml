@@ -15,11 +15,13 @@
 #ifndef POWER_CUTS
 #define POWER_CUTS 1	/* restarts that lose only what was not flushed */
 #endif
+#ifndef FORGETFUL
+#define FORGETFUL 1	/* servers at a time that have lost what they flushed; with 2, every position is on four servers */
+#endif
 #ifndef ENTRIES
 #define ENTRIES 1	/* 1 or 2 */
 #endif
 #define LEAP (BUG_NO_LEAP -> 1 : ELECTIONS + 1)	/* more terms than two servers can use up unheard */
-#define NONE 7
 
 #include "bugs.h"
 
@@ -45,7 +47,7 @@ byte term[5];
 byte position[5];	/* what a witness stores, with its term */
 
 byte elections, restarts;
-byte forgetful = NONE;	/* only one server at a time has lost what it flushed */
+byte forgetful;	/* a bit for each server that has lost what it flushed */
 
 /* Kept only for the properties. */
 bit everForgot;
@@ -104,14 +106,22 @@ inline join() {
 	me.role = FOLLOWER; me.highest = 0; me.seal = 0; me.sealed = 0
 }
 
+/* After the replicas, it asks the witnesses and goes on with the first answer, which may be the lower.
+ * With one forgetful server it must be safe even if none answers in time. */
+inline askAWitness() {
+	n = (position[3] < position[4] -> position[3] : position[4]);
+	me.witnessed = (FORGETFUL == 2 && !BUG_NO_WITNESS_FLOOR -> max(me.witnessed, n) : me.witnessed)
+}
+
 /* Replicas 1 and 2 are alike, and so are the witnesses, so the first fault may as well spare 2 and 4. */
 #define mayRestart(s) (restarts < RESTARTS && (restarts || s != 2 && s != 4))
-#define mayForget(s) (mayRestart(s) && (forgetful == NONE || forgetful == s))
+#define mayForget(s) (mayRestart(s) && (!forgetful || forgetful & flag(s) || FORGETFUL == 2 && !(forgetful & (forgetful - 1))))
 #define copies(at) ((me.has[0] >= at) + (me.has[1] >= at) + (me.has[2] >= at) + (me.flushed >= at))
-#define witnessedAt(at) (me.has[3] >= at || me.has[4] >= at)
+#define witnessedAt(at) ((me.has[3] >= at) + (me.has[4] >= at))
 /* A leader counts an acknowledgement only after its own flush. */
 #define onQuorum(at) (me.role == LEADER && me.log[at] == term[r] && copies(at) >= 2 && (me.flushed >= at || BUG_COMMIT_UNFLUSHED))
-#define onThree(at) (!WITNESSES || BUG_NO_THIRD || copies(at) == 3 || witnessedAt(at))
+/* A leader makes do with three while two servers are late, which it may believe at any time. */
+#define secured(at) (!WITNESSES || BUG_NO_THIRD || copies(at) + witnessedAt(at) >= (FORGETFUL == 2 && !BUG_NO_FOURTH -> 4 : 3))
 
 inline commit(at) {
 	for (i : 1 .. at) {
@@ -132,22 +142,22 @@ end:	do
 		led = led | flag(term[r]); me.role = LEADER; me.granted = 0 }
 	:: d_step { me.role == LEADER && me.length < ENTRIES -> me.length++; me.log[me.length] = term[r] }
 	:: d_step { me.flushed < me.length -> me.flushed = me.length }
-	:: d_step { onQuorum(1) && onThree(1) -> commit(1) }
-	:: d_step { onQuorum(2) && onThree(2) -> commit(2) }
+	:: d_step { onQuorum(1) && secured(1) -> commit(1) }
+	:: d_step { onQuorum(2) && secured(2) -> commit(2) }
 
 	/* A power cut, an empty disk, and a disk that lacks its last entry. */
 	:: d_step { POWER_CUTS && mayRestart(r) -> n = me.flushed; cut(n); restart() }
-	:: d_step { mayForget(r) -> forgetful = r; everForgot = 1; cut(0); term[r] = 0; restart() }
-	:: d_step { mayForget(r) && me.flushed == 2 -> forgetful = r; everForgot = 1; cut(1); term[r] = me.log[1]; restart() }
+	:: d_step { mayForget(r) -> forgetful = forgetful | flag(r); everForgot = 1; cut(0); term[r] = 0; restart() }
+	:: d_step { mayForget(r) && me.flushed == 2 -> forgetful = forgetful | flag(r); everForgot = 1; cut(1); term[r] = me.log[1]; restart() }
 
-	:: d_step { me.role == WAITING && all(me.heard, others) -> me.witnessed = 0; join() }
+	:: d_step { me.role == WAITING && all(me.heard, others) -> askAWitness(); join() }
 	/* Without one replica: once the rest have answered it chooses a seal, and joins when they have all flushed it. */
 	:: d_step { WITNESSES && me.role == WAITING && !me.seal && me.heard & others && all(me.heard, bothWitnesses) ->
 		me.seal = max(me.highest, term[r]) + LEAP }
 	:: d_step { me.role == WAITING && me.sealed & others -> me.highest = max(me.highest, me.seal); join() }
 	:: d_step { me.role != WAITING && me.recovering && (point(me, me.flushed) >= floor || BUG_NO_FLOOR) ->
 		me.recovering = 0; forgetAnswers();
-		forgetful = (forgetful == r -> NONE : forgetful) }
+		forgetful = forgetful & ~flag(r) }
 	od
 }
 
@@ -170,7 +180,7 @@ end:	do
 	:: d_step { me.role == WAITING && !(me.heard & flag(p)) ->
 		me.heard = me.heard | flag(p); me.highest = max(me.highest, term[p]); me.ends[p] = answer }
 	/* It keeps asking, and uses the lowest answer. */
-	:: d_step { me.recovering && me.role != WAITING && answer < me.ends[p] -> me.ends[p] = answer }
+	:: d_step { me.recovering && me.role != WAITING && answer < me.ends[p] -> me.ends[p] = answer; askAWitness() }
 	:: d_step { me.role == WAITING && me.heard & flag(p) && !(me.sealed & others) && all(me.sealed, bothWitnesses) ->
 		if
 		:: !BUG_REPLICA_UNSEALED -> observe(me.seal)
@@ -194,7 +204,7 @@ end:	do
 		/* Unless a disk forgot, any two replicas can reach a witness's position, so they do not wait in vain. */
 		assert(everForgot || reaches(0) + reaches(1) + reaches(2) >= 2);
 		if
-		:: forgetful == w && n == me.length && term[r] >= max(term[7 - w], max(term[0], max(term[1], term[2]))) -> forgetful = NONE
+		:: n == me.length && term[r] >= max(term[7 - w], max(term[0], max(term[1], term[2]))) -> forgetful = forgetful & ~flag(w)
 		:: else
 		fi }
 	:: d_step { me.role == WAITING && me.heard & others && !all(me.heard, others) && !(me.heard & flag(w)) && (w == 3 || me.heard & 8) ->
@@ -203,7 +213,7 @@ end:	do
 		term[w] = (BUG_WITNESS_UNSEALED -> term[w] : max(term[w], me.seal));
 		me.sealed = me.sealed | flag(w); me.highest = max(me.highest, term[w]); me.witnessed = max(me.witnessed, position[w]) }
 	:: d_step { r == 0 && mayForget(w) && term[w] ->
-		restarts++; forgetful = w; everForgot = 1; term[w] = 0; position[w] = 0;
+		restarts++; forgetful = forgetful | flag(w); everForgot = 1; term[w] = 0; position[w] = 0;
 		replica[0].trusts[w] = 0; replica[1].trusts[w] = 0; replica[2].trusts[w] = 0 }
 	od
 }

@@ -14,8 +14,10 @@ import (
 
 func abandonCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "abandon NAME...", Args: cobra.MinimumNArgs(1),
+		Use: "abandon [NAME...]", Args: cobra.ArbitraryArgs,
 		Short: "Last resort: have the shards that wait for a lost server go on without it, which may lose saved steps",
+		Long: "Last resort: have the shards that wait for a lost server go on without it, which may lose saved steps.\n" +
+			"With no name, have the shards whose every copy of some steps is lost go on without those steps.",
 	}
 	var site string
 	siteFlag(cmd, &site, "the server's site")

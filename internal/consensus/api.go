@@ -142,6 +142,7 @@ type Status struct {
 	// everything that it may have acknowledged before.
 	Recovering bool
 	// WaitingFor lists the servers whose answer or entries this replica needs before it takes part.
+	// If every voter has answered, they are the witnesses that know of entries which no replica has.
 	WaitingFor []NodeID
 }
 

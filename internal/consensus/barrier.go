@@ -2,15 +2,23 @@ package consensus
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 )
+
+// checkTime is how long a read waits for a witness before it is confirmed by an entry.
+const checkTime = 2 * pollInterval
 
 // round is one ReadIndex, shared by every Barrier that began before it was sent.
 type round struct {
 	done  chan struct{}
 	err   error
 	index uint64
+	// check is the nonce that a witness has yet to answer, or zero. checkedAt is when it was sent.
+	check     uint64
+	checkedAt time.Duration
 }
 
 func (r *round) finish(err error) {
@@ -23,7 +31,7 @@ func (r *round) finish(err error) {
 type barriers struct {
 	// gathering is the round that callers join. The rest belongs to the loop.
 	gathering atomic.Pointer[round]
-	// confirming waits for a quorum, and confirmed for the machine.
+	// confirming waits for a quorum and a witness, and confirmed for the machine.
 	confirming *round
 	confirmed  []*round
 }
@@ -54,31 +62,62 @@ func (g *Group) Barrier(ctx context.Context) error {
 func (g *Group) serveBarriers() {
 	b := &g.barriers
 	g.finishBarriers()
+	if r := b.confirming; r != nil && r.index != 0 {
+		g.confirmByEntry(r)
+	}
 	switch {
 	case b.gathering.Load() == nil:
 	case !g.leads():
 		b.failAll(ErrNotLeader)
-	case b.confirming != nil || !g.settled():
-	case len(g.members.witnesses) > 0 && slices.ContainsFunc(g.members.voters, g.engine.silent):
-		g.confirmByEntry()
-	default:
+	case b.confirming == nil && g.settled():
 		b.confirming = b.gathering.Swap(nil)
+		g.checkWithWitnesses(b.confirming)
 		g.raft().ReadIndex(nil)
 		g.handleReady() // a sole voter confirms at once
 		g.finishBarriers()
 	}
 }
 
-// confirmByEntry serves a round with an empty entry, which needs a third server. A quorum's word
-// is too little while a voter is silent: with the witnesses and a copy of this server, it may have gone on.
-func (g *Group) confirmByEntry() {
-	b := &g.barriers
-	if len(b.confirmed) > 0 || g.leading.draining || g.raft().Propose(nil) != nil {
+// checkWithWitnesses asks for a third server's word. A quorum's is too little: a copy of one of its two
+// servers may have shut the other out (seal.go) and gone on, and neither need have noticed anything.
+func (g *Group) checkWithWitnesses(r *round) {
+	for m := range g.inForce {
+		if len(m.witnesses) > 0 {
+			r.check, r.checkedAt = rand.Uint64()|1, g.engine.now
+		}
+	}
+	for _, id := range g.members.witnesses {
+		g.engine.outbox.addReport(id, g.log.id, kindCheck, &report{nonce: r.check})
+	}
+}
+
+func (g *Group) onChecked(from NodeID, reply *report) {
+	r := g.barriers.confirming
+	if r == nil || r.check != reply.nonce {
+		return
+	}
+	if reply.term > g.leadership.Term {
+		g.raiseTerm(reply.term)
+		return
+	}
+	for m := range g.inForce {
+		if len(m.witnesses) > 0 && !slices.Contains(m.witnesses, from) {
+			return
+		}
+	}
+	r.check = 0
+	g.barriers.confirm(r.index)
+}
+
+// confirmByEntry does without the witnesses. An entry needs a third server too, but that may be the last replica.
+func (g *Group) confirmByEntry(r *round) {
+	hopeful := g.engine.now-r.checkedAt < checkTime && g.countSilent(g.members.witnesses) < len(g.members.witnesses)
+	if hopeful || len(g.barriers.confirmed) > 0 || g.leading.draining || g.raft().Propose(nil) != nil {
 		return
 	}
 	g.handleReady()
-	b.confirming = b.gathering.Swap(nil)
-	b.confirm(g.log.lastIndex())
+	r.check = 0
+	g.barriers.confirm(g.log.lastIndex())
 }
 
 func (g *Group) finishBarriers() {
@@ -94,8 +133,11 @@ func (g *Group) finishBarriers() {
 // confirm takes Raft's answer. There is one request at a time, and Raft
 // forgets it when it stops leading, so the answer needs no name.
 func (b *barriers) confirm(index uint64) {
-	if r := b.confirming; r != nil {
-		r.index = index
+	r := b.confirming
+	if r == nil {
+		return
+	}
+	if r.index = index; index != 0 && r.check == 0 {
 		b.confirming, b.confirmed = nil, append(b.confirmed, r)
 	}
 }

@@ -61,9 +61,6 @@ type Engine struct {
 	// boot tells this run of a witness from the last.
 	boot           uint64
 	witnessReplies []witnessReply
-	// hedgeTimer is running if hedging is set.
-	hedgeTimer *time.Timer
-	hedging    bool
 	// holdsForCopy says that the log may be long because a copy needs it.
 	holdsForCopy bool
 }

@@ -63,9 +63,10 @@ func (g *Group) Assess(ctx context.Context, without []NodeID) (Loss, error) {
 
 // Force is the last resort for a group that waits for servers which are gone for
 // good: it goes on from this replica's log without them. The caller must be sure
-// that they are stopped. It takes two seconds to check that the group is stuck,
-// that none of them answers, and that every other voter does. The group is left
-// with no witnesses. After an error other than ErrBadForce, it may still take effect.
+// that they are stopped. With none named, it gives up the entries that only witnesses
+// know of. It takes two seconds to check that the group is stuck, that none of them
+// answers, and that every other voter does. The group is left with no witnesses.
+// After an error other than ErrBadForce, it may still take effect.
 func (g *Group) Force(ctx context.Context, without []NodeID) (Loss, error) {
 	return g.afterSurvey(ctx, without, g.leap)
 }
@@ -135,7 +136,7 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 	if g.log.commit != s.commit || g.importing || g.leadership.Leader != 0 && g.log.commit == g.log.lastIndex() {
 		return refuse("the group is not stuck")
 	}
-	if !slices.ContainsFunc(without, func(id NodeID) bool { return slices.Contains(voters, id) || slices.Contains(witnesses, id) }) {
+	if len(without) > 0 && !slices.ContainsFunc(without, func(id NodeID) bool { return slices.Contains(voters, id) || slices.Contains(witnesses, id) }) {
 		return refuse("none of %v is another voter or a witness of the group", without)
 	}
 	for _, id := range without {
@@ -163,6 +164,9 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 		if end.before(answer.end) {
 			end, loss.Witnessed = answer.end, answer.end.index
 		}
+	}
+	if len(without) == 0 && loss.Witnessed == 0 {
+		return refuse("no server was named, and no witness knows of a lost entry")
 	}
 	return loss, nil
 }

@@ -233,8 +233,8 @@ func (g *Group) poll(tick bool) {
 		g.pollElection(tick)
 		g.pollHandover(tick)
 	}
-	if tick && g.leads() {
-		g.sendNotes()
+	if g.leads() {
+		g.pollCopies(tick)
 	}
 	if tick && g.survey != nil {
 		g.pollSurvey()

@@ -55,18 +55,14 @@ func (e *Engine) run() {
 	defer ticker.Stop()
 	e.pacer.timer = time.NewTimer(0)
 	defer e.pacer.timer.Stop()
-	e.hedgeTimer, e.hedging = time.NewTimer(hedgeDelay), true
-	defer e.hedgeTimer.Stop()
 	var spare inbox
 	for {
-		polled, hedged := false, false
+		polled := false
 		select {
 		case <-e.ctx.Done():
 			return
 		case <-ticker.C:
 			polled = true
-		case <-e.hedgeTimer.C:
-			hedged = true
 		case <-e.wakeup:
 		case <-e.pacer.timer.C:
 		}
@@ -75,9 +71,6 @@ func (e *Engine) run() {
 			e.poll()
 		}
 		e.advance()
-		if hedged {
-			e.hedge()
-		}
 		e.sendWitnessReplies()
 		e.store.wal.Flush()
 		e.outbox.send(polled)
@@ -102,6 +95,8 @@ func (e *Engine) drainInbox(empty inbox) inbox {
 	for _, m := range work.messages {
 		if m.kind == kindNote || m.kind == kindSeal {
 			e.witness(m)
+		} else if m.kind == kindCheck {
+			e.check(m)
 		} else if g := e.running(m.group); g != nil {
 			g.receive(m)
 		}
@@ -158,21 +153,6 @@ func (e *Engine) advance() {
 		}
 		return w.at <= flushed
 	})
-}
-
-// startHedge makes sure that the timer which all groups share fires within hedgeDelay.
-func (e *Engine) startHedge() {
-	if !e.hedging {
-		e.hedging = true
-		e.hedgeTimer.Reset(hedgeDelay)
-	}
-}
-
-func (e *Engine) hedge() {
-	e.hedging = false
-	for _, g := range e.ordered {
-		g.hedge()
-	}
 }
 
 func (e *Engine) silent(id NodeID) bool { return id != e.config.ID && e.config.Transport.Silent(id) }

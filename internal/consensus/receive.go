@@ -19,6 +19,8 @@ func (g *Group) receive(m message) {
 	case g.survey != nil && g.survey.applying, g.survey.take(m):
 	case m.kind == kindNoted:
 		g.onNoted(m.from, m.report)
+	case m.kind == kindChecked:
+		g.onChecked(m.from, m.report)
 	case m.kind == kindSealed:
 		g.onSealed(m.from, m.report)
 	default:

@@ -16,7 +16,7 @@ import (
 //
 //   - neither campaigns nor votes for a log below the floor (mayCampaign, belowFloor);
 //   - takes no commit index from a heartbeat (distrustHeartbeat);
-//   - keeps asking, and uses each peer's lowest answer (onAnswer);
+//   - keeps asking, and uses each peer's lowest answer (onAnswer), but no less than a witness knows of (consultWitnesses);
 //   - raises its term if it hears a leader but gains nothing (watchGain).
 //
 // At all times a candidate flushes before it asks for votes (dispatch), and a
@@ -50,7 +50,10 @@ func (r *restart) addContact(id NodeID) {
 }
 
 func (r *restart) floor() point {
-	floor := r.witnessed
+	floor := r.consulting.held
+	for _, answer := range r.attested {
+		floor = later(floor, answer.end)
+	}
 	for _, id := range r.vouchers {
 		floor = later(floor, r.answers[id].end)
 	}
@@ -59,7 +62,7 @@ func (r *restart) floor() point {
 
 func (g *Group) beginRestart() {
 	g.restart = restart{recovering: true, nonce: rand.Uint64(), answers: map[NodeID]*report{}, began: g.engine.now}
-	g.restart.attested = map[NodeID]*report{}
+	g.restart.attested, g.restart.witnessNonce = map[NodeID]*report{}, rand.Uint64()
 	g.pollRestart()
 }
 
@@ -67,6 +70,11 @@ func (g *Group) pollRestart() {
 	r := &g.restart
 	if !r.recovering || g.engine.now < r.askAt {
 		return
+	}
+	if g.engine.now < r.consulting.until {
+		g.sendSeal(g.possibleWitnesses(), 0)
+	} else {
+		r.consulting = consulting{}
 	}
 	g.joinIfAnswered() // the time for a seal may have come
 	r.askAt = g.engine.now + askInterval
@@ -77,6 +85,7 @@ func (g *Group) pollRestart() {
 	for _, id := range peers {
 		g.sendReport(id, kindAsk, r.nonce, seal)
 	}
+	g.checkFloor()
 }
 
 func (g *Group) sendReport(to NodeID, kind, nonce, seal uint64) {
@@ -126,6 +135,9 @@ func (g *Group) onAnswer(from NodeID, answer *report) {
 			answer.end = earlier.end
 		}
 	}
+	if earlier := r.answers[from]; earlier == nil || answer.end.before(earlier.end) {
+		g.consultWitnesses()
+	}
 	r.answers[from] = answer
 	g.published.stale = true
 	g.joinIfAnswered()
@@ -171,25 +183,32 @@ func (g *Group) waitingFor() []NodeID {
 		_, witnesses := g.sealable()
 		return append(g.missingVoters(), r.unattested(witnesses, 0)...)
 	}
-	if g.leadership.Leader == 0 && r.absent != 0 && !g.floorInReach() {
+	switch {
+	case g.leadership.Leader != 0 || !r.recovering:
+	case r.absent == 0:
+		return r.witnessesAhead(g.reach())
+	case g.reach().before(r.floor()):
 		return []NodeID{r.absent}
 	}
 	return nil
 }
 
-// floorInReach reports whether this replica or a voter that has answered could lead from the floor.
-func (g *Group) floorInReach() bool {
+// reach is the latest log that this replica or a voter that has answered could lead from.
+func (g *Group) reach() point {
 	r, end := &g.restart, g.log.end()
 	for _, id := range r.vouchers {
 		if g.view.isVoter(id) {
 			end = later(end, r.answers[id].end)
 		}
 	}
-	return !end.before(r.floor())
+	return end
 }
 
 func (g *Group) joinIfAnswered() {
-	if g.node != nil || g.view.index == 0 || len(g.missingVoters()) > 0 && !g.sealedOut() {
+	if g.node != nil || g.view.index == 0 {
+		return
+	}
+	if missing := len(g.missingVoters()) > 0; missing && !g.sealedOut() || !missing && g.restart.consulting.until != 0 {
 		return
 	}
 	r := &g.restart

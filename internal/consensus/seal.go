@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -14,7 +15,7 @@ import (
 //  3. The other voters flush it too.
 //
 // The floor comes from the answers given after that. A committed position is on
-// three servers, so one of those answers covers it. spec/restart.pml checks this.
+// three servers or more, so one of those answers covers it. spec/restart.pml checks this.
 
 const (
 	// sealAfter is how long the last voter is waited for. A seal costs an election.
@@ -28,9 +29,16 @@ type sealing struct {
 	sealTerm uint64
 	// attested holds each witness's latest answer.
 	attested map[NodeID]*report
-	// witnessed is the witnesses' part of the floor, and absent the voter that was shut out.
-	witnessed point
-	absent    NodeID
+	// absent is the voter that was shut out.
+	absent       NodeID
+	witnessNonce uint64
+	consulting   consulting
+}
+
+// consulting is a wait for any witness's answer. Until it ends the floor stays at held or above.
+type consulting struct {
+	until time.Duration
+	held  point
 }
 
 // sealable returns the one voter that a waiting replica could do without, or
@@ -44,9 +52,35 @@ func (g *Group) sealable() (absent NodeID, witnesses []NodeID) {
 		if len(m.witnesses) == 0 {
 			return 0, nil
 		}
+	}
+	return missing[0], except(g.possibleWitnesses(), missing[0])
+}
+
+func (g *Group) possibleWitnesses() (witnesses []NodeID) {
+	for _, m := range g.possibleMembers() {
 		witnesses = union(witnesses, m.witnesses)
 	}
-	return missing[0], except(witnesses, g.self, missing[0])
+	return except(witnesses, g.self)
+}
+
+// consultWitnesses comes before a voter's answer is taken or lowered. That voter and this replica may be
+// the two that held an entry, and both have lost it. Only a witness that is asked afterwards can tell.
+func (g *Group) consultWitnesses() {
+	r := &g.restart
+	if len(g.possibleWitnesses()) > 0 && g.view.isVoter(g.self) {
+		r.consulting = consulting{until: g.engine.now + sealAfter, held: r.floor()}
+		r.witnessNonce, r.askAt = rand.Uint64(), 0
+	}
+}
+
+// witnessesAhead lists those that know of entries after a point.
+func (r *restart) witnessesAhead(of point) (ahead []NodeID) {
+	for id, answer := range r.attested {
+		if of.before(answer.end) {
+			ahead = append(ahead, id)
+		}
+	}
+	return union(ahead)
 }
 
 func (r *restart) unattested(witnesses []NodeID, term uint64) []NodeID {
@@ -59,28 +93,35 @@ func (g *Group) askWitnesses() uint64 {
 	r := &g.restart
 	absent, witnesses := g.sealable()
 	unsealed := r.unattested(witnesses, r.sealTerm)
-	for _, id := range unsealed {
-		g.engine.outbox.addReport(id, g.log.id, kindSeal, &report{nonce: r.nonce, term: r.sealTerm})
-	}
+	g.sendSeal(unsealed, r.sealTerm)
 	if absent == 0 || len(unsealed) > 0 {
 		return 0
 	}
 	return r.sealTerm
 }
 
+// sendSeal with a term of zero only asks.
+func (g *Group) sendSeal(witnesses []NodeID, term uint64) {
+	for _, id := range witnesses {
+		g.engine.outbox.addReport(id, g.log.id, kindSeal, &report{nonce: g.restart.witnessNonce, term: term})
+	}
+}
+
 func (g *Group) onSealed(from NodeID, answer *report) {
 	r := &g.restart
-	if g.node != nil || answer.nonce != r.nonce {
+	if !r.recovering || answer.nonce != r.witnessNonce {
 		return
 	}
 	earlier := r.attested[from]
-	if earlier == nil {
+	if earlier == nil && g.node == nil {
 		r.sealTerm = 0
 	}
-	if earlier == nil || earlier.term < answer.term {
-		r.attested[from], r.askAt = answer, 0
+	if earlier == nil || earlier.term < answer.term || earlier.term == answer.term && earlier.end.before(answer.end) {
+		r.attested[from], r.askAt, g.published.stale = answer, 0, true
 	}
+	r.consulting = consulting{}
 	g.joinIfAnswered()
+	g.checkFloor()
 }
 
 // sealedOut chooses the seal once it can, and reports whether all have flushed it.
@@ -98,9 +139,6 @@ func (g *Group) sealedOut() bool {
 		return false
 	}
 	r.absent = absent
-	for _, id := range witnesses {
-		r.witnessed = later(r.witnessed, r.attested[id].end)
-	}
 	g.logger.Info("going on with the word of the witnesses", "without", absent)
 	return true
 }

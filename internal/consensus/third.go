@@ -7,26 +7,26 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// In a group with witnesses, an entry is committed only once three servers have
-// flushed its position. The third is normally the last replica, and a witness
-// when that one is slow or away. The leader enforces this by keeping
-// acknowledgements from Raft. journal/witnesses.md has the reasons.
+// In a group with witnesses, an entry is committed only once four of its five servers
+// have flushed its position: a quorum of replicas first, and then the witnesses or the last
+// replica. The leader enforces this by keeping acknowledgements from Raft.
+// journal/witnesses.md has the reasons.
 
 const (
-	// positionCopies is enough that one is left if a server is away and another forgets.
-	positionCopies = 3
-	// hedgeDelay is the longest that the last replica is waited for before the witnesses are asked.
-	hedgeDelay = time.Millisecond
+	// positionCopies is enough that one is left if a server is away and two others forget.
+	positionCopies = 4
+	// thinCopies must do while two servers are away or late. It allows for one that forgets.
+	thinCopies = 3
 )
 
 // copies is a leader's record of who has flushed how much, ahead of Raft's own.
 type copies struct {
 	acked     map[NodeID]uint64
 	witnesses map[NodeID]witnessRecord
-	// noted is the last index sent to the witnesses, and outrun the last that one flushed before the last replica.
-	noted, outrun uint64
-	// hedging says that the witnesses are to be asked when the engine's timer fires.
-	hedging bool
+	// noted is the last index sent to the witnesses. due was that at the last tick, and overdue at the one before.
+	noted, due, overdue uint64
+	// thin says that thinCopies are enough for now.
+	thin bool
 }
 
 // witnessRecord is what a leader knows of one run of a witness.
@@ -71,14 +71,8 @@ func (g *Group) releaseAcks() {
 		}
 		return release
 	})
-	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.noted) {
-		return
-	}
-	if g.onThree(false) < l.outrun {
+	if len(l.heldAcks) > 0 && g.onQuorum() > max(secured, l.noted) {
 		g.sendNotes()
-	} else {
-		l.hedging = true
-		g.engine.startHedge()
 	}
 }
 
@@ -97,11 +91,15 @@ func (g *Group) inForce(yield func(members) bool) {
 
 // secured returns the last index that Raft may commit.
 func (g *Group) secured() uint64 {
-	return max(g.onThree(true), min(g.log.commit, g.flushed.index))
+	count := positionCopies
+	if g.leading.thin {
+		count = thinCopies
+	}
+	return max(g.onServers(count), min(g.log.commit, g.flushed.index))
 }
 
-// onThree returns the last index that this server has flushed and, under each membership with witnesses, three in all.
-func (g *Group) onThree(countWitnesses bool) uint64 {
+// onServers returns the last index that this server has flushed and, under each membership with witnesses, so many in all.
+func (g *Group) onServers(count int) uint64 {
 	last := g.flushed.index
 	for m := range g.inForce {
 		if len(m.witnesses) == 0 {
@@ -109,11 +107,11 @@ func (g *Group) onThree(countWitnesses bool) uint64 {
 		}
 		indexes := g.flushedOn(m.voters, make([]uint64, 0, 8))
 		for _, id := range m.witnesses {
-			if w := g.leading.witnesses[id]; countWitnesses && w.firstHeard < g.onQuorum() {
+			if w := g.leading.witnesses[id]; w.firstHeard < g.onQuorum() {
 				indexes = append(indexes, w.index)
 			}
 		}
-		last = min(last, reachedBy(positionCopies, indexes))
+		last = min(last, reachedBy(count, indexes))
 	}
 	return last
 }
@@ -148,16 +146,28 @@ func reachedBy(count int, indexes []uint64) uint64 {
 	return indexes[len(indexes)-count]
 }
 
-// hedge runs when the engine's timer fires.
-func (g *Group) hedge() {
-	if g.leading.hedging && g.onQuorum() > max(g.secured(), g.leading.noted) {
+// pollCopies decides whether to go on waiting for a fourth server. At each tick it
+// also sends notes, which repeats a lost one and refreshes a witness that forgot.
+func (g *Group) pollCopies(tick bool) {
+	l := &g.leading
+	if tick {
 		g.sendNotes()
+		l.overdue, l.due = l.due, l.noted
 	}
-	g.leading.hedging = false
+	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
+	l.thin = heard < positionCopies || g.onServers(positionCopies) < l.overdue
+	g.releaseAcks()
 }
 
-// sendNotes also runs at every tick. That repeats a lost note, refreshes a witness
-// that forgot, and catches most cases of two replicas that were both rolled back.
+func (g *Group) countSilent(ids []NodeID) (count int) {
+	for _, id := range ids {
+		if g.engine.silent(id) {
+			count++
+		}
+	}
+	return count
+}
+
 func (g *Group) sendNotes() {
 	var witnesses []NodeID
 	for m := range g.inForce {
@@ -201,10 +211,7 @@ func (g *Group) onNoted(from NodeID, reply *report) {
 		w.index = max(w.index, reply.end.index)
 	}
 	l.witnesses[from] = w
-	if w.index > g.onThree(false) {
-		l.outrun = max(l.outrun, w.index)
-	}
-	if w.firstHeard == g.log.lastIndex() && w.index > g.secured() {
+	if w.firstHeard == g.log.lastIndex() && w.index > g.onServers(positionCopies) {
 		_ = g.raft().Propose(nil) // the later entry that the witness needs; dropped only during a transfer
 		g.handleReady()
 	}

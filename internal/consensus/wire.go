@@ -9,7 +9,7 @@ import (
 
 // A frame is a version and then messages, each a group, a kind and a sized body.
 const (
-	wireVersion = 2
+	wireVersion = 3
 
 	kindRaft = 1
 	// kindRaftRecovering is a Raft message from a replica that is below its floor.
@@ -23,6 +23,9 @@ const (
 	kindNoted  = 7
 	kindSeal   = 8
 	kindSealed = 9
+	// It answers kindCheck, which a leader sends for its readers, with its term in kindChecked.
+	kindCheck   = 10
+	kindChecked = 11
 
 	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
 	fullFrame = 1 << 20
@@ -87,7 +90,7 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 		switch body := d.bytes(); m.kind {
 		case kindRaft, kindRaftRecovering:
 			m.raft, err = parseRaft(from, to, body)
-		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed:
+		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed, kindCheck, kindChecked:
 			m.report, err = parseReport(body)
 		default:
 			err = errMalformed

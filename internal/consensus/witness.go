@@ -56,6 +56,11 @@ func (e *Engine) witness(m message) {
 	e.witnessReplies = append(e.witnessReplies, reply)
 }
 
+// check tells a leader the term. It waits for no flush, since a seal counts only after one.
+func (e *Engine) check(m message) {
+	e.outbox.addReport(m.from, m.group, kindChecked, &report{nonce: m.report.nonce, term: e.store.testimonies[m.group].term})
+}
+
 func (e *Engine) sendWitnessReplies() {
 	e.witnessReplies = slices.DeleteFunc(e.witnessReplies, func(r witnessReply) bool {
 		flushed := e.store.flushed(r.after)

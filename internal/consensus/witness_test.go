@@ -229,36 +229,23 @@ func TestSavingNeedsAnyThreeOfTheFive(t *testing.T) {
 	})
 }
 
-func TestWitnessesAreAskedAtOnceOnlyWhileAReplicaLags(t *testing.T) {
-	simulate(t, witnessed, func(cl *cluster) {
-		notesFor := func(writes int) (notes int) {
-			cl.only(func(to NodeID, m message) bool {
-				if to == v && m.kind == kindNote {
-					notes++
-				}
-				return true
-			})
-			for range writes {
+func TestOneLateServerCostsNoWaitAndTwoCostOne(t *testing.T) {
+	for _, stalled := range [][]NodeID{{}, {c}, {v}, {c, v}, {v, w}} {
+		simulate(t, witnessed, func(cl *cluster) {
+			for _, id := range stalled {
+				cl.node(id).stall("sync")
+			}
+			start := time.Now()
+			for range 50 {
 				<-cl.node(a).propose(0, cl.nextValue(0)).done
 			}
-			cl.heal()
-			return notes
-		}
-		require.LessOrEqual(t, notesFor(50), 1, "only a tick may send one")
-		resume := cl.node(c).stall("sync")
-		cl.write(0, 1, 0)
-		e := cl.node(a).engine
-		e.post(func() { // the timer never fires again
-			e.hedging = true
-			e.hedgeTimer.Stop()
+			limit := tickInterval
+			if len(stalled) > 1 {
+				limit *= 3
+			}
+			require.Less(t, time.Since(start), limit, "on fake time")
 		})
-		start := time.Now()
-		require.GreaterOrEqual(t, notesFor(50), 50)
-		require.Less(t, time.Since(start), tickInterval, "on fake time, so the notes did not wait for ticks")
-		resume()
-		cl.converge()
-		require.LessOrEqual(t, notesFor(50), 1)
-	})
+	}
 }
 
 func TestNewLeaderBringsUpALaggardWithOnlyAWitnessBesides(t *testing.T) {

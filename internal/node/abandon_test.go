@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 func abandon(t *testing.T, s *nodetest.Site, yes bool, servers ...string) ([]*tesselv1.ShardLoss, error) {
@@ -97,5 +99,30 @@ func TestASiteIsRebuiltFromItsLastServer(t *testing.T) {
 		s.Disks["s1"], s.Disks["s2"] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		s.Start("s1", "s2")
 		verifyOnS1(t, s, load)
+	})
+}
+
+func TestTheLossOfBothCopiesOfAStepIsReported(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		id := subjectLedBy(s, "s1")
+		shard := subject.Shard(id, nodetest.Shards)
+		others := slices.DeleteFunc(s.AwaitHealth().Shards[shard].Replicas, func(name string) bool { return name == "s1" })
+		time.Sleep(time.Second) // for the witnesses to be chosen
+		s.Kill(others[0])
+		_, err := trySend(t, s.Client(), id, "lost", time.Minute)
+		require.NoError(t, err)
+		s.Kill("s1", others[1])
+		delete(s.Disks, "s1")
+		delete(s.Disks, others[1])
+		s.Start(others[0], "s1", others[1])
+		receipt, err := trySend(t, s.Client(), id, "usurper", 10*time.Second)
+		require.Error(t, err, "it went on as if nothing was lost: %v", receipt)
+
+		losses, err := abandon(t, s, true)
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(losses, func(loss *tesselv1.ShardLoss) bool { return loss.Shard == shard && loss.Forced }), losses)
+		s.AwaitHealth()
+		_, err = trySend(t, s.Client(), id, "after", time.Minute)
+		require.NoError(t, err)
 	})
 }

@@ -67,6 +67,9 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 		}
 	}
 	losses := r.choose(m, r.askAll(ctx, asks))
+	if len(servers) == 0 && len(losses) == 0 {
+		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
+	}
 	if yes {
 		r.force(ctx, without, losses)
 	}
@@ -82,8 +85,8 @@ func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ erro
 	if m == nil {
 		return nil, refusal.New(refusal.Unavailable, "this server does not know its site yet")
 	}
-	if len(servers) == 0 || len(servers) > len(m.Servers) {
-		return nil, refusal.New(refusal.Invalid, "name 1 to %d servers", len(m.Servers))
+	if len(servers) > len(m.Servers) {
+		return nil, refusal.New(refusal.Invalid, "name at most %d servers", len(m.Servers))
 	}
 	for _, name := range servers {
 		if m.ID(name) == 0 {
