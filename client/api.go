@@ -24,7 +24,7 @@ const (
 
 // API returns the whole public API. Each call goes from server to server until
 // it has an answer or its context ends (30 s without a deadline), and fails with
-// a *tesselv1.Refusal. FollowJournal resumes by itself and has no time limit.
+// a *tesselv1.Refusal. FollowJournal and FollowFeed resume by themselves and have no time limit.
 // SendStream alone is tied to one server: SendAsync is the form that fails over.
 func (c *Client) API() tesselv1.SubjectsClient {
 	return api{tesselv1.NewSubjectsClient(anyServer{c}), c}
@@ -79,8 +79,11 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 }
 
 func (a anyServer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	if method == tesselv1.Subjects_FollowJournal_FullMethodName {
-		return &follower{client: a.client, ctx: ctx}, nil
+	switch method {
+	case tesselv1.Subjects_FollowJournal_FullMethodName:
+		return a.client.journalFollower(ctx), nil
+	case tesselv1.Subjects_FollowFeed_FullMethodName:
+		return a.client.feedFollower(ctx), nil
 	}
 	stay, err := a.client.newTour(nil).next(ctx)
 	if err != nil {

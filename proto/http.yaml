@@ -8,6 +8,7 @@ http:
     - {selector: tessel.v1.Subjects.GetOutcome, get: "/v1/outcomes/{subject=**}"}
     - {selector: tessel.v1.Subjects.ReadJournal, get: "/v1/journal/{subject=**}"}
     - {selector: tessel.v1.Subjects.FollowJournal, get: "/v1/follow/{subject=**}"}
+    - {selector: tessel.v1.Subjects.FollowFeed, get: /v1/feed}
     - {selector: tessel.v1.Subjects.ListRejected, get: "/v1/rejected/{subject=**}"}
     - {selector: tessel.v1.Subjects.ListSubjects, get: /v1/subjects}
     - {selector: tessel.v1.Subjects.ListCommitments, get: /v1/commitments}

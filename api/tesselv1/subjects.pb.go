@@ -1241,7 +1241,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\"}\n" +
@@ -1343,7 +1343,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending2\xd4\x06\n" +
+	"\apending\x18\x02 \x01(\bR\apending2\x97\a\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -1352,7 +1352,9 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"GetOutcome\x12\x1c.tessel.v1.GetOutcomeRequest\x1a\x12.tessel.v1.Receipt\x12>\n" +
 	"\bDescribe\x12\x1a.tessel.v1.DescribeRequest\x1a\x16.tessel.v1.Description\x12D\n" +
 	"\vReadJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage\x12H\n" +
-	"\rFollowJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage0\x01\x12G\n" +
+	"\rFollowJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage0\x01\x12A\n" +
+	"\n" +
+	"FollowFeed\x12\x1c.tessel.v1.FollowFeedRequest\x1a\x13.tessel.v1.FeedPage0\x01\x12G\n" +
 	"\fListRejected\x12\x1e.tessel.v1.ListRejectedRequest\x1a\x17.tessel.v1.RejectedPage\x12F\n" +
 	"\fListSubjects\x12\x1e.tessel.v1.ListSubjectsRequest\x1a\x16.tessel.v1.SubjectPage\x12O\n" +
 	"\x0fListCommitments\x12!.tessel.v1.ListCommitmentsRequest\x1a\x19.tessel.v1.CommitmentPage\x12G\n" +
@@ -1402,8 +1404,10 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*RejectedStep)(nil),             // 25: tessel.v1.RejectedStep
 	(CommitmentState)(0),             // 26: tessel.v1.CommitmentState
 	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
-	(*ListSubjectsRequest)(nil),      // 28: tessel.v1.ListSubjectsRequest
-	(*SubjectPage)(nil),              // 29: tessel.v1.SubjectPage
+	(*FollowFeedRequest)(nil),        // 28: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),      // 29: tessel.v1.ListSubjectsRequest
+	(*FeedPage)(nil),                 // 30: tessel.v1.FeedPage
+	(*SubjectPage)(nil),              // 31: tessel.v1.SubjectPage
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	16, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -1430,26 +1434,28 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	4,  // 21: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
 	6,  // 22: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
 	6,  // 23: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 24: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	28, // 25: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	10, // 26: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	12, // 27: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	13, // 28: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	14, // 29: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	17, // 30: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 31: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	17, // 32: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 33: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	7,  // 34: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	7,  // 35: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	9,  // 36: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	29, // 37: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	11, // 38: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	20, // 39: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	15, // 40: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	15, // 41: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
+	28, // 24: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	8,  // 25: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	29, // 26: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	10, // 27: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	12, // 28: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	13, // 29: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	14, // 30: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	17, // 31: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 32: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	17, // 33: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 34: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	7,  // 35: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	7,  // 36: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	30, // 37: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	9,  // 38: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	31, // 39: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	11, // 40: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	20, // 41: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	15, // 42: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	15, // 43: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1461,6 +1467,7 @@ func file_tessel_v1_subjects_proto_init() {
 		return
 	}
 	file_tessel_v1_commitment_proto_init()
+	file_tessel_v1_feed_proto_init()
 	file_tessel_v1_inbox_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_listing_proto_init()

@@ -25,6 +25,7 @@ const (
 	Subjects_Describe_FullMethodName          = "/tessel.v1.Subjects/Describe"
 	Subjects_ReadJournal_FullMethodName       = "/tessel.v1.Subjects/ReadJournal"
 	Subjects_FollowJournal_FullMethodName     = "/tessel.v1.Subjects/FollowJournal"
+	Subjects_FollowFeed_FullMethodName        = "/tessel.v1.Subjects/FollowFeed"
 	Subjects_ListRejected_FullMethodName      = "/tessel.v1.Subjects/ListRejected"
 	Subjects_ListSubjects_FullMethodName      = "/tessel.v1.Subjects/ListSubjects"
 	Subjects_ListCommitments_FullMethodName   = "/tessel.v1.Subjects/ListCommitments"
@@ -52,6 +53,8 @@ type SubjectsClient interface {
 	ReadJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (*JournalPage, error)
 	// FollowJournal reads on for ever. While nothing is new it sends empty pages.
 	FollowJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[JournalPage], error)
+	// FollowFeed gives all that a site saves, and wakes no subject. While nothing is new it sends empty pages.
+	FollowFeed(ctx context.Context, in *FollowFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedPage], error)
 	// ListRejected lists the steps that a tractor recorded and the shard rejected.
 	ListRejected(ctx context.Context, in *ListRejectedRequest, opts ...grpc.CallOption) (*RejectedPage, error)
 	// ListSubjects lists a site's subjects in order of their ids, and wakes none.
@@ -144,6 +147,25 @@ func (c *subjectsClient) FollowJournal(ctx context.Context, in *ReadJournalReque
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Subjects_FollowJournalClient = grpc.ServerStreamingClient[JournalPage]
 
+func (c *subjectsClient) FollowFeed(ctx context.Context, in *FollowFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedPage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Subjects_ServiceDesc.Streams[2], Subjects_FollowFeed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[FollowFeedRequest, FeedPage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Subjects_FollowFeedClient = grpc.ServerStreamingClient[FeedPage]
+
 func (c *subjectsClient) ListRejected(ctx context.Context, in *ListRejectedRequest, opts ...grpc.CallOption) (*RejectedPage, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RejectedPage)
@@ -223,6 +245,8 @@ type SubjectsServer interface {
 	ReadJournal(context.Context, *ReadJournalRequest) (*JournalPage, error)
 	// FollowJournal reads on for ever. While nothing is new it sends empty pages.
 	FollowJournal(*ReadJournalRequest, grpc.ServerStreamingServer[JournalPage]) error
+	// FollowFeed gives all that a site saves, and wakes no subject. While nothing is new it sends empty pages.
+	FollowFeed(*FollowFeedRequest, grpc.ServerStreamingServer[FeedPage]) error
 	// ListRejected lists the steps that a tractor recorded and the shard rejected.
 	ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error)
 	// ListSubjects lists a site's subjects in order of their ids, and wakes none.
@@ -260,6 +284,9 @@ func (UnimplementedSubjectsServer) ReadJournal(context.Context, *ReadJournalRequ
 }
 func (UnimplementedSubjectsServer) FollowJournal(*ReadJournalRequest, grpc.ServerStreamingServer[JournalPage]) error {
 	return status.Error(codes.Unimplemented, "method FollowJournal not implemented")
+}
+func (UnimplementedSubjectsServer) FollowFeed(*FollowFeedRequest, grpc.ServerStreamingServer[FeedPage]) error {
+	return status.Error(codes.Unimplemented, "method FollowFeed not implemented")
 }
 func (UnimplementedSubjectsServer) ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRejected not implemented")
@@ -389,6 +416,17 @@ func _Subjects_FollowJournal_Handler(srv interface{}, stream grpc.ServerStream) 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Subjects_FollowJournalServer = grpc.ServerStreamingServer[JournalPage]
+
+func _Subjects_FollowFeed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FollowFeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SubjectsServer).FollowFeed(m, &grpc.GenericServerStream[FollowFeedRequest, FeedPage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Subjects_FollowFeedServer = grpc.ServerStreamingServer[FeedPage]
 
 func _Subjects_ListRejected_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRejectedRequest)
@@ -556,6 +594,11 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "FollowJournal",
 			Handler:       _Subjects_FollowJournal_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "FollowFeed",
+			Handler:       _Subjects_FollowFeed_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -75,7 +75,7 @@ func checkSyntax(document []byte) error {
 // showData turns protojson's base64 into the public form.
 func showData(_ string, value []byte) (string, []byte, error) {
 	data, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(value, `"`))
-	if err != nil || !holdsJSON(data) {
+	if err != nil || !HoldsJSON(data) {
 		return base64Key, value, err
 	}
 	return inlineKey, data, nil
@@ -91,7 +91,8 @@ func hideData(key string, value []byte) (string, []byte, error) {
 	return inlineKey, append(base64.StdEncoding.AppendEncode(quoted, compact), '"'), nil
 }
 
-func holdsJSON(data []byte) bool {
+// HoldsJSON reports whether data is shown inline.
+func HoldsJSON(data []byte) bool {
 	if !utf8.Valid(data) || !json.Valid(data) || depth(data) > maxInlineDepth {
 		return false
 	}

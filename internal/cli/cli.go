@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/verify"
 )
 
 // Exit codes. docs/cli.md promises them to scripts.
@@ -28,6 +29,7 @@ const (
 	exitRefused
 	exitUnavailable
 	exitUnknown
+	exitBroken
 	exitInterrupted = 130
 )
 
@@ -59,7 +61,7 @@ func Main(args []string) int {
 func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
-		subjectCommand(), commitmentCommand(),
+		subjectCommand(), commitmentCommand(), journalGroup(), feedCommand(),
 		statusCommand(), hostCommand(), serverCommand(), benchCommand())
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
@@ -102,6 +104,8 @@ func exitCode(ctx context.Context, err error) int {
 		return exitUsage
 	case refusal.Is(err, refusal.Unknown):
 		return exitUnknown
+	case errors.As(err, new(*verify.Break)):
+		return exitBroken
 	case ctx.Err() != nil:
 		return exitInterrupted
 	case refused.Retryable():

@@ -29,6 +29,8 @@ var access = map[string]trust.Role{
 	"GET /":                       trust.Read,
 	"GET /console/{file}":         trust.Read,
 	"GET /v1/follow/{subject=**}": trust.Read,
+	"GET /v1/feed":                trust.Read,
+	tesselv1.Subjects_FollowFeed_FullMethodName:                        trust.Read,
 	tesselv1.Subjects_Describe_FullMethodName:                          trust.Read,
 	tesselv1.Subjects_GetOutcome_FullMethodName:                        trust.Read,
 	tesselv1.Subjects_ReadJournal_FullMethodName:                       trust.Read,

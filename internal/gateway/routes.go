@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
@@ -48,8 +49,9 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 	handWritten = true
 	return mux, errors.Join(
 		err,
-		// This replaces the generated route, which wraps each page and has errors of its own form.
+		// These two replace the generated routes, which wrap each page and have errors of their own form.
 		mux.HandlePath(http.MethodGet, "/v1/follow/{subject=**}", subjects.serveFollow),
+		mux.HandlePath(http.MethodGet, "/v1/feed", subjects.serveFeed),
 		mux.HandlePath(http.MethodGet, "/", serveConsole),
 		mux.HandlePath(http.MethodGet, "/console/{file}", serveConsole),
 		mux.HandlePath(http.MethodGet, "/healthz", serveHealth),
@@ -97,7 +99,7 @@ func (direct) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallO
 }
 
 // checkQuery refuses the parameters that grpc-gateway would ignore, such as a misspelt filter.
-func checkQuery(r *http.Request, req proto.Message) error {
+func checkQuery(r *http.Request, req proto.Message, extra ...string) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return refusal.New(refusal.Invalid, "malformed query: %v", err)
@@ -107,11 +109,19 @@ func checkQuery(r *http.Request, req proto.Message) error {
 		if r.Method != http.MethodGet {
 			return refusal.New(refusal.Invalid, "a %s takes its fields in the body, not %.100q in the query", r.Method, name)
 		}
-		if fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil {
+		if fields.ByTextName(name) == nil && fields.ByJSONName(name) == nil && !slices.Contains(extra, name) {
 			return refusal.New(refusal.Invalid, "unknown query parameter %.100q", name)
 		}
 	}
 	return nil
+}
+
+// readQuery fills in a hand-written route's request. extra names the parameters that the route reads itself.
+func readQuery(r *http.Request, req proto.Message, extra ...string) error {
+	if err := runtime.PopulateQueryParameters(req, r.URL.Query(), utilities.NewDoubleArray(nil)); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return checkQuery(r, req, extra...)
 }
 
 func takeIdempotencyKey(r *http.Request, req proto.Message) error {
@@ -130,15 +140,12 @@ func takeIdempotencyKey(r *http.Request, req proto.Message) error {
 
 // serveFollow writes one page a line. An error after the first page is the last line, as {"error": ...}.
 func (s *service) serveFollow(w http.ResponseWriter, r *http.Request, path map[string]string) {
-	req := &tesselv1.ReadJournalRequest{Subject: path["subject"]}
-	if err := runtime.PopulateQueryParameters(req, r.URL.Query(), utilities.NewDoubleArray([][]string{{"subject"}})); err != nil {
-		writeError(w, refusal.New(refusal.Invalid, "%v", err))
-		return
-	}
-	if err := checkQuery(r, req); err != nil {
+	req := new(tesselv1.ReadJournalRequest)
+	if err := readQuery(r, req); err != nil {
 		writeError(w, err)
 		return
 	}
+	req.Subject = path["subject"]
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	started := false
 	err := s.follow(r.Context(), req, func(page *tesselv1.JournalPage) error {

@@ -22,6 +22,7 @@ type service struct {
 	clock   env.Clock
 	lanes   lane.Pool
 	load    load
+	feeds   load
 	monitor *Monitor
 	running *sync.WaitGroup
 }

@@ -2,17 +2,14 @@
 package paging
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"iter"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/verify"
 )
 
 // Reader reads through one API.
@@ -56,18 +53,15 @@ func (r Reader) Journal(ctx context.Context, first *tesselv1.ReadJournalRequest)
 // VerifiedJournal reads a whole journal, and works out its hash chain afresh.
 func (r Reader) VerifiedJournal(ctx context.Context, subject string) ([]*tesselv1.JournalEntry, error) {
 	var entries []*tesselv1.JournalEntry
-	hash := chain.Origin(subject)
+	chain := verify.NewChain(subject)
 	for entry, err := range r.Journal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, Raw: true}) {
+		if err == nil {
+			err = chain.Add(entry)
+		}
 		if err != nil {
 			return nil, err
 		}
 		entries = append(entries, entry)
-		hash = chain.Next(hash, entry.Raw)
-		var hashed tesselv1.Entry
-		if hashed.UnmarshalVT(entry.Raw) != nil || !proto.Equal(&hashed, entry.Entry) ||
-			hashed.Position != uint64(len(entries)) || !bytes.Equal(hash[:], entry.Hash) {
-			return nil, fmt.Errorf("the hash chain of %s breaks at position %d", subject, len(entries))
-		}
 	}
 	return entries, nil
 }

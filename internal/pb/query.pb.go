@@ -39,6 +39,7 @@ type Query struct {
 	//	*Query_Standing
 	//	*Query_Base
 	//	*Query_Subjects
+	//	*Query_Feed
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
@@ -194,6 +195,15 @@ func (x *Query) GetSubjects() *tesselv1.ListSubjectsRequest {
 	return nil
 }
 
+func (x *Query) GetFeed() *ReadFeed {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRelaxed() bool {
 	if x != nil {
 		return x.Relaxed
@@ -262,6 +272,10 @@ type Query_Subjects struct {
 	Subjects *tesselv1.ListSubjectsRequest `protobuf:"bytes,30,opt,name=subjects,proto3,oneof"`
 }
 
+type Query_Feed struct {
+	Feed *ReadFeed `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
+}
+
 func (*Query_Describe) isQuery_Query() {}
 
 func (*Query_Journal) isQuery_Query() {}
@@ -286,6 +300,8 @@ func (*Query_Base) isQuery_Query() {}
 
 func (*Query_Subjects) isQuery_Query() {}
 
+func (*Query_Feed) isQuery_Query() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Answer:
@@ -303,6 +319,7 @@ type Answer struct {
 	//	*Answer_Standing
 	//	*Answer_Base
 	//	*Answer_Subjects
+	//	*Answer_Feed
 	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -462,6 +479,15 @@ func (x *Answer) GetSubjects() *tesselv1.SubjectPage {
 	return nil
 }
 
+func (x *Answer) GetFeed() *FeedPart {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 type isAnswer_Answer interface {
 	isAnswer_Answer()
 }
@@ -518,6 +544,10 @@ type Answer_Subjects struct {
 	Subjects *tesselv1.SubjectPage `protobuf:"bytes,30,opt,name=subjects,proto3,oneof"`
 }
 
+type Answer_Feed struct {
+	Feed *FeedPart `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Answer() {}
 
 func (*Answer_Description) isAnswer_Answer() {}
@@ -543,6 +573,8 @@ func (*Answer_Standing) isAnswer_Answer() {}
 func (*Answer_Base) isAnswer_Answer() {}
 
 func (*Answer_Subjects) isAnswer_Answer() {}
+
+func (*Answer_Feed) isAnswer_Answer() {}
 
 // Outcome is what a shard remembers of a request id. The zero Outcome means nothing.
 type Outcome struct {
@@ -1510,7 +1542,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf1\x05\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xa1\x06\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1525,10 +1557,11 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\brejected\x18\x14 \x01(\v2\x1e.tessel.v1.ListRejectedRequestH\x00R\brejected\x129\n" +
 	"\bstanding\x18\x15 \x01(\v2\x1b.tessel.cluster.GetStandingH\x00R\bstanding\x12-\n" +
 	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x12<\n" +
-	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12\x18\n" +
+	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xba\x05\n" +
+	"\x05query\"\xea\x05\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1544,7 +1577,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\brejected\x18\x14 \x01(\v2\x17.tessel.v1.RejectedPageH\x00R\brejected\x126\n" +
 	"\bstanding\x18\x15 \x01(\v2\x18.tessel.cluster.StandingH\x00R\bstanding\x12*\n" +
 	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x124\n" +
-	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjectsB\b\n" +
+	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feedB\b\n" +
 	"\x06answer\"o\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -1659,20 +1693,22 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.ListCommitmentsRequest)(nil), // 20: tessel.v1.ListCommitmentsRequest
 	(*tesselv1.ListRejectedRequest)(nil),    // 21: tessel.v1.ListRejectedRequest
 	(*tesselv1.ListSubjectsRequest)(nil),    // 22: tessel.v1.ListSubjectsRequest
-	(*tesselv1.Refusal)(nil),                // 23: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 24: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 25: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 26: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 27: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 28: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 29: tessel.v1.SubjectPage
-	(*tesselv1.Receipt)(nil),                // 30: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 31: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 32: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 33: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 34: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 35: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 36: tessel.v1.RequestID
+	(*ReadFeed)(nil),                        // 23: tessel.cluster.ReadFeed
+	(*tesselv1.Refusal)(nil),                // 24: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 25: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 26: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 27: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 28: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 29: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 30: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 31: tessel.cluster.FeedPart
+	(*tesselv1.Receipt)(nil),                // 32: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 33: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 34: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 35: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 36: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 37: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 38: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	16, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -1687,42 +1723,44 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	13, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	22, // 11: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	23, // 12: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	24, // 13: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	25, // 14: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 15: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	26, // 16: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	27, // 17: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 18: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 19: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 20: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	28, // 21: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 22: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	14, // 23: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	29, // 24: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	30, // 25: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 26: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	31, // 27: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	32, // 28: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	26, // 29: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	33, // 30: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 31: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 32: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	34, // 33: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	35, // 34: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 35: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 36: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	26, // 37: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 38: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 39: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	15, // 40: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	36, // 41: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	30, // 42: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	23, // 12: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	24, // 13: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	25, // 14: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	26, // 15: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 16: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	27, // 17: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	28, // 18: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 19: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 20: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 21: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	29, // 22: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 23: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	14, // 24: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	30, // 25: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	31, // 26: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	32, // 27: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	5,  // 28: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	33, // 29: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	34, // 30: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	27, // 31: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	35, // 32: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 33: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	6,  // 34: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	36, // 35: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	37, // 36: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 37: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 38: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	27, // 39: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 40: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 41: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	15, // 42: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	38, // 43: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	32, // 44: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -1730,6 +1768,7 @@ func file_tessel_cluster_query_proto_init() {
 	if File_tessel_cluster_query_proto != nil {
 		return
 	}
+	file_tessel_cluster_feed_proto_init()
 	file_tessel_cluster_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Describe)(nil),
 		(*Query_Journal)(nil),
@@ -1743,6 +1782,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Standing)(nil),
 		(*Query_Base)(nil),
 		(*Query_Subjects)(nil),
+		(*Query_Feed)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1758,6 +1798,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Standing)(nil),
 		(*Answer_Base)(nil),
 		(*Answer_Subjects)(nil),
+		(*Answer_Feed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

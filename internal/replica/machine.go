@@ -88,6 +88,9 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 // react starts what a leader owes after a change.
 func (m machine) react(t *tenure, applied *store.Applied) {
 	m.followers.notify(applied.Appended)
+	if len(applied.Appended) > 0 {
+		m.grown.Fire()
+	}
 	for _, subject := range applied.Stirred {
 		m.Wake(subject)
 	}

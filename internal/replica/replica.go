@@ -24,6 +24,7 @@ type Replica struct {
 	// tenure is nil unless this replica leads and is ready.
 	tenure     atomic.Pointer[tenure]
 	followers  followers
+	grown      wait.Signal
 	comparison comparison
 	watch      stopwatch
 	commands   atomic.Uint64

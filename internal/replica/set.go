@@ -37,12 +37,13 @@ type Config struct {
 
 // Set is a server's replicas. A worker's is empty.
 type Set struct {
-	replicas []atomic.Pointer[Replica]
+	replicas  []atomic.Pointer[Replica]
+	feedReads chan struct{}
 }
 
 // NewSet returns an empty set for a site with this many shards.
 func NewSet(shards int) *Set {
-	return &Set{replicas: make([]atomic.Pointer[Replica], shards)}
+	return &Set{replicas: make([]atomic.Pointer[Replica], shards), feedReads: make(chan struct{}, feedReadsAtOnce)}
 }
 
 // Add starts a replica. founders are the shard's first voters, the preferred leader first.
@@ -91,10 +92,14 @@ func (s *Set) Submit(shard uint32, command []byte, done func(*pb.Result)) bool {
 
 // Query returns nil if this server does not lead the shard.
 func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
-	if r := s.Get(shard); r != nil {
+	switch r := s.Get(shard); {
+	case r == nil:
+		return nil
+	case q.GetFeed() != nil:
+		return r.feed(ctx, q, s.feedReads)
+	default:
 		return r.query(ctx, q)
 	}
-	return nil
 }
 
 // Authority says who may write a subject's journal, as far as this server has

@@ -69,6 +69,12 @@ func Entry(e *tesselv1.Entry) string {
 	return head + strings.Join(Facts(e), "\n"+strings.Repeat(" ", len(head)))
 }
 
+// FeedEntry is an entry with its subject's id before each of its lines.
+func FeedEntry(e *tesselv1.FeedEntry) string {
+	name := Text(e.Subject) + "  "
+	return name + strings.ReplaceAll(Entry(e.Entry), "\n", "\n"+name)
+}
+
 // Facts lists what an entry holds.
 func Facts(e *tesselv1.Entry) (facts []string) {
 	if e.Begin != nil {

@@ -30,12 +30,17 @@ func Text(text string) string {
 // JSON is a message's JSON form on one line, with the same characters escaped.
 func JSON(m proto.Message) (string, error) {
 	document, err := apijson.Marshal(m)
+	return JSONText(document), err
+}
+
+// JSONText escapes those characters in JSON that has no white space between its tokens.
+func JSONText(document []byte) string {
 	return escape(string(document), func(r rune) (escaped string) {
 		for _, unit := range utf16.AppendRune(nil, r) {
 			escaped += fmt.Sprintf(`\u%04x`, unit)
 		}
 		return escaped
-	}), err
+	})
 }
 
 func escape(text string, spell func(rune) string) string {

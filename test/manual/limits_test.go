@@ -59,6 +59,7 @@ var limitSources = map[string]string{
 	"Wait for a read's shard":                 "gateway.readTimeout",
 	"A page of entries or commitments":        "limits.PageItems limits.PageBytes",
 	"A page of subjects":                      "limits.PageSubjects",
+	"Kinds in a feed's filter":                "feed.maxKinds",
 
 	"One step, as a journal entry":          "limits.EntryBytes",
 	"State, as a snapshot":                  "limits.SnapshotBytes",
@@ -79,6 +80,7 @@ var limitSources = map[string]string{
 	"Requests in flight on a server":                              "gateway.maxRequests gateway.maxRequestBytes",
 	"A stream's unread receipts":                                  "gateway.pauseReceiptBytes gateway.maxReceiptBytes",
 	"Calls and streams on a connection":                           "gateway.maxCallsPerConnection",
+	"[Feeds](feed.md) on a server":                                "gateway.maxFeeds",
 	"Calls and streams on a server":                               "gateway.maxCalls",
 	"Connections":                                                 "gateway.maxConnections",
 	"Headers":                                                     "gateway.maxHeaderBytes gateway.headerTimeout",

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cloudevents"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+// cursorFileBytes is above the size of a cursor of the most shards that a site can have.
+const cursorFileBytes = 64 << 10
+
+// feedPrinter is one run of tessel feed.
+type feedPrinter struct {
+	*remote
+	request     tesselv1.FollowFeedRequest
+	follow      bool
+	cloudEvents bool
+	// kept is what this run last wrote to cursorFile.
+	cursorFile, kept string
+}
+
+func feedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "feed", Short: "Print what all of a site's subjects have saved", Args: cobra.NoArgs,
+		Example: "  tessel feed --from-now --follow\n  tessel feed --kind log --cloudevents --cursor-file yard.cursor >>yard.jsonl",
+	}
+	f, flags := new(feedPrinter), cmd.Flags()
+	flags.StringVar(&f.request.Site, "site", "", "the site (default: the server's)")
+	flags.StringSliceVar(&f.request.Kinds, "kind", nil, "only subjects of these kinds")
+	flags.BoolVar(&f.request.FromNow, "from-now", false, "without a cursor: skip all that is saved by now")
+	flags.BoolVarP(&f.follow, "follow", "f", false, "go on printing new entries until interrupted")
+	flags.BoolVar(&f.cloudEvents, "cloudevents", false, "print each event as a CloudEvent, one to a line")
+	flags.StringVar(&f.cursorFile, "cursor-file", "", "start from the cursor in this file, if it has one, and keep it up to date")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) (err error) {
+		f.remote, f.request.UntilCaughtUp = r, !f.follow
+		if f.request.Cursor, err = readCursor(f.cursorFile); err != nil {
+			return err
+		}
+		return f.run(ctx)
+	})
+}
+
+func readCursor(path string) (string, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, cursorFileBytes))
+	return strings.TrimSpace(strings.TrimPrefix(string(text), "\uFEFF")), err
+}
+
+func (f *feedPrinter) run(ctx context.Context) error {
+	reading, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	stream, err := f.API.FollowFeed(reading, &f.request)
+	if err != nil {
+		return err
+	}
+	// The timeout is for servers, not for whoever reads the output. Once it has begun, following waits for ever.
+	late := time.AfterFunc(f.Timeout, giveUp)
+	for {
+		page, err := stream.Recv()
+		switch late.Stop(); {
+		case errors.Is(err, io.EOF) || f.follow && ctx.Err() != nil:
+			return nil
+		case err != nil:
+			return err
+		}
+		if err := f.print(page.Entries); err != nil {
+			return err
+		}
+		// The first page is empty, so a file that cannot be written is found before anything is printed.
+		if err := f.keep(page.Cursor); err != nil {
+			return err
+		}
+		if !f.follow {
+			late.Reset(f.Timeout)
+		}
+	}
+}
+
+func (f *feedPrinter) print(entries []*tesselv1.FeedEntry) error {
+	out := bufio.NewWriter(f.out)
+	if f.cloudEvents {
+		for _, event := range cloudevents.Of(entries...) {
+			line, err := cloudevents.Marshal(event)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(out, show.JSONText(line))
+		}
+		return out.Flush()
+	}
+	lines := &remote{json: f.json, out: out}
+	for _, entry := range entries {
+		if err := emit(lines, entry, show.FeedEntry); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+func (f *feedPrinter) keep(cursor string) error {
+	if f.cursorFile == "" || cursor == f.kept {
+		return nil
+	}
+	f.kept = cursor
+	return replaceFile(f.cursorFile, func(to io.Writer) error {
+		_, err := fmt.Fprintln(to, cursor)
+		return err
+	})
+}
