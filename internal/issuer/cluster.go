@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/durable"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
@@ -58,7 +59,7 @@ func (i *Issuer) writeServer(server config.Server) error {
 	server.Credential, server.Revocations = credentialFile, RevocationsFile
 	settings, formatErr := config.Format(server)
 	list, readErr := os.ReadFile(i.Path(RevocationsFile))
-	if err := errors.Join(formatErr, readErr, os.MkdirAll(path(""), 0o700)); err != nil {
+	if err := errors.Join(formatErr, readErr, durable.MakeDir(path(""))); err != nil {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(server.APIListen)

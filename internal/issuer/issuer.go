@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/durable"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
@@ -44,7 +45,7 @@ func Create(dir, cluster string) (*Issuer, error) {
 	}
 	file, err := trust.NewAuthority(cluster, time.Now())
 	if err == nil {
-		err = os.MkdirAll(filepath.Join(dir, issuedDir), 0o700)
+		err = durable.MakeDir(filepath.Join(dir, issuedDir))
 	}
 	if err == nil {
 		err = writeNew(filepath.Join(dir, AuthorityFile), file, secret)
@@ -163,32 +164,11 @@ func (i *Issuer) Revoke(credentials []trust.Summary) error {
 	}
 	copies, err := fs.Glob(os.DirFS(i.Dir), "*/*/"+RevocationsFile)
 	for _, path := range append([]string{RevocationsFile}, copies...) {
-		err = errors.Join(err, replace(i.Path(path), list))
+		err = errors.Join(err, durable.Replace(i.Path(path), public, durable.Bytes(list)))
 	}
 	return err
 }
 
 func writeNew(path string, content []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and will not be overwritten", path)
-	}
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
-}
-
-// replace lets a running server see the old content or the new, and nothing between.
-func replace(path string, content []byte) error {
-	next := path + ".new"
-	_ = os.Remove(next) // It is left only by an attempt that was cut short.
-	if err := writeNew(next, content, public); err != nil {
-		return err
-	}
-	return os.Rename(next, path)
+	return durable.Create(path, mode, durable.Bytes(content))
 }
