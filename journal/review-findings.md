@@ -1,6 +1,6 @@
 # What a review of the newest code found
 
-The code was read against the promises by someone who had not written it. Each fault below has a test that fails without its fix.
+The code was read against the promises, in a pass of its own after it was written. Each fault below has a test that fails without its fix.
 
 ## Faults
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The faults that matter need two or three events to meet within milliseconds. A run on real processes takes as long as its day, and its
-faults are written by hand. On the fake time of `testing/synctest` a day of 8 to 50 s takes about 2 s of one core, so thousands can be drawn at random.
+faults are listed one by one. On the fake time of `testing/synctest` a day of 8 to 50 s takes about 2 s of one core, so thousands can be drawn at random.
 
 ## What was chosen
 

@@ -111,3 +111,12 @@ func TestEveryTestThatTheDocsNameExists(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFunctionsOnAStepsPathExist(t *testing.T) {
+	stops := matches("`([\\w/]+\\.go` `\\w+)`", read(t, "docs/architecture.md"))
+	require.NotEmpty(t, stops)
+	for _, stop := range stops {
+		file, function, _ := strings.Cut(stop, "` `")
+		assert.Contains(t, matches(`(?m)^func \(.*?\) (\w+)`, read(t, "internal/"+file)), function, file)
+	}
+}
