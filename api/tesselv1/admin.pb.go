@@ -386,6 +386,95 @@ func (x *ShardLoss) GetObstacle() string {
 	return ""
 }
 
+type BackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many MiB a second the backup may read. 0 means 32.
+	MibPerSecond  uint32 `protobuf:"varint,1,opt,name=mib_per_second,json=mibPerSecond,proto3" json:"mib_per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BackupRequest) GetMibPerSecond() uint32 {
+	if x != nil {
+		return x.MibPerSecond
+	}
+	return 0
+}
+
+type BackupPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPiece) Reset() {
+	*x = BackupPiece{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPiece) ProtoMessage() {}
+
+func (x *BackupPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPiece.ProtoReflect.Descriptor instead.
+func (*BackupPiece) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BackupPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type MoveSubjectRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -400,7 +489,7 @@ type MoveSubjectRequest struct {
 
 func (x *MoveSubjectRequest) Reset() {
 	*x = MoveSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	mi := &file_tessel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +501,7 @@ func (x *MoveSubjectRequest) String() string {
 func (*MoveSubjectRequest) ProtoMessage() {}
 
 func (x *MoveSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	mi := &file_tessel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +514,7 @@ func (x *MoveSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSubjectRequest.ProtoReflect.Descriptor instead.
 func (*MoveSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveSubjectRequest) GetSubject() string {
@@ -473,7 +562,7 @@ type TakeOverSubjectRequest struct {
 
 func (x *TakeOverSubjectRequest) Reset() {
 	*x = TakeOverSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	mi := &file_tessel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +574,7 @@ func (x *TakeOverSubjectRequest) String() string {
 func (*TakeOverSubjectRequest) ProtoMessage() {}
 
 func (x *TakeOverSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	mi := &file_tessel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +587,7 @@ func (x *TakeOverSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverSubjectRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeOverSubjectRequest) GetSubject() string {
@@ -562,7 +651,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[7]
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +663,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[7]
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +676,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -667,7 +756,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[8]
+	mi := &file_tessel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +768,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[8]
+	mi := &file_tessel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +781,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostStatus) GetName() string {
@@ -811,7 +900,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +912,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +925,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -905,7 +994,11 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\twitnessed\x18\x05 \x01(\x04R\twitnessed\x12\x1c\n" +
 	"\tsurvivors\x18\x06 \x03(\tR\tsurvivors\x12\x16\n" +
 	"\x06forced\x18\a \x01(\bR\x06forced\x12\x1a\n" +
-	"\bobstacle\x18\b \x01(\tR\bobstacle\"r\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\"5\n" +
+	"\rBackupRequest\x12$\n" +
+	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\"!\n" +
+	"\vBackupPiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"r\n" +
 	"\x12MoveSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\"\n" +
@@ -963,13 +1056,14 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\xe0\x03\n" +
+	"\aREMOVED\x10\x042\x9e\x04\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
 	"\rUndrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12?\n" +
 	"\fRemoveServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
-	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x12D\n" +
+	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x12<\n" +
+	"\x06Backup\x12\x18.tessel.v1.BackupRequest\x1a\x16.tessel.v1.BackupPiece0\x01\x12D\n" +
 	"\vMoveSubject\x12\x1d.tessel.v1.MoveSubjectRequest\x1a\x16.tessel.v1.Description\x12L\n" +
 	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.DescriptionB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
@@ -986,7 +1080,7 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(ServerState)(0),               // 0: tessel.v1.ServerState
 	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
@@ -994,39 +1088,43 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*AbandonRequest)(nil),         // 3: tessel.v1.AbandonRequest
 	(*Abandonment)(nil),            // 4: tessel.v1.Abandonment
 	(*ShardLoss)(nil),              // 5: tessel.v1.ShardLoss
-	(*MoveSubjectRequest)(nil),     // 6: tessel.v1.MoveSubjectRequest
-	(*TakeOverSubjectRequest)(nil), // 7: tessel.v1.TakeOverSubjectRequest
-	(*SiteStatus)(nil),             // 8: tessel.v1.SiteStatus
-	(*HostStatus)(nil),             // 9: tessel.v1.HostStatus
-	(*ShardStatus)(nil),            // 10: tessel.v1.ShardStatus
-	(*TractorStatus)(nil),          // 11: tessel.v1.TractorStatus
-	(HostClass)(0),                 // 12: tessel.v1.HostClass
-	(*Description)(nil),            // 13: tessel.v1.Description
+	(*BackupRequest)(nil),          // 6: tessel.v1.BackupRequest
+	(*BackupPiece)(nil),            // 7: tessel.v1.BackupPiece
+	(*MoveSubjectRequest)(nil),     // 8: tessel.v1.MoveSubjectRequest
+	(*TakeOverSubjectRequest)(nil), // 9: tessel.v1.TakeOverSubjectRequest
+	(*SiteStatus)(nil),             // 10: tessel.v1.SiteStatus
+	(*HostStatus)(nil),             // 11: tessel.v1.HostStatus
+	(*ShardStatus)(nil),            // 12: tessel.v1.ShardStatus
+	(*TractorStatus)(nil),          // 13: tessel.v1.TractorStatus
+	(HostClass)(0),                 // 14: tessel.v1.HostClass
+	(*Description)(nil),            // 15: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
-	9,  // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	10, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	10, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	11, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	12, // 5: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	11, // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	12, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	12, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	13, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	14, // 5: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	0,  // 6: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
 	1,  // 7: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
 	2,  // 8: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
 	2,  // 9: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
 	2,  // 10: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
 	3,  // 11: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 12: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	7,  // 13: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	8,  // 14: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	8,  // 15: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	8,  // 16: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	8,  // 17: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 18: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	13, // 19: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	13, // 20: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	6,  // 12: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 13: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 14: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 15: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	10, // 16: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 17: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 18: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 19: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 20: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	15, // 21: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	15, // 22: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1046,7 +1144,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Admin_UndrainServer_FullMethodName   = "/tessel.v1.Admin/UndrainServer"
 	Admin_RemoveServer_FullMethodName    = "/tessel.v1.Admin/RemoveServer"
 	Admin_AbandonServers_FullMethodName  = "/tessel.v1.Admin/AbandonServers"
+	Admin_Backup_FullMethodName          = "/tessel.v1.Admin/Backup"
 	Admin_MoveSubject_FullMethodName     = "/tessel.v1.Admin/MoveSubject"
 	Admin_TakeOverSubject_FullMethodName = "/tessel.v1.Admin/TakeOverSubject"
 )
@@ -45,6 +46,9 @@ type AdminClient interface {
 	// AbandonServers has the shards that wait for lost servers go on without them,
 	// which may lose saved entries. Without `yes` it only says what that would cost.
 	AbandonServers(ctx context.Context, in *AbandonRequest, opts ...grpc.CallOption) (*Abandonment, error)
+	// Backup streams a backup of the site of the server that is asked. The pieces,
+	// joined, are the file. It is whole only if the stream ends without an error.
+	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPiece], error)
 	// MoveSubject asks a subject's holder to hand it over.
 	MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
@@ -109,6 +113,25 @@ func (c *adminClient) AbandonServers(ctx context.Context, in *AbandonRequest, op
 	return out, nil
 }
 
+func (c *adminClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPiece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Backup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BackupRequest, BackupPiece]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_BackupClient = grpc.ServerStreamingClient[BackupPiece]
+
 func (c *adminClient) MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Description)
@@ -146,6 +169,9 @@ type AdminServer interface {
 	// AbandonServers has the shards that wait for lost servers go on without them,
 	// which may lose saved entries. Without `yes` it only says what that would cost.
 	AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error)
+	// Backup streams a backup of the site of the server that is asked. The pieces,
+	// joined, are the file. It is whole only if the stream ends without an error.
+	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error
 	// MoveSubject asks a subject's holder to hand it over.
 	MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
@@ -174,6 +200,9 @@ func (UnimplementedAdminServer) RemoveServer(context.Context, *ServerRequest) (*
 }
 func (UnimplementedAdminServer) AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonServers not implemented")
+}
+func (UnimplementedAdminServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error {
+	return status.Error(codes.Unimplemented, "method Backup not implemented")
 }
 func (UnimplementedAdminServer) MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveSubject not implemented")
@@ -292,6 +321,17 @@ func _Admin_AbandonServers_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BackupRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).Backup(m, &grpc.GenericServerStream[BackupRequest, BackupPiece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_BackupServer = grpc.ServerStreamingServer[BackupPiece]
+
 func _Admin_MoveSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MoveSubjectRequest)
 	if err := dec(in); err != nil {
@@ -364,6 +404,12 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_TakeOverSubject_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Backup",
+			Handler:       _Admin_Backup_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "tessel/v1/admin.proto",
 }

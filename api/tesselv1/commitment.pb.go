@@ -163,8 +163,12 @@ type Commitment struct {
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// The latest handler_failure among its changes.
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the action may have run between a backup and its restore, so it is never started. See Entry.
+	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// It was opened by an echo, so the action may have run under another id and key.
+	Reopened      bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commitment) Reset() {
@@ -293,6 +297,20 @@ func (x *Commitment) GetHandlerFailure() string {
 		return x.HandlerFailure
 	}
 	return ""
+}
+
+func (x *Commitment) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *Commitment) GetReopened() bool {
+	if x != nil {
+		return x.Reopened
+	}
+	return false
 }
 
 // Promise is what a commitment is for.
@@ -742,7 +760,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\x04\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x04\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -761,7 +779,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"settlement\x18\f \x01(\v2\x15.tessel.v1.SettlementR\n" +
 	"settlement\x12;\n" +
 	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
-	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\"\x99\x01\n" +
+	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12\x17\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
+	"\breopened\x18) \x01(\bR\breopened\"\x99\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +

@@ -40,7 +40,9 @@ type InboxItem struct {
 	//	*InboxItem_Verdict
 	//	*InboxItem_RunEnded
 	//	*InboxItem_Move
-	Item          isInboxItem_Item `protobuf_oneof:"item"`
+	Item isInboxItem_Item `protobuf_oneof:"item"`
+	// As in Entry.
+	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *InboxItem) GetMove() *MoveWish {
 		}
 	}
 	return nil
+}
+
+func (x *InboxItem) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
+	}
+	return 0
 }
 
 type isInboxItem_Item interface {
@@ -413,7 +422,9 @@ type SetTimer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Timer *Timer                 `protobuf:"bytes,1,opt,name=timer,proto3" json:"timer,omitempty"`
 	// The position of the entry that set it.
-	SetAt         uint64 `protobuf:"varint,2,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	SetAt uint64 `protobuf:"varint,2,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	// As in Entry, for the step that handles it.
+	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +469,13 @@ func (x *SetTimer) GetTimer() *Timer {
 func (x *SetTimer) GetSetAt() uint64 {
 	if x != nil {
 		return x.SetAt
+	}
+	return 0
+}
+
+func (x *SetTimer) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
 	}
 	return 0
 }
@@ -927,7 +945,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfe\x03\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x97\x04\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -940,7 +958,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\averdict\x18\t \x01(\v2\x15.tessel.v1.KeyVerdictH\x00R\averdict\x122\n" +
 	"\trun_ended\x18\n" +
 	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEnded\x12)\n" +
-	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04moveB\x06\n" +
+	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12\x17\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMsB\x06\n" +
 	"\x04item\"\xd0\x01\n" +
 	"\rQueuedRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x18\n" +
@@ -954,10 +973,11 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"I\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"b\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
-	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"7\n" +
+	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\"7\n" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +

@@ -29,6 +29,7 @@ func (m *InboxItem) CloneVT() *InboxItem {
 	}
 	r := new(InboxItem)
 	r.Sequence = m.Sequence
+	r.EchoMs = m.EchoMs
 	if m.Item != nil {
 		r.Item = m.Item.(interface{ CloneVT() isInboxItem_Item }).CloneVT()
 	}
@@ -191,6 +192,7 @@ func (m *SetTimer) CloneVT() *SetTimer {
 	r := new(SetTimer)
 	r.Timer = m.Timer.CloneVT()
 	r.SetAt = m.SetAt
+	r.EchoMs = m.EchoMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -399,6 +401,13 @@ func (m *InboxItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.EchoMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
@@ -799,6 +808,13 @@ func (m *SetTimer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.SetAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAt))
@@ -1250,6 +1266,9 @@ func (m *InboxItem) SizeVT() (n int) {
 	if vtmsg, ok := m.Item.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.EchoMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1462,6 +1481,9 @@ func (m *SetTimer) SizeVT() (n int) {
 	}
 	if m.SetAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetAt))
+	}
+	if m.EchoMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2086,6 +2108,25 @@ func (m *InboxItem) UnmarshalVT(dAtA []byte) error {
 				m.Item = &InboxItem_Move{Move: v}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
+			}
+			m.EchoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2602,6 +2643,25 @@ func (m *SetTimer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SetAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
+			}
+			m.EchoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4028,6 +4088,25 @@ func (m *InboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Item = &InboxItem_Move{Move: v}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
+			}
+			m.EchoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4550,6 +4629,25 @@ func (m *SetTimer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SetAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
+			}
+			m.EchoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

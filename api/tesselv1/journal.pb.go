@@ -96,7 +96,10 @@ type Entry struct {
 	// The sequence of the inbox item that this step consumes, or 0.
 	Takes uint64 `protobuf:"varint,11,opt,name=takes,proto3" json:"takes,omitempty"`
 	// Set on the last entry of an epoch that ends by a planned move.
-	HandOver      *HandOver `protobuf:"bytes,12,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
+	HandOver *HandOver `protobuf:"bytes,12,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
+	// If not 0 the step is an echo: a site that was restored from a backup may have
+	// taken it before, and then run on for up to this long. No action that it opens is started.
+	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +216,13 @@ func (x *Entry) GetHandOver() *HandOver {
 		return x.HandOver
 	}
 	return nil
+}
+
+func (x *Entry) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
+	}
+	return 0
 }
 
 // JournalEntry is an entry with its link in the chain.
@@ -347,7 +357,7 @@ type Begin struct {
 	// The tractor takes over from an earlier run of its own, and cannot vouch
 	// that this run has stopped, since its disk is new or a copy.
 	Unvouched bool `protobuf:"varint,2,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
-	// Set if a takeover ended the epoch before. It says by whom, and why.
+	// Set if a takeover or a restore ended the epoch before. It says by whom, and why.
 	Takeover      string `protobuf:"bytes,3,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -821,7 +831,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xdc\x03\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xf5\x03\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -835,7 +845,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x06timers\x18\n" +
 	" \x03(\v2\x10.tessel.v1.TimerR\x06timers\x12\x14\n" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
-	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\"\\\n" +
+	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12\x17\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +

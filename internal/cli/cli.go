@@ -62,7 +62,7 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
 		subjectCommand(), commitmentCommand(), journalGroup(), feedCommand(),
-		statusCommand(), hostCommand(), serverCommand(), benchCommand())
+		statusCommand(), hostCommand(), serverCommand(), backupCommand(), benchCommand())
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.

@@ -32,17 +32,7 @@ func TestArchiveDisks(t *testing.T) {
 	}
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
-		tr.recordMany(tesselv1.Status_SAVED, "saved", archivedSteps)
-		done := tr.record(tesselv1.Status_SAVED, "done", &tesselv1.Call{Target: "crane", Key: "k", Data: []byte("done")})
-		tr.awaitState(done.Commitments[0], fulfilled)
-		tr.released("owed")
-		tr.goOffline()
-		tr.recordMany(tesselv1.Status_PROVISIONAL, "offline", 5)
-		queued := tr.request("queued")
-		queued.QueueSeconds = 3600
-		receipt, err := y.client.Send(y.ctx, queued)
-		require.NoError(t, err)
-		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+		tr.leaveSomethingOfEveryKind()
 		tr.kill()
 		y.Kill(y.Servers()...)
 		y.Disks[tr.name] = tr.disk
@@ -60,6 +50,20 @@ func TestArchiveDisks(t *testing.T) {
 		// A small log is trimmed, so that part of the journal is in the store alone.
 		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.LogBudget = 64 << 10 }
 	})
+}
+
+func (tr *tractor) leaveSomethingOfEveryKind() {
+	tr.recordMany(tesselv1.Status_SAVED, "saved", archivedSteps)
+	done := tr.record(tesselv1.Status_SAVED, "done", &tesselv1.Call{Target: "crane", Key: "k", Data: []byte("done")})
+	tr.awaitState(done.Commitments[0], fulfilled)
+	tr.released("owed")
+	tr.goOffline()
+	tr.recordMany(tesselv1.Status_PROVISIONAL, "offline", 5)
+	queued := tr.request("queued")
+	queued.QueueSeconds = 3600
+	receipt, err := tr.client.Send(tr.ctx, queued)
+	require.NoError(tr.T, err)
+	require.Equal(tr.T, tesselv1.Status_QUEUED, receipt.Status)
 }
 
 func pack(t *testing.T, files *zip.Writer, machine string, disk vfs.FS, dir string) {

@@ -297,6 +297,9 @@ func (tr *tractor) awaitState(id string, state tesselv1.CommitmentState) *tessel
 	return tr.commitment(id)
 }
 
+// firstRestoredEpoch is fake time's start in Unix milliseconds, which only a restore takes epochs past.
+const firstRestoredEpoch = 946_684_800_000
+
 // journal reads the saved entries, and checks their chain and epochs.
 func (tr *tractor) journal() (entries []*tesselv1.Entry) {
 	tr.T.Helper()
@@ -312,7 +315,7 @@ func (tr *tractor) journal() (entries []*tesselv1.Entry) {
 			hash = chain.Next(hash, linked.Raw)
 			require.Equal(tr.T, hash[:], linked.Hash)
 			require.Equal(tr.T, last.Position+1, entry.Position)
-			require.True(tr.T, entry.Begin != nil && entry.Epoch == last.Epoch+1 || entry.Epoch == last.Epoch && entry.Run == last.Run && last.HandOver == nil)
+			require.True(tr.T, entry.Begin != nil && (entry.Epoch == last.Epoch+1 || last.Epoch < firstRestoredEpoch && entry.Epoch > firstRestoredEpoch) || entry.Epoch == last.Epoch && entry.Run == last.Run && last.HandOver == nil)
 			entries, last = append(entries, entry), entry
 		}
 	}

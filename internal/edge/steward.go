@@ -86,10 +86,11 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	switch {
 	case err != nil:
 		return 0, err
+	case standing.Authority.GetHolder().GetId() != now.run:
+		// This comes first, since the journal of a restored site is behind for good.
+		return retryPause, s.renew(ctx, now)
 	case standing.Position < now.saved:
 		return 0, errors.New("the answer came from a replica that is behind")
-	case standing.Authority.GetHolder().GetId() != now.run:
-		return retryPause, s.renew(ctx, now)
 	}
 	s.ledger.stock(standing, now)
 	s.stir()

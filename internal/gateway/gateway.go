@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -68,6 +69,8 @@ type Config struct {
 	Visit func(site string) *Site
 	// Uplink serves a tractor's link, and returns why it ended. It may be nil.
 	Uplink func(context.Context, *uplink.Wire) error
+	// Backup writes a backup of the site. It is nil on a tractor.
+	Backup func(ctx context.Context, to io.Writer, mibPerSecond uint32) error
 	// Monitor may be nil.
 	Monitor *Monitor
 	// Listener is closed by Close.
@@ -100,7 +103,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), config.Uplink, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor,
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup,
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ type service struct {
 	load    load
 	feeds   load
 	monitor *Monitor
+	backup  func(context.Context, io.Writer, uint32) error
 	running *sync.WaitGroup
 }
 

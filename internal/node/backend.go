@@ -84,5 +84,8 @@ func (n *Node) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
 		done(nil)
 		return
 	}
+	if via != n {
+		done = via.untilClosed(done)
+	}
 	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}, done)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/placement"
@@ -113,6 +114,10 @@ func (c *Config) addresses() map[string]string {
 		addresses[server.Name] = server.Address
 	}
 	return addresses
+}
+
+func (c *Config) owner() folder.Owner {
+	return folder.Owner{Cluster: c.Cluster, Site: c.Site, Name: c.Name, Layout: c.layout()}
 }
 
 // layout sums up the settings on which all of a site's processes and disks must agree.

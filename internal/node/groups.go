@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/control"
 	"github.com/tessel-freight/tessel/internal/disk"
@@ -33,8 +34,9 @@ type groups struct {
 	engine atomic.Pointer[consensus.Engine]
 	shared *replica.Config
 
-	twins *twins.Guard
-	jury  *jury.Jury
+	backups *backup.Service
+	twins   *twins.Guard
+	jury    *jury.Jury
 	// dissent is set once the other replicas have outvoted this server's.
 	dissent atomic.Pointer[string]
 }
@@ -45,7 +47,8 @@ func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
 	g.health.Store(new(disk.Health))
 	g.guardAgainstTwins()
 	g.compareReplicas()
-	g.transport().deliverTo(&g.engine)
+	g.offerBackups()
+	g.transport().deliverTo(&g.engine, g.backups.Serve)
 }
 
 func (g *groups) transport() raftTransport { return raftTransport{g.node.mesh, g.node.maps, g.twins} }
@@ -74,6 +77,7 @@ func (g *groups) open() error {
 }
 
 func (g *groups) close() error {
+	g.backups.Close()
 	g.shards.Close()
 	g.stopControl()
 	if engine := g.engine.Load(); engine != nil {

@@ -56,6 +56,8 @@ type Node struct {
 	room       room
 
 	failed chan error
+	// closed ends when the lifetime has.
+	closed context.Context
 	// closers run in reverse.
 	closers []func() error
 	close   func() error
@@ -70,6 +72,9 @@ func begin(cfg Config) (*Node, error) {
 		}
 		return err
 	})
+	var end context.CancelFunc
+	n.closed, end = context.WithCancel(context.Background())
+	n.onStop(end)
 	start := n.startWorker
 	if cfg.isServer() {
 		start = n.startServer

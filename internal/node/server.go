@@ -17,14 +17,16 @@ import (
 
 func (n *Node) startServer() error {
 	cfg := &n.cfg
-	owner := folder.Owner{Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Layout: cfg.layout()}
 	files := disk.NewFS(cfg.Env.FS, cfg.DataDir)
 	n.onStop(files.Retire)
-	data, err := folder.Open(files, cfg.DataDir, cfg.Env.Machine, owner, n.boot)
+	data, err := folder.Open(files, cfg.DataDir, cfg.Env.Machine, cfg.owner(), n.boot)
 	if err != nil {
 		return err
 	}
 	n.onClose(data.Close)
+	if err := data.CheckRestored(); err != nil {
+		return err
+	}
 	// Pebble spins for ever if it finds no room while it opens. The folder had some a moment ago.
 	stopWaiting := files.SetPatient()
 	state, err := n.openStore(files, data)
@@ -63,7 +65,7 @@ func (n *Node) startServer() error {
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Ready: n.ready},
-		Uplink:  tractors.Serve, Listener: api, Keys: cfg.keys, Env: cfg.Env, Log: cfg.Log,
+		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: cfg.Env, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

@@ -17,6 +17,13 @@ import (
 
 const siteIDBytes = 8
 
+// preface opens a stream between two servers.
+type preface struct {
+	SiteID uint64
+	// Backup says that the stream is not Raft's.
+	Backup bool
+}
+
 // raftTransport carries Raft over the mesh, which knows servers by name. Each
 // frame ends with the site's id, so a disk from another cluster is never believed.
 type raftTransport struct {
@@ -44,15 +51,15 @@ func (t raftTransport) Send(to consensus.NodeID, frame []byte) {
 }
 
 func (t raftTransport) Dial(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {
-	return bulk.Dial(ctx, func(ctx context.Context) (io.ReadWriteCloser, error) { return t.connect(ctx, to) })
+	return bulk.Dial(ctx, func(ctx context.Context) (io.ReadWriteCloser, error) { return t.connect(ctx, t.name(to), false) })
 }
 
-func (t raftTransport) connect(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {
-	stream, err := t.mesh.Dial(ctx, t.name(to))
+func (t raftTransport) connect(ctx context.Context, to string, backup bool) (io.ReadWriteCloser, error) {
+	stream, err := t.mesh.Dial(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	if err := binary.Write(stream, binary.LittleEndian, t.maps.Map().SiteId); err != nil {
+	if err := binary.Write(stream, binary.LittleEndian, preface{t.maps.Map().GetSiteId(), backup}); err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
 	return stream, nil
@@ -69,7 +76,7 @@ func (t raftTransport) sender(name string, siteID uint64) consensus.NodeID {
 }
 
 // deliverTo passes what other servers send to the engine, once there is one.
-func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine]) {
+func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine], serveBackup func(io.ReadWriteCloser)) {
 	t.mesh.Handle(roster.RaftChannel, func(from string, frame []byte) {
 		e, end := engine.Load(), len(frame)-siteIDBytes
 		if e == nil || end < 0 {
@@ -81,12 +88,15 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine]) {
 	})
 	var streams bulk.Acceptor
 	t.mesh.HandleStreams(func(from string, conn io.ReadWriteCloser) {
-		var siteID uint64
-		err := binary.Read(conn, binary.LittleEndian, &siteID)
-		if e, id := engine.Load(), t.sender(from, siteID); err == nil && e != nil && id != 0 {
-			streams.Accept(conn, func(stream io.ReadWriteCloser) { e.ServeStream(id, stream) })
-		} else {
+		var opening preface
+		err := binary.Read(conn, binary.LittleEndian, &opening)
+		switch e, id := engine.Load(), t.sender(from, opening.SiteID); {
+		case err != nil || e == nil || id == 0:
 			conn.Close()
+		case opening.Backup:
+			serveBackup(conn)
+		default:
+			streams.Accept(conn, func(stream io.ReadWriteCloser) { e.ServeStream(id, stream) })
 		}
 	})
 }

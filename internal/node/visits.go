@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // visits are a server's ways into other sites. It joins one as a guest: a worker
@@ -16,10 +19,11 @@ type visits struct {
 
 	mu     sync.RWMutex
 	guests map[string]*Node // nil once closed
+	tasks  *wait.Group
 }
 
 func (v *visits) start(home *Config) error {
-	v.configs, v.guests = map[string]Config{}, map[string]*Node{}
+	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*Node{}, wait.NewGroup()
 	for site, other := range home.Others {
 		if site == home.Site {
 			continue // One list of sites may serve a whole cluster.
@@ -63,8 +67,24 @@ func (v *visits) to(site string) *Node {
 			return nil
 		}
 		v.guests[site] = guest
+		v.tasks.Go(func(ctx context.Context) { v.replaceOnFailure(ctx, site, guest) })
 	}
 	return v.guests[site]
+}
+
+// replaceOnFailure follows a site that was restored from a backup, whose map only a new guest takes.
+func (v *visits) replaceOnFailure(ctx context.Context, site string, guest *Node) {
+	select {
+	case <-ctx.Done():
+		return
+	case cause := <-guest.failed:
+		guest.cfg.Log.Warn("joining the site again", "reason", errors.Join(cause, guest.Close()))
+	}
+	wait.Sleep(ctx, restartEvery)
+	v.mu.Lock()
+	delete(v.guests, site)
+	v.mu.Unlock()
+	v.to(site)
 }
 
 func (v *visits) leave(ctx context.Context) (err error) {
@@ -82,8 +102,19 @@ func (v *visits) close() (err error) {
 	guests := v.guests
 	v.guests = nil
 	v.mu.Unlock()
+	v.tasks.Stop()
 	for _, guest := range guests {
 		err = errors.Join(err, guest.Close())
 	}
 	return err
+}
+
+// untilClosed has a command's done get nil if the guest is replaced first, since its router then never answers.
+func (n *Node) untilClosed(done func(*pb.Result)) func(*pb.Result) {
+	first := context.AfterFunc(n.closed, func() { done(nil) })
+	return func(result *pb.Result) {
+		if first() {
+			done(result)
+		}
+	}
 }

@@ -101,7 +101,9 @@ type Batch struct {
 	// since it started, and so cannot tell for how long that clock stood still.
 	OutageMs uint64 `protobuf:"varint,11,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// Asks each replica for a digest of this slice of its state, just after this batch.
-	Compare       *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
+	Compare *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
+	// Never in a log: it is applied to a copy from a backup, before any replica runs.
+	Restore       *Restoration `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,76 @@ func (x *Batch) GetCompare() *Slice {
 	return nil
 }
 
+func (x *Batch) GetRestore() *Restoration {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// Restoration cuts a shard off from the site whose backup it comes from.
+type Restoration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above every epoch that the earlier site can have reached.
+	EpochFloor uint64 `protobuf:"varint,1,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// The earlier site may have run on between these times.
+	TakenUnixMs   int64 `protobuf:"varint,2,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`
+	UntilUnixMs   int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restoration) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *Restoration) GetTakenUnixMs() int64 {
+	if x != nil {
+		return x.TakenUnixMs
+	}
+	return 0
+}
+
+func (x *Restoration) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // Command changes a shard. Each may be applied again, at any later time,
 // without harm: senders repeat whatever goes unanswered.
 type Command struct {
@@ -201,7 +273,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[1]
+	mi := &file_tessel_cluster_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +285,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[1]
+	mi := &file_tessel_cluster_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +298,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -406,7 +478,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[2]
+	mi := &file_tessel_cluster_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +490,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[2]
+	mi := &file_tessel_cluster_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +503,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Step) GetSubject() string {
@@ -475,7 +547,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	mi := &file_tessel_cluster_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +559,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	mi := &file_tessel_cluster_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +572,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Upload) GetSubject() string {
@@ -562,7 +634,7 @@ type SaveSnapshot struct {
 
 func (x *SaveSnapshot) Reset() {
 	*x = SaveSnapshot{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[4]
+	mi := &file_tessel_cluster_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +646,7 @@ func (x *SaveSnapshot) String() string {
 func (*SaveSnapshot) ProtoMessage() {}
 
 func (x *SaveSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[4]
+	mi := &file_tessel_cluster_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +659,7 @@ func (x *SaveSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSnapshot.ProtoReflect.Descriptor instead.
 func (*SaveSnapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SaveSnapshot) GetSubject() string {
@@ -615,7 +687,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[5]
+	mi := &file_tessel_cluster_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +699,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[5]
+	mi := &file_tessel_cluster_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +712,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Post) GetSubject() string {
@@ -671,7 +743,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[6]
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +755,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[6]
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +768,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -735,7 +807,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +819,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +832,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -810,7 +882,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +894,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +907,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -897,7 +969,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +981,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +994,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -990,14 +1062,18 @@ type Parcel struct {
 	//	*Parcel_Message
 	//	*Parcel_Claim
 	//	*Parcel_Unclaim
-	Content       isParcel_Content `protobuf_oneof:"content"`
+	Content isParcel_Content `protobuf_oneof:"content"`
+	// The epoch floor of the sender's shard. A restore raises it, and so tells a position from its earlier use.
+	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	// As in tessel.v1.Entry, for the step that handles the message.
+	EchoMs        uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1085,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1098,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1073,6 +1149,20 @@ func (x *Parcel) GetUnclaim() string {
 	return ""
 }
 
+func (x *Parcel) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Parcel) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
+	}
+	return 0
+}
+
 type isParcel_Content interface {
 	isParcel_Content()
 }
@@ -1116,7 +1206,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1218,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1231,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1238,7 +1328,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1340,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1353,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -1333,7 +1423,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc6\x01\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -1342,7 +1432,13 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1b\n" +
 	"\toutage_ms\x18\v \x01(\x04R\boutageMs\x12/\n" +
 	"\acompare\x18\n" +
-	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\"\xab\x04\n" +
+	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
+	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\"v\n" +
+	"\vRestoration\x12\x1f\n" +
+	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
+	"epochFloor\x12\"\n" +
+	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xab\x04\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1395,13 +1491,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
 	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x120\n" +
 	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcelsB\r\n" +
-	"\vdestination\"\xa9\x01\n" +
+	"\vdestination\"\xd4\x01\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
 	"\amessage\x18\x03 \x01(\v2\x12.tessel.v1.MessageH\x00R\amessage\x12\x16\n" +
 	"\x05claim\x18\x04 \x01(\tH\x00R\x05claim\x12\x1a\n" +
-	"\aunclaim\x18\x05 \x01(\tH\x00R\aunclaimB\t\n" +
+	"\aunclaim\x18\x05 \x01(\tH\x00R\aunclaim\x12\x10\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12\x17\n" +
+	"\aecho_ms\x18) \x01(\x04R\x06echoMsB\t\n" +
 	"\acontent\"\xb9\x01\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
@@ -1444,60 +1542,62 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: tessel.cluster.Verdict
 	(*Batch)(nil),               // 1: tessel.cluster.Batch
-	(*Command)(nil),             // 2: tessel.cluster.Command
-	(*Step)(nil),                // 3: tessel.cluster.Step
-	(*Upload)(nil),              // 4: tessel.cluster.Upload
-	(*SaveSnapshot)(nil),        // 5: tessel.cluster.SaveSnapshot
-	(*Post)(nil),                // 6: tessel.cluster.Post
-	(*Confirm)(nil),             // 7: tessel.cluster.Confirm
-	(*Fence)(nil),               // 8: tessel.cluster.Fence
-	(*Takeover)(nil),            // 9: tessel.cluster.Takeover
-	(*Parcels)(nil),             // 10: tessel.cluster.Parcels
-	(*Parcel)(nil),              // 11: tessel.cluster.Parcel
-	(*Delivered)(nil),           // 12: tessel.cluster.Delivered
-	(*Result)(nil),              // 13: tessel.cluster.Result
-	(*Slice)(nil),               // 14: tessel.cluster.Slice
-	(*SetServerState)(nil),      // 15: tessel.cluster.SetServerState
-	(*tesselv1.Snapshot)(nil),   // 16: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),     // 17: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),  // 18: tessel.v1.InboxItem
-	(*tesselv1.Message)(nil),    // 19: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 20: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 21: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 22: tessel.v1.Receipt
+	(*Restoration)(nil),         // 2: tessel.cluster.Restoration
+	(*Command)(nil),             // 3: tessel.cluster.Command
+	(*Step)(nil),                // 4: tessel.cluster.Step
+	(*Upload)(nil),              // 5: tessel.cluster.Upload
+	(*SaveSnapshot)(nil),        // 6: tessel.cluster.SaveSnapshot
+	(*Post)(nil),                // 7: tessel.cluster.Post
+	(*Confirm)(nil),             // 8: tessel.cluster.Confirm
+	(*Fence)(nil),               // 9: tessel.cluster.Fence
+	(*Takeover)(nil),            // 10: tessel.cluster.Takeover
+	(*Parcels)(nil),             // 11: tessel.cluster.Parcels
+	(*Parcel)(nil),              // 12: tessel.cluster.Parcel
+	(*Delivered)(nil),           // 13: tessel.cluster.Delivered
+	(*Result)(nil),              // 14: tessel.cluster.Result
+	(*Slice)(nil),               // 15: tessel.cluster.Slice
+	(*SetServerState)(nil),      // 16: tessel.cluster.SetServerState
+	(*tesselv1.Snapshot)(nil),   // 17: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),     // 18: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),  // 19: tessel.v1.InboxItem
+	(*tesselv1.Message)(nil),    // 20: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil), // 21: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),    // 22: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),    // 23: tessel.v1.Receipt
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	14, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
-	3,  // 1: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	5,  // 2: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	6,  // 3: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	7,  // 4: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	8,  // 5: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	9,  // 6: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	10, // 7: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	12, // 8: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	15, // 9: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	4,  // 10: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	16, // 11: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	17, // 12: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	16, // 13: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	18, // 14: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	11, // 15: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	19, // 16: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	20, // 17: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 18: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	21, // 19: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	22, // 20: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	12, // 21: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
+	4,  // 2: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
+	6,  // 3: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	7,  // 4: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	8,  // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	9,  // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	10, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	11, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	13, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	16, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	5,  // 11: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	17, // 12: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	18, // 13: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	17, // 14: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	19, // 15: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	12, // 16: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	20, // 17: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	21, // 18: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 19: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	22, // 20: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	23, // 21: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	13, // 22: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1507,7 +1607,7 @@ func file_tessel_cluster_command_proto_init() {
 	}
 	file_tessel_cluster_compare_proto_init()
 	file_tessel_cluster_site_proto_init()
-	file_tessel_cluster_command_proto_msgTypes[1].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Step)(nil),
 		(*Command_Snapshot)(nil),
 		(*Command_Post)(nil),
@@ -1519,16 +1619,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_ServerState)(nil),
 		(*Command_Upload)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[9].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[10].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[11].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[11].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[12].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -1538,7 +1638,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

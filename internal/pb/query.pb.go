@@ -710,7 +710,9 @@ type Image struct {
 	// How long from now an earlier run may still start an outside action.
 	QuietMs uint64 `protobuf:"varint,9,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// As in Begin.
-	Takeover      string `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	Takeover string `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	// The next epoch follows this, if it is above the last.
+	EpochFloor    uint64 `protobuf:"varint,40,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +815,13 @@ func (x *Image) GetTakeover() string {
 		return x.Takeover
 	}
 	return ""
+}
+
+func (x *Image) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
 }
 
 // Authority says who may write a subject's journal.
@@ -1588,7 +1597,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"superseded\"I\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
-	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\x98\x03\n" +
+	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xb9\x03\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1600,7 +1609,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05inbox\x18\b \x01(\v2\x15.tessel.cluster.InboxR\x05inbox\x12\x19\n" +
 	"\bquiet_ms\x18\t \x01(\x04R\aquietMs\x12\x1a\n" +
 	"\btakeover\x18\n" +
-	" \x01(\tR\btakeover\"\x86\x01\n" +
+	" \x01(\tR\btakeover\x12\x1f\n" +
+	"\vepoch_floor\x18( \x01(\x04R\n" +
+	"epochFloor\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +

@@ -311,9 +311,11 @@ func (x *Ouster) GetReason() string {
 
 // Barrier says until when, by the shard's clock, a run may still start an action.
 type Barrier struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	UntilMs       uint64                 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	UntilMs uint64                 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// A restore set it.
+	Restored      bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *Barrier) GetUntilMs() uint64 {
 		return x.UntilMs
 	}
 	return 0
+}
+
+func (x *Barrier) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type RunRow struct {
@@ -614,10 +623,11 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
 	"\ttakeovers\x18\x03 \x03(\x06R\ttakeovers\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"6\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"R\n" +
 	"\aBarrier\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"\x98\x01\n" +
+	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x1a\n" +
+	"\brestored\x18( \x01(\bR\brestored\"\x98\x01\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +

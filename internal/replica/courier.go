@@ -68,7 +68,7 @@ func (c *courier) makeRound(ctx context.Context) error {
 func (c *courier) carry(parcels *pb.Parcels) {
 	id, size := queueID{parcels.From, parcels.GetTo(), parcels.GetKey()}, parcels.SizeVT()
 	c.mu.Lock()
-	wait := c.travels[id] || c.resting[id] || c.tripBytes > maxTripBytes
+	wait := c.held() || c.travels[id] || c.resting[id] || c.tripBytes > maxTripBytes
 	if !wait {
 		c.travels[id] = true
 		c.tripBytes += size
@@ -92,6 +92,10 @@ func (c *courier) carry(parcels *pb.Parcels) {
 		taken := delivery.GetDelivered()
 		if taken == nil {
 			end(false)
+			return
+		}
+		if c.held() {
+			end(true) // They are delivered again, as repeats, when the hold ends.
 			return
 		}
 		command := pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: taken}})

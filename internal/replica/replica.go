@@ -54,6 +54,8 @@ type tenure struct {
 	nextDue              atomic.Int64
 	// tick asks for a batch even if no command waits, to fire timers.
 	tick atomic.Bool
+	// holds counts the backups for which no parcels may be carried.
+	holds atomic.Int32
 }
 
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {

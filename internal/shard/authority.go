@@ -66,7 +66,7 @@ func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 		return m.checkBegin(h, entry)
 	case m.holds(h, entry.Run) && entry.Epoch == h.Epoch:
 		return nil
-	case entry.Epoch > h.Epoch && m.live[h.Run] == nil && !m.run(entry.Run).GetEnded():
+	case entry.Epoch > max(h.Epoch, m.restored.GetEpochFloor()) && m.live[h.Run] == nil && !m.run(entry.Run).GetEnded():
 		// It follows a begin that was refused, and the run may try again.
 		return brokenChain("epoch %d has not begun", entry.Epoch)
 	default:
@@ -76,8 +76,9 @@ func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 
 func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 	host, now, run := entry.Begin.Host, m.authority(h.SubjectRow), m.run(entry.Run)
+	last := max(h.Epoch, m.restored.GetEpochFloor())
 	switch {
-	case run.GetEnded(), entry.Epoch <= h.Epoch:
+	case run.GetEnded(), entry.Epoch <= last:
 		return m.deny(h, entry.Run, "epoch %d of %s has begun already", entry.Epoch, h.subject)
 	case now.Holder != nil && !reboots(now.Holder, entry):
 		return m.deny(h, entry.Run, "%s is held by %s", h.subject, now.Holder.Host.Name)
@@ -85,8 +86,8 @@ func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 		return m.deny(h, entry.Run, "%s is pinned to %s", h.subject, now.PinnedTo)
 	case now.Holder == nil && now.PinnedTo == "" && m.oustedTractor(h) == host.Name:
 		return m.deny(h, entry.Run, "%s was taken from %s, which must wait to be given it back", h.subject, host.Name)
-	case entry.Epoch != h.Epoch+1:
-		return brokenChain("epoch %d does not follow epoch %d", entry.Epoch, h.Epoch)
+	case entry.Epoch != last+1:
+		return brokenChain("epoch %d does not follow epoch %d", entry.Epoch, last)
 	case run != nil && !sameHost(run.Host, host):
 		return refuse(invalid("run %x was begun by another host, or with another lease", entry.Run))
 	}
@@ -183,7 +184,7 @@ func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
 		h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool {
 			// A tractor whose disk was replaced cannot vouch for its earlier runs, but an operator can.
 			host := m.run(b.Run).GetHost()
-			return b.Run == h.Ouster.Run || host.IsTractor() && host.Name == h.Ouster.Tractor
+			return b.Restored || b.Run == h.Ouster.Run || host.IsTractor() && host.Name == h.Ouster.Tractor
 		})
 	}
 	m.save(h)

@@ -18,6 +18,8 @@ func (d *draft) forbids(row *pb.CommitmentRow, change *tesselv1.CommitmentChange
 		return d.forbidsContradiction(c, change.GetContradict())
 	case c.State.Settled():
 		return "it is settled, which is final"
+	case c.EchoMs > 0 && forbidsOfEcho(c, change) != "":
+		return forbidsOfEcho(c, change)
 	}
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
@@ -69,6 +71,9 @@ func (d *draft) forbidsHandBack(row *pb.CommitmentRow) string {
 
 func (d *draft) forbidsDoubt(row *pb.CommitmentRow) string {
 	c := row.Commitment
+	if c.EchoMs > 0 && c.State == tesselv1.CommitmentState_OPEN {
+		return ""
+	}
 	if c.Release == nil || c.State != tesselv1.CommitmentState_OPEN {
 		return "it is not open and released"
 	}
@@ -128,7 +133,7 @@ func (d *draft) orphaned(row *pb.CommitmentRow) bool {
 
 // reportOn returns the report that the step takes, if it is on the commitment's present release.
 func (d *draft) reportOn(c *tesselv1.Commitment) *tesselv1.Report {
-	if report := d.taken.GetReport(); report.GetCommitment() == c.Id && sameRelease(report.Release, c.Release) {
+	if report := d.taken.GetReport(); report.GetCommitment() == c.Id && Concerns(report, c) {
 		return report
 	}
 	return nil

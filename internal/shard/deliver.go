@@ -61,8 +61,8 @@ func (m *Machine) takeMessages(q queue, parcels []*pb.Parcel) (count int, full *
 	mark, _ := m.get(markKey)
 	before := h.LastSequence
 	for _, parcel := range parcels {
-		if at := placeOf(parcel.Position, parcel.Index); bytes.Compare(at, mark) > 0 {
-			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
+		if at := markOf(parcel); laterMark(at, mark) {
+			item := &tesselv1.InboxItem{EchoMs: parcel.EchoMs, Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}

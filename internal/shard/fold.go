@@ -19,6 +19,8 @@ func Fold(c *tesselv1.Commitment, subject string, change *tesselv1.CommitmentCha
 			IdempotencyKey: idempotencyKey(subject, change.Id, promise.Key),
 			OpenedAt:       entry.Position,
 			AwaitingKey:    promise.Key != "",
+			EchoMs:         entry.EchoMs,
+			Reopened:       entry.EchoMs > 0,
 		}
 	}
 	next := shallowCopy(c)
@@ -68,5 +70,7 @@ func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {
 		Settlement:      c.Settlement,
 		Contradiction:   c.Contradiction,
 		HandlerFailure:  c.HandlerFailure,
+		EchoMs:          c.EchoMs,
+		Reopened:        c.Reopened,
 	}
 }

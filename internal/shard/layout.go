@@ -11,8 +11,9 @@ import (
 type table byte
 
 const (
-	clockTable  table = 'T' // → the shard's clock
-	outageTable table = 'O' // → that clock at the last outage that no server timed
+	clockTable   table = 'T' // → the shard's clock
+	outageTable  table = 'O' // → that clock at the last outage that no server timed
+	restoreTable table = 'F' // → the latest Restoration
 
 	liveRunTable  table = 'L' // run → RunRow
 	endedRunTable table = 'E' // run → RunRow
@@ -36,7 +37,7 @@ const (
 
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence
-	senderTable  table = 'f' // subject, sender → the last parcel taken
+	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era unless that is 0
 
 	queueTable  table = 'q' // subject, destination → the first parcel
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
@@ -53,7 +54,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, outageTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
+	case clockTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
 		return false
 	default:
 		return true

@@ -44,6 +44,8 @@ type Machine struct {
 	due     dueBound
 	scratch []byte
 	spare   spares
+	// restored is nil unless the shard comes from a backup.
+	restored *pb.Restoration
 }
 
 // Open returns the machine for some tables, which are empty for a new shard.
@@ -53,6 +55,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.view = newView(tables)
 		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
 		m.loadRuns()
+		m.restored = m.restoration()
 		m.due = dueBound{unixMS: earliest, loose: true}
 		m.tightenDue()
 		m.tables = nil
@@ -93,6 +96,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
+	}
+	if batch.GetRestore() != nil {
+		m.restore(batch.Restore)
 	}
 	results := make([]*pb.Result, len(batch.GetCommands()))
 	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))

@@ -27,7 +27,7 @@ func NewMirror(subject string, image *pb.Image) *Mirror {
 	must(err)
 	m.tables, m.out = tables, tables
 	h := m.head(subject)
-	h.Epoch, h.PinnedTo = image.Authority.GetEpoch(), image.Authority.GetPinnedTo()
+	h.Epoch, h.PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()
 	if holder := image.Authority.GetHolder(); holder != nil {
 		m.register(holder.Id, holder.Host)
 		h.Run = holder.Id

@@ -73,7 +73,7 @@ func (d *draft) send(kind byte, to string, index int, parcel *pb.Parcel) {
 
 func (d *draft) draftMessages() {
 	for i, message := range d.entry.Messages {
-		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}})
+		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs})
 	}
 }
 
@@ -96,6 +96,7 @@ func (d *draft) checkOutboxRoom() *tesselv1.Refusal {
 func (m *Machine) commitParcels(d *draft) {
 	for _, out := range d.parcels {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
+		out.parcel.Era = m.restored.GetEpochFloor()
 		m.write(out.queue.parcelKey(at), out.parcel)
 		if _, found := m.get(out.queue.key(queueTable)); !found {
 			m.put(out.queue.key(queueTable), at)

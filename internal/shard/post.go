@@ -104,7 +104,7 @@ func checkReport(report *tesselv1.Report) *tesselv1.Refusal {
 
 // judgeReport says whether a report tells the holder anything new.
 func judgeReport(c *tesselv1.Commitment, report *tesselv1.Report) (bool, *tesselv1.Refusal) {
-	if !sameRelease(c.Release, report.Release) {
+	if !Concerns(report, c) || c.EchoMs > 0 && provesUnstarted(report) {
 		return false, wrongState("commitment %s is not under the release that the report names", c.Id)
 	}
 	ending := report.GetSettled().GetState()

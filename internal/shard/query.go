@@ -153,6 +153,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		Snapshot: v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64)),
 		Inbox:    v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
 	}
+	v.noteRestoration(h, image)
 	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)
 	v.unsettled(h, func(row *pb.CommitmentRow) bool {
 		image.Commitments = append(image.Commitments, row.Commitment)

@@ -92,7 +92,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 	}
 	m.draftTimers(d)
 	d.draftMessages()
-	return refuse(cmp.Or(d.checkUnsettledRoom(), d.checkTimerRoom(), d.checkOutboxRoom()))
+	return refuse(cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), d.checkOutboxRoom()))
 }
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.

@@ -138,7 +138,7 @@ func (m *Machine) draftTimers(d *draft) {
 		e := m.editTimer(d, timer.Name)
 		e.after = nil
 		if timer.Due != nil {
-			e.after = &tesselv1.SetTimer{Timer: timer, SetAt: d.entry.Position}
+			e.after = SetBy(d.entry, timer)
 		}
 	}
 }

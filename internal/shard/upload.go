@@ -76,7 +76,7 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		if _, repeat := m.get(key); repeat || onlyBegins(entry) {
 			continue
 		}
-		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: reason})
+		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: m.whyRejected(entry, reason)})
 		h.RejectedSteps++
 		for _, change := range entry.Commitments {
 			m.salvage(h, entry, change)
@@ -94,12 +94,17 @@ func onlyBegins(e *tesselv1.Entry) bool {
 func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) {
 	row := m.commitment(h.subject, change.Id)
 	if row == nil {
-		if change.GetOpen() != nil {
+		// The site that was backed up may have saved such a step, and started the action.
+		if change.GetOpen() != nil && !m.predatesRestore(entry) {
 			m.cancelRejected(h, Fold(nil, h.subject, change, entry))
 		}
 		return
 	}
 	release := row.Commitment.Release
+	if row.Commitment.EchoMs > 0 {
+		// The backup may lack the release.
+		release = &tesselv1.Release{Run: entry.Run, Epoch: entry.Epoch}
+	}
 	if release.GetRun() != entry.Run || release.Epoch != entry.Epoch {
 		return
 	}

@@ -58,6 +58,9 @@ func Commitment(c *tesselv1.Commitment) string {
 		s.add("released", fmt.Sprintf("at position %d, in epoch %d, to run %016x", c.Release.Position, c.Release.Epoch, c.Release.Run))
 	}
 	s.add("doubt", Text(c.Doubt))
+	if c.Reopened {
+		s.add("restore", "it was opened again after a restore, and may have run before under another id")
+	}
 	s.add("settled", settlement(c.Settlement))
 	s.add("answer", Data(c.Settlement.GetData()))
 	s.add("evidence", settlement(c.Contradiction))

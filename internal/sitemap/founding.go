@@ -36,6 +36,14 @@ func (k *Keeper) unheardFounders(view *roster.View) []string {
 	return slices.DeleteFunc(slices.Clone(k.cfg.Founders), func(name string) bool { return view.Link(name).Name != "" })
 }
 
+// mayBeOutdated keeps an empty process from a survivor of a site that a founder has since restored.
+func (k *Keeper) mayBeOutdated(m *pb.SiteMap, view *roster.View) bool {
+	return slices.ContainsFunc(k.cfg.Founders, func(name string) bool {
+		founder, heard := view.Heard[name]
+		return founder.GetEra() > m.Era || !heard && !k.cfg.Roster.Silent(name)
+	})
+}
+
 // checkSite fails a process whose map is not that of the servers around it.
 // They ignore it in any case; this tells the operator why.
 func (k *Keeper) checkSite(view *roster.View) error {

@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	mapFile = "site-map"
+	// File holds the map in a data folder.
+	File = "site-map"
 	// complainEvery spaces the log lines of a server that cannot start yet.
 	complainEvery = 5 * time.Second
 )
@@ -63,7 +64,7 @@ func Start(cfg Config) (*Keeper, error) {
 	cfg.Mesh.SetPeers(cfg.Addresses)
 	if cfg.Folder != nil {
 		stored := new(pb.SiteMap)
-		switch err := cfg.Folder.Load(mapFile, stored); {
+		switch err := cfg.Folder.Load(File, stored); {
 		case errors.Is(err, folder.ErrDamaged):
 			cfg.Log.Warn("the site map will be fetched from another server", "error", err)
 		case errors.Is(err, fs.ErrNotExist):
@@ -101,7 +102,7 @@ func (k *Keeper) Watch() (*pb.SiteMap, <-chan struct{}) {
 func (k *Keeper) Offer(m *pb.SiteMap) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.offered == nil || m.SiteId == k.offered.SiteId && m.Version > k.offered.Version {
+	if k.offered == nil || k.Map() == nil && m.Era > k.offered.Era || m.SiteId == k.offered.SiteId && m.Version > k.offered.Version {
 		k.offered = m
 		k.offers.Ring()
 	}
@@ -116,7 +117,7 @@ func (k *Keeper) run(ctx context.Context) {
 		if k.Map() == nil {
 			k.found(view)
 		}
-		if err := errors.Join(k.adopt(), k.checkSite(view)); err != nil {
+		if err := errors.Join(k.adopt(view), k.checkSite(view)); err != nil {
 			k.cfg.Fatal(err)
 			return
 		}
@@ -136,9 +137,13 @@ func (k *Keeper) run(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) adopt() error {
+func (k *Keeper) adopt(view *roster.View) error {
 	k.mu.Lock()
 	m := k.offered
+	if m != nil && k.Map() == nil && k.mayBeOutdated(m, view) {
+		k.mu.Unlock()
+		return nil
+	}
 	k.offered = nil
 	k.mu.Unlock()
 	if current := k.Map(); m == nil || current != nil && (m.SiteId != current.SiteId || m.Version <= current.Version) {
@@ -149,7 +154,7 @@ func (k *Keeper) adopt() error {
 	}
 	if k.cfg.Folder != nil {
 		// A map that is not stored is fetched again after a restart, so a full disk need not stop the server.
-		if err := k.cfg.Folder.Save(mapFile, m); err != nil {
+		if err := k.cfg.Folder.Save(File, m); err != nil {
 			k.cfg.Log.Warn("storing the site map", "error", err)
 		}
 	}
@@ -181,7 +186,7 @@ func (k *Keeper) publish(m *pb.SiteMap) {
 	}
 	k.cfg.Mesh.SetPeers(addresses)
 	k.current.Store(m)
-	k.cfg.Roster.Announce(func(p *pb.Presence) { p.SiteId, p.MapVersion = m.SiteId, m.Version })
+	k.cfg.Roster.Announce(func(p *pb.Presence) { p.SiteId, p.MapVersion, p.Era = m.SiteId, m.Version, m.Era })
 	k.changes.Fire()
 }
 

@@ -25,7 +25,7 @@ func InDoubt(c *tesselv1.Commitment) bool { return c.GetState() == tesselv1.Comm
 // cancels those that are no longer wanted.
 func (d *Draft) Tidy() {
 	for _, c := range d.view.Owed(Waiting) {
-		if !c.CancelRequested {
+		if !c.CancelRequested || c.EchoMs > 0 {
 			d.release(c)
 		} else if len(d.cancels) < maxCancels {
 			d.cancels = append(d.cancels, c.Id)
@@ -38,8 +38,15 @@ func (d *Draft) HandBack(id string) {
 	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_HandBack{HandBack: true}})
 }
 
-// release releases c if it can start at once. c may be nil.
+// echo marks the step as one that may have been taken before a restore, unless ms is 0.
+func (d *Draft) echo(ms uint64) { d.step.Entry.EchoMs = max(d.step.Entry.EchoMs, ms) }
+
+// release releases c if it can start at once, or puts it in doubt if it may have run before a restore. c may be nil.
 func (d *Draft) release(c *tesselv1.Commitment) {
+	if Waiting(c) && !c.AwaitingKey && c.EchoMs > 0 {
+		d.doubt(c.Id, "it may have run between a backup and its restore")
+		return
+	}
 	// A notice about this very run would put the new release in doubt with the old ones.
 	if !Waiting(c) || c.AwaitingKey || c.CancelRequested || d.host.RunEnding(d.view.run) || !d.host.MayRelease(c) {
 		return
@@ -60,7 +67,7 @@ func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
 
 // cancel cancels a waiting commitment, and asks its run to give up a released one. c may be nil.
 func (d *Draft) cancel(c *tesselv1.Commitment, by, reason string) {
-	if Waiting(c) {
+	if Waiting(c) && c.EchoMs == 0 {
 		d.settle(c.Id, unstarted(by, reason))
 	} else {
 		d.requestCancel(c, by)

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // SameRelease reports whether two releases are one.
@@ -12,7 +13,7 @@ func SameRelease(a, b *tesselv1.Release) bool {
 // Report records what a run did with its release. c is the commitment as it
 // stands, settled or not, and may be nil.
 func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
-	if !SameRelease(c.GetRelease(), report.Release) {
+	if !shard.Concerns(report, c) {
 		return
 	}
 	switch outcome := report.Outcome.(type) {
@@ -34,6 +35,9 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 
 // Evidence settles a commitment or, if an operator has ruled otherwise, flags it.
 func (d *Draft) Evidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) {
+	if c.Reopened && evidence.State != tesselv1.CommitmentState_FULFILLED {
+		return // It may have run under another key.
+	}
 	if !c.State.Settled() {
 		d.settle(c.Id, evidence)
 		return

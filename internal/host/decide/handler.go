@@ -1,9 +1,12 @@
 package decide
 
 import (
+	"cmp"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // Request is a command whose result the journal remembers.
@@ -49,6 +52,7 @@ func (d *Draft) command(in kind.Input) {
 func (d *Draft) notify(in kind.Input) {
 	changes := d.step.Entry.Commitments
 	change := changes[len(changes)-1]
+	d.echo(shard.EchoOf(cmp.Or(in.Settled, in.Overdue)))
 	d.in = in
 	refused := d.handle()
 	if refused == nil || d.postponed != nil {
@@ -107,7 +111,7 @@ func (d *Draft) add(out *kind.Output) {
 	entry.Messages = extend(entry.Messages, out.Messages)
 	entry.Timers = extend(entry.Timers, out.Timers)
 	for _, timer := range out.Timers {
-		d.view.putTimer(&tesselv1.SetTimer{Timer: timer, SetAt: entry.Position})
+		d.view.putTimer(shard.SetBy(entry, timer))
 	}
 	for _, open := range out.Opens {
 		d.change(&tesselv1.CommitmentChange{Id: open.ID, Change: &tesselv1.CommitmentChange_Open{Open: open.Promise}})

@@ -22,6 +22,7 @@ const (
 // Take decides an inbox item. For a report, reported is its commitment, as for Report.
 func (d *Draft) Take(item *tesselv1.InboxItem, reported *tesselv1.Commitment) {
 	d.step.Entry.Takes = item.Sequence
+	d.echo(item.EchoMs)
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
 		d.queued(item.Request)
@@ -64,6 +65,7 @@ func (d *Draft) fired(fired *tesselv1.FiredTimer) {
 		return
 	}
 	d.view.dropTimer(fired.Name)
+	d.echo(set.EchoMs)
 	timer := set.Timer
 	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: d.now.Sub(timer.Due.AsTime()) > lateAfter})
 }

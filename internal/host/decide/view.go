@@ -44,7 +44,7 @@ func NewView(subject string, run uint64, image *pb.Image) *View {
 		copy(v.hash[:], image.Hash)
 	}
 	if image.Authority.GetHolder() == nil {
-		v.epoch, v.begins = v.epoch+1, &tesselv1.Begin{Takeover: image.Takeover}
+		v.epoch, v.begins = max(v.epoch, image.EpochFloor)+1, &tesselv1.Begin{Takeover: image.Takeover}
 	}
 	for _, c := range image.Commitments {
 		v.putCommitment(c)

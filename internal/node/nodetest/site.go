@@ -83,7 +83,9 @@ func (s *Site) Start(names ...string) {
 }
 
 // TryStart starts a server that the site does not keep track of.
-func (s *Site) TryStart(name string) (*node.Process, error) {
+func (s *Site) TryStart(name string) (*node.Process, error) { return node.Start(s.config(name)) }
+
+func (s *Site) config(name string) node.Config {
 	if s.Disks[name] == nil {
 		s.Disks[name] = vfs.NewCrashableMem()
 	}
@@ -99,7 +101,7 @@ func (s *Site) TryStart(name string) (*node.Process, error) {
 	if s.Adjust != nil {
 		s.Adjust(&cfg)
 	}
-	return node.Start(cfg)
+	return cfg
 }
 
 // Kill cuts the power of servers, all at once, so that they lose what they had not flushed.

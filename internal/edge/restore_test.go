@@ -1,0 +1,146 @@
+package edge_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func TestATractorThatOutlivesItsSiteHasItsStepsRejectedAndItsReportsBelieved(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		reported, dropped := tr.released("reported"), tr.released("dropped")
+		file := y.Backup()
+		tr.record(tesselv1.Status_SAVED, "lost")
+		y.crane.set(func() { y.crane.early["dropped"] = false })
+		tr.awaitState(dropped, fulfilled)
+		tr.awaitHolding().goOffline()
+		y.crane.set(func() { y.crane.early["reported"] = false })
+		y.await("the action runs offline", func() bool { return y.crane.started("reported") == 1 })
+		opened := tr.promise(tesselv1.Status_PROVISIONAL, "opened")
+
+		y.Restore(file)
+		tr.awaitState(reported, inDoubt)
+		// The tractor may yet start what it was released after the backup.
+		next := tr.call("next", &tesselv1.Call{Target: "crane", Data: []byte("next")}).Commitments[0]
+		time.Sleep(time.Minute)
+		require.Zero(t, y.crane.started("next"))
+
+		tr.heal()
+		require.Equal(t, tesselv1.Basis_REPORT, tr.awaitState(reported, fulfilled).Settlement.Basis)
+		tr.awaitState(next, fulfilled)
+		tr.awaitHolding().record(tesselv1.Status_SAVED, "again")
+		require.Equal(t, inDoubt, tr.commitment(dropped).State)
+		require.Nil(t, tr.commitment(opened), "nothing proves that it never started")
+		require.Equal(t, []string{"reported", "dropped", "next", "again"}, tr.events())
+		require.Equal(t, []string{"opened"}, tr.rejectedEvents())
+		page, err := y.client.API().ListRejected(y.ctx, &tesselv1.ListRejectedRequest{Subject: tr.subject})
+		require.NoError(t, err)
+		require.Contains(t, page.Steps[0].Reason, "restored from its backup")
+		require.Equal(t, map[string]int{"reported": 1, "dropped": 1, "next": 1}, y.crane.starts)
+	})
+}
+
+func TestATractorsReportSettlesWhatOnlyWaitedInTheBackup(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		owed := tr.released("owed")
+		tr.dock()
+		tr.awaitAshore()
+		file := y.Backup()
+		tr.undock()
+		tr.awaitHolding()
+		y.await("it is released again", func() bool { return tr.commitment(owed).GetRelease().GetEpoch() == tr.describe().Epoch })
+		tr.awaitHolding().goOffline()
+		y.crane.set(func() { y.crane.early["owed"] = false })
+		y.await("the action runs offline", func() bool { return y.crane.started("owed") == 1 })
+
+		y.Restore(file)
+		tr.awaitState(owed, inDoubt)
+		tr.heal()
+		tr.awaitState(owed, fulfilled)
+		require.Equal(t, 1, y.crane.started("owed"))
+	})
+}
+
+func TestTractorsWithNothingToUploadRejoinARestoredSite(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		known := y.tractor("t1")
+		file := y.Backup()
+		tractors := []*tractor{known, y.tractor("t2")}
+		for _, tr := range tractors {
+			tr.recordMany(tesselv1.Status_SAVED, "lost", 5)
+		}
+		y.Restore(file)
+		began := time.Now()
+		for _, tr := range tractors {
+			tr.awaitHolding().record(tesselv1.Status_SAVED, "again")
+			require.Equal(t, []string{"again"}, tr.events())
+			require.Greater(t, tr.describe().Epoch, uint64(began.Add(-time.Minute).UnixMilli()))
+		}
+		require.Less(t, time.Since(began), 10*time.Second, "they do not wait for their next renewal")
+	})
+}
+
+func TestAnOperatorCanEndTheWaitForATractorOfTheEarlierSite(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		file := y.Backup()
+		tr.kill()
+		y.Restore(file)
+		next := tr.call("next", &tesselv1.Call{Target: "crane", Data: []byte("next")}).Commitments[0]
+		time.Sleep(20 * time.Second)
+		require.Equal(t, open, tr.commitment(next).State)
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true})
+		require.NoError(t, err)
+		tr.awaitState(next, fulfilled)
+	})
+}
+
+var backupAs = flag.String("backup", "", "write a backup of this version to this new `file` in testdata")
+
+// TestArchiveBackup writes a backup with something of every kind. Run it when a stored format changes.
+func TestArchiveBackup(t *testing.T) {
+	if *backupAs == "" {
+		t.Skip("needs -backup")
+	}
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		y.tractor("t1").leaveSomethingOfEveryKind()
+		require.NoError(t, os.WriteFile(filepath.Join("testdata", *backupAs), y.Backup(), 0o644))
+	})
+}
+
+// The backups in testdata were written by released versions, and must never be replaced.
+func TestReleasedBackupsRestoreWhole(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.backup")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			file, err := os.ReadFile(path)
+			require.NoError(t, err)
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				y.Restore(file)
+				tr := y.park("t1")
+				var want []string
+				for i := range archivedSteps {
+					want = append(want, fmt.Sprint("saved", i))
+				}
+				want = append(want, "done", "owed", "queued")
+				y.await("the inbox is in the journal", func() bool { return len(tr.events()) >= len(want) })
+				require.Equal(t, "saved0", tr.journal()[tr.call("saved0").Position-1].Events[0].Type, "its request id is remembered")
+				require.Equal(t, want, tr.events())
+				require.Equal(t, inDoubt, tr.describe().Owes[0].State)
+				tr.awaitState(tr.call("again", &tesselv1.Call{Target: "crane", Key: "k", Data: []byte("done")}).Commitments[0], cancelled)
+				require.Empty(t, y.crane.starts)
+			})
+		})
+	}
+}

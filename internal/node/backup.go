@@ -1,0 +1,75 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/backup"
+	"github.com/tessel-freight/tessel/internal/control"
+	"github.com/tessel-freight/tessel/internal/disk"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/store"
+)
+
+func (g *groups) offerBackups() {
+	cfg := &g.node.cfg
+	g.backups = backup.New(backup.Config{
+		Cluster: cfg.Cluster, Site: cfg.Site, Roster: g.node.roster, Replicas: g.shards, Clock: cfg.Env.Clock,
+		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
+			return g.transport().connect(ctx, server, true)
+		},
+	})
+}
+
+// Restore fills the empty data folder of one founder from a backup. The site's other servers start
+// empty, and are sent copies. fromCluster names the backup's cluster, if that is not the config's.
+func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster string) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	switch found := from.Summary; {
+	case found.Site != cfg.Site || found.Cluster != cmp.Or(fromCluster, cfg.Cluster):
+		return fmt.Errorf("%w: of %q in cluster %q, and not of %q in %q", backup.ErrForeign, found.Site, found.Cluster, cfg.Site, cmp.Or(fromCluster, cfg.Cluster))
+	case int(found.Shards) != cfg.Shards:
+		return fmt.Errorf("the backup has %d shards, so the config must too, and not %d", found.Shards, cfg.Shards)
+	case !slices.Contains(cfg.founders(), cfg.Name):
+		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
+	}
+	data, err := folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, cfg.owner(), rand.Uint64()|1)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, data.Close()) }()
+	return data.Restore(func() error { return cfg.fill(ctx, data, from) })
+}
+
+func (c *Config) fill(ctx context.Context, data *folder.Folder, from *backup.Reader) error {
+	var founders []*pb.Server
+	for _, name := range c.founders() {
+		founders = append(founders, &pb.Server{Name: name, Address: c.addresses()[name], State: tesselv1.ServerState_ACTIVE})
+	}
+	// Under a new id, the site believes no process of the earlier one.
+	site := placement.Restored(rand.Uint64()|1, founders, c.Shards+1, c.Name)
+	files, err := disk.GuardManifest(c.Env.FS, data.Path(storeFolder))
+	if err != nil {
+		return err
+	}
+	state, err := store.Open(store.Config{FS: files, Dir: data.Path(storeFolder), Site: c.Site})
+	if err != nil {
+		return err
+	}
+	err = from.Restore(ctx, state, site, c.Env.Clock.Now)
+	if err = cmp.Or(err, state.Close()); err != nil {
+		return err
+	}
+	site.Era = from.Summary.EpochFloor
+	return control.Plant(data, site)
+}

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// Census checks every journal of a shard against its hash chain, and adds what it finds to a summary.
+// It stops with the first error that stop returns.
+func Census(tables Reader, sum *pb.BackupSummary, stop func() error) error {
+	return guard(func() {
+		v := newView(tables)
+		sum.HighestEpoch = max(sum.HighestEpoch, v.restoration().GetEpochFloor())
+		v.scanUnder(nameTable.key(), func(subject, _ []byte) bool {
+			must(stop())
+			h := v.head(string(subject))
+			v.checkChain(h)
+			sum.Subjects++
+			sum.Entries += h.position
+			sum.Unsettled += uint64(h.UnsettledItems)
+			sum.HighestEpoch = max(sum.HighestEpoch, h.Epoch)
+			return true
+		})
+	})
+}
+
+func (v *view) checkChain(h *head) {
+	hash, broken := chain.Origin(h.subject), uint64(0)
+	v.links(h, 0, func(link Link) bool {
+		if hash = chain.Next(hash, link.Entry); hash != link.Hash {
+			broken = link.Position
+		}
+		return broken == 0
+	})
+	switch {
+	case broken > 0:
+		damaged("entry %d of %q does not extend its chain", broken, h.subject)
+	case hash != h.hash:
+		damaged("the journal of %q does not end at its head", h.subject)
+	}
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// After a backup its site runs on, and does the work that is pending in the backup. The
+// restored site does that work again, which is an echo, and so is all that follows from it:
+// messages, timers and what handlers make of settlements. An echo starts no action.
+// Each carries for how long the earlier site may have run on after it, so a chain of timers ends.
+
+// SetBy returns a timer as an entry sets it. The earlier site cannot have fired one that waits for longer than it ran on.
+func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
+	set := &tesselv1.SetTimer{Timer: timer, SetAt: entry.Position}
+	if entry.EchoMs > 0 && timer.Due != nil {
+		set.EchoMs = echoAfter(entry.EchoMs, timer.Due.AsTime().UnixMilli()-entry.Time.AsTime().UnixMilli())
+	}
+	return set
+}
+
+func echoAfter(echoMS uint64, waitMS int64) uint64 {
+	return echoMS - min(echoMS, uint64(max(waitMS, 0)))
+}
+
+// EchoOf is the echo of a step that tells a subject of a commitment as it now stands.
+// An operator who rules that the work was not done vouches that nothing followed from it.
+func EchoOf(c *tesselv1.Commitment) uint64 {
+	if c.State == tesselv1.CommitmentState_CANCELLED && c.Settlement.GetBasis() == tesselv1.Basis_RULING {
+		return 0
+	}
+	return c.EchoMs
+}
+
+// Concerns reports whether a report is on a commitment's present release, or says how an
+// action ended whose release was made after a backup. c may be nil.
+func Concerns(report *tesselv1.Report, c *tesselv1.Commitment) bool {
+	return sameRelease(report.Release, c.GetRelease()) ||
+		c.GetEchoMs() > 0 && report.Release != nil && report.GetSettled().GetBasis() == tesselv1.Basis_REPORT
+}
+
+// provesUnstarted holds for one release only. After a backup there may have been another.
+func provesUnstarted(report *tesselv1.Report) bool {
+	return report.GetUnstarted() || report.GetSettled().GetBasis() == tesselv1.Basis_UNSTARTED
+}
+
+// forbidsOfEcho says why a step may not make a change to an unsettled commitment that may have run before a restore.
+func forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {
+	settled := change.GetSettle()
+	switch {
+	case change.GetRelease(), settled.GetBasis() == tesselv1.Basis_UNSTARTED && c.Release == nil && !c.AwaitingKey:
+		return "it may have run between a backup and its restore"
+	case c.Reopened && settled.GetBasis() == tesselv1.Basis_LOOKUP && settled.State == tesselv1.CommitmentState_CANCELLED:
+		return "it may have run under another key"
+	default:
+		return ""
+	}
+}
+
+// checkEcho refuses a step that follows from an echo, and does not say so.
+func (d *draft) checkEcho() *tesselv1.Refusal {
+	least := d.taken.GetEchoMs()
+	if fired := d.taken.GetTimer(); fired != nil {
+		if set := d.timers.byName[fired.Name].before; set.GetSetAt() == fired.SetAt {
+			least = max(least, set.GetEchoMs())
+		}
+	}
+	for _, change := range d.entry.Commitments {
+		if change.GetSettle() != nil || change.GetOverdue() {
+			least = max(least, EchoOf(d.commitments.byName[change.Id].after.Commitment))
+		}
+	}
+	if d.entry.EchoMs < least {
+		return wrongState("the step may have been taken before a restore, and must have an echo of %d ms", least)
+	}
+	return nil
+}

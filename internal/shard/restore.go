@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+func (v *view) restoration() *pb.Restoration { return read[pb.Restoration](v, restoreTable.key()) }
+
+func describeRestoration(r *pb.Restoration) string {
+	return "the site was restored from its backup of " + time.UnixMilli(r.TakenUnixMs).UTC().Format(time.RFC3339)
+}
+
+// restore ends every run, and marks all pending work as an echo.
+func (m *Machine) restore(r *pb.Restoration) {
+	m.restored = r.CloneVT()
+	m.write(restoreTable.key(), r)
+	echoMS := uint64(r.UntilUnixMs - r.TakenUnixMs)
+	for _, subject := range m.subjectsIn(pendingTable.key()) {
+		m.echoPending(m.head(subject), echoMS)
+		m.heads.endCommand()
+	}
+	for _, subject := range m.subjectsIn(queueTable.key()) {
+		m.echoOutbox(m.head(subject), echoMS)
+		m.heads.endCommand()
+	}
+	for _, subject := range m.subjectsIn(timerTable.key()) {
+		for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(subject)) {
+			set.EchoMs = echoAfter(echoMS+set.EchoMs, set.Timer.Due.AsTime().UnixMilli()-r.TakenUnixMs)
+			m.write(rowKey(key), set)
+		}
+	}
+	for _, run := range m.runs {
+		if run.Host.IsTractor() {
+			m.awaitTractor(run)
+		}
+		m.endRun(run.Id, &pb.RunRow{Host: run.Host, Ended: true}, describeRestoration(r))
+		m.heads.endCommand()
+	}
+}
+
+// subjectsIn lists the subjects that the keys under a prefix go on with.
+func (v *view) subjectsIn(prefix rowKey) (subjects []string) {
+	v.scanUnder(prefix, func(rest, _ []byte) bool {
+		if subject, _ := cutText(rest); len(subjects) == 0 || subjects[len(subjects)-1] != subject {
+			subjects = append(subjects, subject)
+		}
+		return true
+	})
+	return subjects
+}
+
+// rowsUnder reads some rows, by key, so that they can be written again.
+func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) map[string]P {
+	rows := map[string]P{}
+	v.scan(prefix, prefix.end(), func(key, value []byte) bool {
+		rows[string(key)] = decode[T, P](value)
+		return true
+	})
+	return rows
+}
+
+// echoPending adds to an echo from an earlier restore, since both earlier sites may have done the work.
+func (m *Machine) echoPending(h *head, echoMS uint64) {
+	for key, item := range rowsUnder[tesselv1.InboxItem](m.view, inboxTable.of(h.subject)) {
+		// A timer's echo is in its own row, and a move runs no handler.
+		if item.GetTimer() == nil && item.GetMove() == nil {
+			item.EchoMs += echoMS
+			m.write(rowKey(key), item)
+		}
+	}
+	var rows []*pb.CommitmentRow
+	m.unsettled(h, func(row *pb.CommitmentRow) bool {
+		rows = append(rows, row)
+		return true
+	})
+	for _, row := range rows {
+		row.Commitment.EchoMs += echoMS
+		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
+	}
+}
+
+// echoOutbox leaves messages for other sites alone, since those know whether they have had them.
+func (m *Machine) echoOutbox(h *head, echoMS uint64) {
+	site, _, _ := strings.Cut(h.subject, "/")
+	for key, parcel := range rowsUnder[pb.Parcel](m.view, parcelTable.of(h.subject).tag(toSubject).last(site+"/")) {
+		h.OutboxBytes -= int64(parcel.SizeVT())
+		parcel.EchoMs += echoMS
+		h.OutboxBytes += int64(parcel.SizeVT())
+		m.write(rowKey(key), parcel)
+	}
+	m.save(h)
+}
+
+// awaitTractor has successors wait out a whole lease, since the tractor may have been given releases and renewals after the backup.
+func (m *Machine) awaitTractor(run *pb.Run) {
+	m.renew(run.Id)
+	for _, subject := range m.subjectsIn(heldTable.key().number(run.Id)) {
+		h := m.head(subject)
+		h.Barriers = append(h.Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, m.clock), Restored: true})
+		m.save(h)
+	}
+}
+
+// noteRestoration tells the first holder after a restore which epoch to begin, and why.
+func (v *view) noteRestoration(h *head, image *pb.Image) {
+	if image.Authority.Holder != nil {
+		return
+	}
+	if r := v.restoration(); h.Epoch < r.GetEpochFloor() {
+		if image.EpochFloor = r.EpochFloor; h.Epoch > 0 {
+			image.Takeover = cmp.Or(image.Takeover, describeRestoration(r))
+		}
+	}
+}
+
+func (m *Machine) predatesRestore(entry *tesselv1.Entry) bool {
+	return entry.Epoch <= m.restored.GetEpochFloor()
+}
+
+func (m *Machine) whyRejected(entry *tesselv1.Entry, reason string) string {
+	if !m.predatesRestore(entry) {
+		return reason
+	}
+	return fmt.Sprintf("%s, which lacks this step and perhaps some before it; the earlier site may have saved them, and carried out their commitments",
+		describeRestoration(m.restored))
+}
+
+// markOf is what a receiver keeps of the last parcel that it took from a sender.
+func markOf(parcel *pb.Parcel) rowKey {
+	mark := placeOf(parcel.Position, parcel.Index)
+	if parcel.Era > 0 {
+		mark = mark.number(parcel.Era)
+	}
+	return mark
+}
+
+// laterMark orders marks by era first, since a restored sender uses its positions again.
+func laterMark(a, b rowKey) bool {
+	era := func(mark rowKey) []byte { return mark[min(len(mark), 2*numberBytes):] }
+	return cmp.Or(bytes.Compare(era(a), era(b)), bytes.Compare(a, b)) > 0
+}
