@@ -172,10 +172,10 @@ func TestMessagesBetweenARestoredSiteAndAnother(t *testing.T) {
 			site.found()
 		}
 		tell := func(from *yard, to *yard, note string) {
-			from.send(from.Site.Name+"/clerk/voice", order{To: to.Site.Name + "/clerk/a", Then: &order{Note: note}})
+			from.send(from.Name+"/clerk/voice", order{To: to.Name + "/clerk/a", Then: &order{Note: note}})
 		}
 		arrives := func(to *yard, note string) {
-			y.await(note+" arrives", func() bool { return slices.Contains(to.notes(to.Site.Name+"/clerk/a"), note) })
+			y.await(note+" arrives", func() bool { return slices.Contains(to.notes(to.Name+"/clerk/a"), note) })
 		}
 		y.send(here, order{Note: "born"})
 		quay.send(there, order{Note: "born"})
@@ -257,6 +257,11 @@ func TestTheEarlierSitesProcessesAreShutOut(t *testing.T) {
 		y.Kill("yard1")
 		y.Disks["yard1"] = oldDisk
 		y.Start("yard1")
-		y.awaitRefusal(y.Running["yard1"])
+		// Two of its four servers are strangers, which is too few to stop it.
+		y.Await("the old disk is named", func(status *tesselv1.SiteStatus) bool {
+			return slices.Contains(status.Problems, "yard1 has data from another cluster")
+		})
+		y.send(named("worker"), order{Note: "newer"})
+		require.Equal(t, []string{"kept", "pinned", "new", "newer"}, y.notes(named("worker")))
 	})
 }

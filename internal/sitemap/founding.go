@@ -56,7 +56,8 @@ func (k *Keeper) checkSite(view *roster.View) error {
 			}
 		}
 	}
-	if 2*strangers > members {
+	// A restored site may have fewer servers than the map, and a process that stores nothing has nothing to lose.
+	if 2*strangers > members || k.cfg.Folder == nil && 2*strangers > len(k.cfg.Founders) {
 		return fmt.Errorf("this process's data is from another cluster than that of %v", view.Strangers)
 	}
 	return nil
