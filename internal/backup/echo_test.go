@@ -256,10 +256,12 @@ func TestTheEarlierSitesProcessesAreShutOut(t *testing.T) {
 
 		y.Kill("yard1")
 		y.Disks["yard1"] = oldDisk
-		y.Start("yard1")
+		old, err := y.TryStart("yard1")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = old.Close() })
 		// Two of its four servers are strangers, which is too few to stop it.
 		y.Await("the old disk is named", func(status *tesselv1.SiteStatus) bool {
-			return slices.Contains(status.Problems, "yard1 has data from another cluster")
+			return slices.Contains(status.Problems, "yard1 has data from another cluster, and is ignored")
 		})
 		y.send(named("worker"), order{Note: "newer"})
 		require.Equal(t, []string{"kept", "pinned", "new", "newer"}, y.notes(named("worker")))
