@@ -3,17 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/durable"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/launch"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -31,7 +28,7 @@ func takeCommand() *cobra.Command {
 	rate := cmd.Flags().Uint32("rate", backup.DefaultRate, "MiB a second that the backup may read")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		var summary *pb.BackupSummary
-		err := writeWhole(args[0], func(file io.Writer) (err error) {
+		err := durable.Create(args[0], 0o600, func(file io.Writer) (err error) {
 			summary, err = backup.Download(ctx, r.client.Admin(), *rate, file)
 			return err
 		})
@@ -40,29 +37,6 @@ func takeCommand() *cobra.Command {
 		}
 		return emit(r, summary, show.Backup)
 	})
-}
-
-// writeWhole gives a new file its name only once it is complete and flushed.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("%s exists already", path))
-	}
-	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	if err := cmp.Or(write(draft), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // readCommand completes a command that reads a backup, from a file or standard input, and says what was in it.
