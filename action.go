@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // ActionType is the handle of an action of the kind with state S. Its payload is an A.
@@ -89,7 +90,7 @@ func Deadline(by time.Time) OweOption {
 func Key(key string) OweOption {
 	return func(p *tesselv1.Promise) error {
 		p.Key = key
-		return checkName("a key", key)
+		return subject.CheckName("a key", key)
 	}
 }
 

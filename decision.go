@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Decision gathers what a handler decides. It is valid until the handler
@@ -57,7 +58,7 @@ func (d *Decision) Cancel(commitment string) { d.out.Cancels = append(d.out.Canc
 func (d *Decision) CancelTimer(timer string) { d.setTimer(&tesselv1.Timer{Name: timer}) }
 
 func (d *Decision) setTimer(timer *tesselv1.Timer) {
-	if d.check(checkName("a timer's name", timer.Name)) {
+	if d.check(subject.CheckName("a timer's name", timer.Name)) {
 		d.out.Timers = slices.DeleteFunc(d.out.Timers, func(t *tesselv1.Timer) bool { return t.Name == timer.Name })
 		d.out.Timers = append(d.out.Timers, timer)
 	}
@@ -85,7 +86,7 @@ func encodeOwn[T any](d *Decision, s *schema[T], value T) ([]byte, bool) {
 // retryable codes. Any other error from a handler has the code handler_failed.
 func Refuse(code, format string, args ...any) error {
 	refused := refusal.New(refusal.Code(code), format, args...)
-	if err := checkName("a refusal's code", code); err != nil {
+	if err := subject.CheckName("a refusal's code", code); err != nil {
 		return fmt.Errorf("%w: %s", err, refused.Reason)
 	}
 	return refused

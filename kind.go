@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -59,19 +58,12 @@ func register[S, T, H any](k *Kind[S], table map[string]H, s *schema[T], handler
 		k.must(fmt.Errorf("%s is defined after the kind was first used", s))
 	}
 	for _, name := range s.names {
-		k.must(checkName(s.role.noun+" name", name))
+		k.must(subject.CheckName(s.role.noun+" name", name))
 		if _, taken := table[name]; taken {
 			k.must(fmt.Errorf("%s name %q is used twice", s.role.noun, name))
 		}
 		table[name] = handler
 	}
-}
-
-func checkName(what, name string) error {
-	if name == "" || len(name) > limits.NameBytes {
-		return fmt.Errorf("%s must have 1 to %d bytes, not %d", what, limits.NameBytes, len(name))
-	}
-	return subject.CheckText(what, name)
 }
 
 // checkSubject checks that id names a subject of the given kind.

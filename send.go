@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Sender delivers requests. A *client.Client is one.
@@ -23,7 +24,7 @@ type SendOption func(*tesselv1.SendRequest) error
 func RequestID(id string) SendOption {
 	return func(r *tesselv1.SendRequest) error {
 		r.RequestId = id
-		return checkName("a request id", id)
+		return subject.CheckName("a request id", id)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cloudevents"
+	"github.com/tessel-freight/tessel/internal/durable"
 	"github.com/tessel-freight/tessel/internal/show"
 )
 
@@ -36,7 +37,7 @@ func feedCommand() *cobra.Command {
 		Example: "  tessel feed --from-now --follow\n  tessel feed --kind log --cloudevents --cursor-file yard.cursor >>yard.jsonl",
 	}
 	f, flags := new(feedPrinter), cmd.Flags()
-	flags.StringVar(&f.request.Site, "site", "", "the site (default: the server's)")
+	siteFlag(cmd, &f.request.Site, "the site")
 	flags.StringSliceVar(&f.request.Kinds, "kind", nil, "only subjects of these kinds")
 	flags.BoolVar(&f.request.FromNow, "from-now", false, "without a cursor: skip all that is saved by now")
 	flags.BoolVarP(&f.follow, "follow", "f", false, "go on printing new entries until interrupted")
@@ -119,8 +120,5 @@ func (f *feedPrinter) keep(cursor string) error {
 		return nil
 	}
 	f.kept = cursor
-	return replaceFile(f.cursorFile, func(to io.Writer) error {
-		_, err := fmt.Fprintln(to, cursor)
-		return err
-	})
+	return durable.Replace(f.cursorFile, ordinaryFile, durable.Bytes([]byte(cursor+"\n")))
 }

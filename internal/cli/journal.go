@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/durable"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/show"
@@ -164,7 +165,7 @@ func exportCommand() *cobra.Command {
 		if *output == "-" {
 			return export(r.out)
 		}
-		return r.verdict(head, replaceFile(*output, export))
+		return r.verdict(head, durable.Replace(*output, ordinaryFile, export))
 	})
 }
 

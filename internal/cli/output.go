@@ -15,6 +15,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/show"
 )
 
+// ordinaryFile is the mode of output that is no secret, before the umask.
+const ordinaryFile = 0o666
+
 // report gives a script the refusal, if there is one, as JSON too.
 func (r *remote) report(err error) error {
 	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok && r.json {

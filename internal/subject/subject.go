@@ -49,6 +49,14 @@ func outsideLabel(r rune) bool {
 	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '-' && r != '_' && r != '.'
 }
 
+// CheckName checks a request id, a key, or the name of a command, event, action or timer.
+func CheckName(what, name string) error {
+	if name == "" || len(name) > limits.NameBytes {
+		return fmt.Errorf("%s must have 1 to %d bytes, not %d", what, limits.NameBytes, len(name))
+	}
+	return CheckText(what, name)
+}
+
 // CheckText checks free-form text that identifies something. Stored keys rely
 // on it to hold no zero byte.
 func CheckText(what, text string) error {
