@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
@@ -21,29 +20,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
-
-// Fleet is what a scenario is run on. Names on its network are as package timeline gives them.
-type Fleet struct {
-	// Servers, by number, are down. APIs has their API addresses.
-	Servers []timeline.Server
-	APIs    []string
-	// Tractors, by number, are run by the Crews, which are down. One that is
-	// killed or paused has a crew of its own.
-	Tractors map[uint32]timeline.Machine
-	Crews    Crews
-	Network  timeline.Network
-	// Callers has, for each site, the machine of its callers.
-	Callers []env.Env
-	// Credential is the path of theirs, or empty without TLS.
-	Credential string
-	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
-	Outside        env.Env
-	OutsideAddress string
-	// Meddle, if set, runs from time 0 beside the scenario's faults, and lifts its own before it returns.
-	Meddle func(context.Context, *reach.Cluster)
-	// Inspect, if set, runs after the audit, while the servers are still up.
-	Inspect func(context.Context, *reach.Cluster)
-}
 
 // Outcome is what a run shows beside its record.
 type Outcome struct {
@@ -88,34 +64,6 @@ func (r *run) supervise(ctx context.Context, work func(context.Context) error) e
 	watch.Go(func(ctx context.Context) { abort(fleet.awaitFailure(ctx)) })
 	err := work(ctx)
 	return cmp.Or(context.Cause(ctx), fleet.failure(), err)
-}
-
-func (f Fleet) kill() {
-	for _, c := range f.Crews {
-		c.Kill()
-	}
-	for _, server := range f.Servers {
-		server.Kill()
-	}
-}
-
-func (f Fleet) failure() (err error) {
-	for _, server := range f.Servers {
-		err = cmp.Or(err, server.Failure())
-	}
-	for _, c := range f.Crews {
-		err = cmp.Or(err, c.Failure())
-	}
-	return err
-}
-
-func (f Fleet) awaitFailure(ctx context.Context) error {
-	for wait.Sleep(ctx, 100*time.Millisecond) {
-		if err := f.failure(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 type run struct {
