@@ -72,7 +72,7 @@ func (s *system) play(seeds *rand.Rand, disturbers []actor) {
 }
 
 func (s *system) load() []actor {
-	all := []actor{s.browse, s.browse, s.browse, s.decide, s.shuffleSubjects, s.useLibrary}
+	all := append(s.feedReaders(), s.browse, s.browse, s.browse, s.decide, s.shuffleSubjects, s.useLibrary)
 	call := func(c caller) {
 		c.system = s
 		all = append(all, c.run)
@@ -114,6 +114,11 @@ func (s *system) summarize() *record {
 	for _, f := range s.Faults {
 		faults[f.Kind]++
 	}
+	for _, f := range s.Feeds {
+		for _, page := range f.Pages {
+			ends["fed"] += len(page.Entries)
+		}
+	}
 	for _, e := range s.Endings {
 		ends["entries"] += len(e.Journal)
 		ends["epochs"] += int(e.Description.GetEpoch())
@@ -143,7 +148,7 @@ func (s *system) report(r *record) {
 			s.t.Logf("%.1500s", text)
 		}
 	}
-	s.t.Logf("%d rules were applied, and %d broken", len(j.cases), len(j.broken))
+	s.t.Logf("%d rules were applied, and %d broken", len(j.applied), len(j.broken))
 }
 
 func (s *system) save(dir string) {

@@ -79,6 +79,9 @@ func (c *caller) addLettersAndAlarms(q *request) {
 	for i := range pick(c.rng, 0, 0, 0, 0, 1, 3) {
 		q.Letters = append(q.Letters, office.Letter{To: to, Text: fmt.Sprint(q.Tag, "/", i)})
 	}
+	if c.rng.IntN(20) == 0 {
+		q.Letters = append(q.Letters, office.Letter{To: to, Text: office.Insult})
+	}
 	if c.rng.IntN(4) == 0 { // With few names, timers are often replaced or cancelled just as they fall due.
 		alarm := office.Alarm{Name: pick(c.rng, "a", "b", "c"), Text: q.Tag}
 		if c.rng.IntN(5) > 0 {

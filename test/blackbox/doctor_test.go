@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +17,8 @@ import (
 
 // doctor forges one wrong thing at a time into a sound record, and requires the rule against it to notice.
 func doctor(t *testing.T, sound *record) {
-	for r := range judge(sound).cases {
+	applied := judge(sound).applied
+	for r := range applied {
 		require.Contains(t, doctorings, r, "this rule has not been shown to fail")
 	}
 	cores := make(chan struct{}, 3)
@@ -27,7 +29,7 @@ func doctor(t *testing.T, sound *record) {
 			defer func() { <-cores }()
 			f := forgery{t, sound.copyToDoctor()}
 			forge(f)
-			require.NotEmpty(t, judge(f.record).broken[r], "the forgery went unnoticed")
+			require.NotEmpty(t, judgeWith(f.record, cmp.Or(applied[r], ^parts(0))).broken[r], "the forgery went unnoticed")
 		})
 	}
 }
@@ -62,6 +64,16 @@ var doctorings = map[rule]func(forgery){
 		f.Reads = append(f.Reads, read{span: span{a.End + 1, a.End + 2}, Subject: f.Requests[a.Tag].Subject, Head: a.Receipt.Position - 1, Fresh: true})
 	},
 	"a step follows all that was saved before it": func(f forgery) { f.saved().Start = 1000 * time.Hour },
+
+	"a feed can resume":               func(f forgery) { f.feed(false).Refusal = "wrong_cursor" },
+	"a feed has no gap or repeat":     func(f forgery) { p := f.feedPage(); p.Entries = slices.Concat(p.Entries, p.Entries) },
+	"a feed gives only what is saved": func(f forgery) { p := f.feedPage(); p.Entries = slices.Clone(p.Entries); p.Entries[0].Checksum++ },
+	"a feed that has caught up lacks nothing": func(f forgery) {
+		all := f.feed(false)
+		all.Pages = all.Pages[len(all.Pages)-1:]
+		all.Pages[0].Entries = nil
+	},
+	"a feed from now starts now": func(f forgery) { f.feed(true).Pages[0].Start = 1000 * time.Hour },
 
 	"a request is handled once": func(f forgery) {
 		first := f.entry(box, ran)
@@ -183,6 +195,17 @@ func (f forgery) saved() *attempt {
 
 func (f forgery) page() *read {
 	return find(f, f.Reads, func(r read) bool { return len(r.Links) > 0 })
+}
+
+// feed leaves one feed in the record, as a copy whose pages may be changed.
+func (f forgery) feed(fromNow bool) *feed {
+	one := **find(f, f.Feeds, func(one *feed) bool { return one.FromNow == fromNow })
+	one.Pages, f.Feeds = slices.Clone(one.Pages), []*feed{&one}
+	return &one
+}
+
+func (f forgery) feedPage() *feedPage {
+	return find(f, f.feed(false).Pages, func(p feedPage) bool { return len(p.Entries) > 0 })
 }
 
 func (f forgery) fulfilled() *pb.Commitment {

@@ -43,6 +43,9 @@ func (s *system) settle() {
 	if err := lookUps.Wait(); err != nil {
 		s.t.Error(err)
 	}
+	for _, f := range s.Feeds {
+		s.expect("a feed to catch up", func() error { return s.drainFeed(f) })
+	}
 	// A late attempt may have run since, so the endings are read after every other answer.
 	for _, subject := range s.subjects {
 		s.require("a subject's ending", func() error { return s.collect(subject) })
@@ -96,9 +99,11 @@ func (s *system) lookUpAtLast(q request) error {
 }
 
 func (s *system) collect(subject string) error {
+	start := s.now()
 	e, err := readWhole(s.near(subject).subjects, subject)
 	if err == nil {
 		s.Endings[subject] = e
+		note(s.recorder, &s.Reads, read{span: s.since(start), Subject: subject, Head: e.Description.Position, Fresh: true})
 	}
 	return err
 }

@@ -26,16 +26,25 @@ func eventsOf[E any](e *pb.Entry, eventType string) []E {
 type route struct{ from, to string }
 
 // post lists, for each pair of subjects, the texts that saved steps were asked to send, and those that were applied.
+// The entry that refuses a message does not name its sender, so such messages are counted for their receiver alone.
 func (r *record) post() (sent, heard map[route][]string) {
 	sent, heard = map[route][]string{}, map[route][]string{}
 	for subject, end := range r.Endings {
 		for _, link := range end.Journal {
 			if ran(link.Entry) {
 				for _, l := range r.Requests[tagOf(link.Entry)].Letters {
-					sent[route{subject, l.To}] = append(sent[route{subject, l.To}], l.Text)
+					way := route{subject, l.To}
+					if l.Text == office.Insult {
+						way.from = ""
+					}
+					sent[way] = append(sent[way], l.Text)
 				}
 			}
-			for _, h := range eventsOf[office.Hearing](link.Entry, office.Heard) {
+			hearings := eventsOf[office.Hearing](link.Entry, office.Heard)
+			if link.Entry.Request.GetRefusal().GetCode() == office.Insult {
+				hearings = append(hearings, office.Hearing{Text: office.Insult})
+			}
+			for _, h := range hearings {
 				heard[route{h.From, subject}] = append(heard[route{h.From, subject}], h.Text)
 			}
 		}

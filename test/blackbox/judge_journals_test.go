@@ -17,9 +17,14 @@ import (
 	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
-func (j *judgement) journals() {
+func (j *judgement) chains() {
 	for subject, e := range j.Endings {
 		j.chain(subject, e.Journal)
+	}
+}
+
+func (j *judgement) journals() {
+	for subject, e := range j.Endings {
 		j.epochs(subject, e.Journal)
 		j.steps(subject, e.Journal)
 	}
@@ -59,9 +64,6 @@ func (j *judgement) steps(subject string, journal []*pb.JournalEntry) {
 		j.holds(e.Takes == 0 || !taken[e.Takes], "an inbox item is taken once", "%s: %v", subject, e)
 		taken[e.Takes] = true
 		q, known := j.Requests[tagOf(e)]
-		if e.Request != nil {
-			j.handled[q.Tag] = append(j.handled[q.Tag], e)
-		}
 		whole := len(eventsOf[json.RawMessage](e, office.Noted)) == 0 && len(opened(e)) == 0
 		if ran(e) {
 			whole = known && q.Subject == subject && q.isIn(e)
@@ -117,15 +119,22 @@ func (h horizon) before(t time.Duration) uint64 {
 	return 0
 }
 
-func (j *judgement) horizons() map[string]horizon {
+func (r *record) horizons() map[string]horizon {
 	all := map[string]horizon{}
-	for _, a := range j.Attempts {
-		if subject := j.Requests[a.Tag].Subject; a.Receipt.Status == pb.Status_SAVED {
+	for _, a := range r.Attempts {
+		if subject := r.Requests[a.Tag].Subject; a.Receipt.Status == pb.Status_SAVED {
 			all[subject] = append(all[subject], mark{a.End, a.Receipt.Position})
 		}
 	}
-	for _, r := range j.Reads {
-		all[r.Subject] = append(all[r.Subject], mark{r.End, r.Head})
+	for _, page := range r.Reads {
+		all[page.Subject] = append(all[page.Subject], mark{page.End, page.Head})
+	}
+	for _, f := range r.Feeds {
+		for _, page := range f.Pages {
+			for _, e := range page.Entries {
+				all[e.Subject] = append(all[e.Subject], mark{page.End, e.Position})
+			}
+		}
 	}
 	for _, h := range all {
 		slices.SortFunc(h, func(a, b mark) int { return int(a.at - b.at) })
@@ -137,7 +146,6 @@ func (j *judgement) horizons() map[string]horizon {
 }
 
 func (j *judgement) reads() {
-	horizons := j.horizons()
 	for _, r := range j.Reads {
 		if !j.holds(r.Code == "", "a reader can resume", "%+v", r) {
 			continue
@@ -147,12 +155,12 @@ func (j *judgement) reads() {
 			j.holds(l.Hash == hex.EncodeToString(j.at(r.Subject, l.Position).GetHash()), "what was read stays", "%v in %+v", l, r)
 		}
 		j.holds(r.Head <= uint64(len(j.Endings[r.Subject].Journal)), "what was read stays", "the head of %+v", r)
-		known := horizons[r.Subject].before(r.Start)
+		known := j.horizons[r.Subject].before(r.Start)
 		j.holds(!r.Fresh || r.Head >= known, "a read sees all that was saved before it", "%+v after %d", r, known)
 	}
 	for tag, entries := range j.handled {
 		if tries := j.attempts[tag]; len(tries) > 0 {
-			known := horizons[j.Requests[tag].Subject].before(tries[0].Start)
+			known := j.horizons[j.Requests[tag].Subject].before(tries[0].Start)
 			j.holds(entries[0].Position > known, "a step follows all that was saved before it", "%v after %d", entries[0], known)
 		}
 	}

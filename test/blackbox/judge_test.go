@@ -16,31 +16,45 @@ type rule string
 type judgement struct {
 	*record
 	broken map[rule][]string
-	// cases counts how often each rule was applied.
-	cases map[rule]int
+	// applied says which parts of the judge applied each rule, and part is the one at work.
+	applied map[rule]parts
+	part    parts
 	// handled lists the entries that answer each request, by its tag.
 	handled  map[string][]*pb.Entry
 	attempts map[string][]attempt
+	horizons map[string]horizon
 }
 
-func judge(r *record) *judgement {
-	j := &judgement{record: r, broken: map[rule][]string{}, cases: map[rule]int{},
-		handled: map[string][]*pb.Entry{}, attempts: map[string][]attempt{}}
+// parts is a set of the judge's parts, one bit each.
+type parts uint
+
+func judge(r *record) *judgement { return judgeWith(r, ^parts(0)) }
+
+func judgeWith(r *record, chosen parts) *judgement {
+	j := &judgement{record: r, broken: map[rule][]string{}, applied: map[rule]parts{},
+		handled: map[string][]*pb.Entry{}, attempts: map[string][]attempt{}, horizons: r.horizons()}
 	for _, a := range r.Attempts {
 		j.attempts[a.Tag] = append(j.attempts[a.Tag], a)
 	}
-	j.journals()
-	j.requests()
-	j.reads()
-	j.commitments()
-	j.tractors()
-	j.handlers()
-	j.holds(len(r.Exits) == 0, "no process fails", "%q", r.Exits)
+	for _, end := range r.Endings {
+		for _, link := range end.Journal {
+			if e := link.Entry; e.Request != nil {
+				j.handled[tagOf(e)] = append(j.handled[tagOf(e)], e)
+			}
+		}
+	}
+	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.feeds, j.handlers, j.commitments, j.tractors, j.exits} {
+		if j.part = 1 << i; j.part&chosen != 0 {
+			part()
+		}
+	}
 	return j
 }
 
+func (j *judgement) exits() { j.holds(len(j.Exits) == 0, "no process fails", "%q", j.Exits) }
+
 func (j *judgement) holds(ok bool, r rule, format string, args ...any) bool {
-	j.cases[r]++
+	j.applied[r] |= j.part
 	if !ok {
 		j.broken[r] = append(j.broken[r], fmt.Sprintf(format, args...))
 	}

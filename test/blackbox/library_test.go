@@ -28,6 +28,7 @@ func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() { s.followWithLibrary(ctx, library, s.boxes[0]) })
+	all.Go(func() { s.feedWithLibrary(ctx, library) })
 	c := caller{system: s, rng: rng, seen: map[string]uint64{}}
 	for n := uint64(1); pause(ctx, between(rng, 100, 500)); {
 		subject, deadline := pick(rng, s.subjects...), time.Now().Add(time.Duration(pick(rng, 20, 1000, 5000, 5000))*time.Millisecond)
@@ -69,9 +70,27 @@ func (s *system) followWithLibrary(ctx context.Context, library *client.Client, 
 		r := read{Via: "the Go client", Subject: subject}
 		if err == nil {
 			s.notePage(r, cursor, &pb.JournalPage{Entries: []*pb.JournalEntry{e}}, nil)
-		} else if deadline, _ := ctx.Deadline(); time.Now().Before(deadline) {
+		} else if !over(ctx) {
 			r.Code = fmt.Sprint(err)
 			note(s.recorder, &s.Reads, r)
 		}
 	}
+}
+
+func (s *system) feedWithLibrary(ctx context.Context, library *client.Client) {
+	f, start := &feed{Site: home}, s.now()
+	note(s.recorder, &s.Feeds, f)
+	for page, err := range library.Feed(ctx, &pb.FollowFeedRequest{Site: home}) {
+		if err == nil {
+			f.add(s.since(start), page)
+		} else if !over(ctx) {
+			f.Refusal = err.Error()
+		}
+	}
+}
+
+// over goes by the clock, since a call can notice its deadline just before the context does.
+func over(ctx context.Context) bool {
+	deadline, _ := ctx.Deadline()
+	return !time.Now().Before(deadline)
 }

@@ -114,6 +114,7 @@ type record struct {
 	Requests  map[string]request
 	Attempts  []attempt
 	Reads     []read
+	Feeds     []*feed
 	Sights    []sight
 	Calls     []call
 	Faults    []fault
@@ -170,7 +171,7 @@ func (q request) body() string {
 
 func (q request) eventData(i int) string { return fmt.Sprintf(`[%q,%d]`, q.Tag, i) }
 
-// copyToDoctor shares only the requests and the reads' links with r.
+// copyToDoctor shares only the requests, the feeds and the reads' links with r.
 func (r *record) copyToDoctor() *record {
 	c := *r
 	c.Attempts, c.Reads, c.Sights = slices.Clone(r.Attempts), slices.Clone(r.Reads), slices.Clone(r.Sights)

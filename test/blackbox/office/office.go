@@ -25,6 +25,9 @@ const (
 	Overdue = "overdue"
 )
 
+// Insult is the text of a letter that its receiver refuses, and the code of that refusal.
+const Insult = "insult"
+
 // Append is the one command that callers send. Without letters and alarms it suits the built-in kind too.
 type Append struct {
 	Events      []Note   `json:"events"`
@@ -99,6 +102,9 @@ func define(k *tessel.Kind[tally], hear mailboxes) *tessel.ActionType[tally, jso
 	settled, overdue := counted[Ending](k, Settled), counted[Ending](k, Overdue)
 
 	hear[k.Name()] = tessel.Command(k, "hear", func(d *tessel.Decision, _ tally, text string) error {
+		if text == Insult {
+			return tessel.Refuse(Insult, "this letter is not welcome")
+		}
 		heard.Record(d, Hearing{d.From(), text})
 		return nil
 	})
