@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +45,24 @@ func TestTheObserverSeesARefusalThatComesAfterTheDeadline(t *testing.T) {
 		c.mu.Unlock()
 		require.True(c, last.AfterEnd)
 		require.Equal(c, []string{"1 a unanswered", "1 a overloaded"}, c.tried())
+	})
+}
+
+func TestARequestBehindABacklogIsNotSentAgain(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const requests = 20
+		cl := c.connect(addresses)
+		var arrived atomic.Int64
+		c.onSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			time.AfterFunc(time.Duration(arrived.Add(1))*time.Second, func() { done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1}) })
+		})
+		ends := make(chan *tesselv1.Receipt, requests)
+		for range requests {
+			cl.SendAsync(request(), time.Time{}, func(receipt *tesselv1.Receipt) { ends <- receipt })
+		}
+		for range requests {
+			require.Equal(c, tesselv1.Status_SAVED, (<-ends).Status)
+		}
+		require.EqualValues(c, requests, arrived.Load())
 	})
 }

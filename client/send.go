@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -17,7 +19,7 @@ const maxRequestBytes = limits.RequestBytes + 4<<10
 // call is one request, through all of its attempts.
 type call struct {
 	original *tesselv1.SendRequest
-	// req is the client's copy, with an id. A link may be encoding it, so it is replaced and never changed.
+	// req is the client's copy, which gets its id when it is first sent. A link may then be encoding it, so it is replaced and never changed.
 	req      *tesselv1.SendRequest
 	size     int
 	to       destination
@@ -40,10 +42,20 @@ type call struct {
 	retryAt time.Time
 
 	// The attempt under way. tag is 0 until the link's writer takes it.
-	link   *link
-	tag    uint64
-	sentAt int // in ticks
-	leader *link
+	link *link
+	tag  uint64
+	// In ticks: when it came to its link, and from when the server may have been at work on it.
+	sentAt, waitsFrom int
+	leader            *link
+}
+
+// Prefetch implements prefetch.Chain, for a call that is about to be sent or answered.
+func (k *call) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Value(k)
+	} else if k != nil {
+		prefetch.Captured(k.done)
+	}
 }
 
 // Send runs one request, and retries it until ctx ends, or for 30 s if ctx has no
@@ -119,7 +131,7 @@ func (c *Client) admit(k *call, stopped error) *tesselv1.Refusal {
 	return nil
 }
 
-// dispatchArrivals gives new calls their ids and links, the oldest first.
+// dispatchArrivals gives new calls their links, the oldest first.
 func (c *Client) dispatchArrivals() {
 	var oldest *call
 	for k := c.arrivals.Swap(nil); k != nil; {
@@ -128,10 +140,6 @@ func (c *Client) dispatchArrivals() {
 	for oldest != nil {
 		k := oldest
 		oldest, k.next = k.next, nil
-		if !k.over && k.req.RequestId == "" && k.req.Sequence == 0 {
-			k.lane = c.lanes.Take(k.to.hash)
-			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
-		}
 		c.dispatch(k)
 	}
 }
@@ -158,8 +166,8 @@ func (c *Client) dispatch(k *call) {
 		k.req = k.req.CloneVT()
 		k.req.Retry = true
 	}
-	k.sentAt, k.leader = c.ticks, c.leaderOf(to)
-	if k.link.queue = append(k.link.queue, k); len(k.link.queue) == 1 {
+	k.sentAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
+	if k.link.queue.Push(k); k.link.queue.Len() == 1 {
 		signal(k.link.ready)
 	}
 }
@@ -206,9 +214,17 @@ func (c *Client) answeredLate(k *call, from *server, receipt *tesselv1.Receipt) 
 	}
 }
 
+// queuedTooLong is the answer to a call that ends behind a backlog, without having been sent.
+func queuedTooLong() *tesselv1.Receipt {
+	return refusal.Receipt(refusal.New(refusal.Overloaded, "the server had no room for the request in time"))
+}
+
 // withdraw takes a call off its link, without waiting for the answer.
 func (c *Client) withdraw(k *call, why string) {
 	if k.tag == 0 {
+		if k.last == nil && k.link.usable() && k.link.queue.Len() > apiwire.BatchItems {
+			k.last = queuedTooLong()
+		}
 		k.link = nil
 		return
 	}
@@ -224,7 +240,7 @@ func (c *Client) endAttempt(k *call, receipt *tesselv1.Receipt, answered bool) {
 	if c.observe != nil {
 		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: k.link.server.address, Receipt: receipt, Answered: answered})
 	}
-	delete(k.link.sent, k.tag)
+	k.link.sent.Remove(k.tag)
 	k.link, k.tag, k.last = nil, 0, receipt
 	k.mayHaveRun = k.mayHaveRun || receipt.Status == tesselv1.Status_UNKNOWN
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/fifo"
 )
 
 // Silence is counted in the watcher's own ticks, so a client that was itself paused blames no server.
@@ -17,6 +19,9 @@ const (
 	overtakenTicks = int(200 * time.Millisecond / tick)
 	// resendTicks is how long a first attempt may go unanswered. Later ones get longer.
 	resendTicks = int(3 * time.Second / tick)
+	// A link with more calls than sweptPerTick is swept less often. Sweeps hold the lock, so
+	// answers would otherwise be taken more slowly, the more were awaited.
+	sweptPerTick = 8 << 10
 )
 
 var errSilent = errors.New("the server is silent")
@@ -54,7 +59,7 @@ func (c *Client) sweep(now time.Time) {
 		}
 	}
 	for _, s := range c.servers {
-		if s.link != nil {
+		if s.link != nil && c.ticks >= s.link.sweepAt {
 			c.sweepLink(s.link, now)
 		}
 	}
@@ -70,6 +75,7 @@ func (c *Client) checkSilence(l *link) {
 		l.end(errSilent)
 	case l.quiet >= silentTicks && l.usable():
 		l.silence()
+		l.sweepAt = 0
 		c.linksChanged()
 	case l.quiet == 0 && l.routes != nil && !l.usable():
 		l.revive()
@@ -85,15 +91,16 @@ func (c *Client) sweepLink(l *link, now time.Time) {
 			leaving = append(leaving, k)
 		}
 	}
-	for _, k := range l.sent {
+	for k := range l.sent.All {
 		check(k)
 	}
-	l.queue = slices.DeleteFunc(l.queue, func(k *call) bool {
+	l.queue.DeleteFunc(func(k *call) bool {
 		if !k.over {
 			check(k)
 		}
 		return k.link == nil
 	})
+	l.sweepAt = c.ticks + 1 + (l.sent.Len()+l.queue.Len())/sweptPerTick
 	for _, k := range leaving {
 		c.resume(k, now)
 	}
@@ -101,13 +108,16 @@ func (c *Client) sweepLink(l *link, now time.Time) {
 
 // reasonToLeave says why a call should wait on its link no longer, if there is a reason.
 func (c *Client) reasonToLeave(k *call, now time.Time) string {
-	age := c.ticks - k.sentAt
+	// A server that works through earlier calls has not lost this one, and a copy would only add to its load.
+	if k.tag == 0 || k.tag > k.link.newestAnswered {
+		k.waitsFrom = max(k.waitsFrom, k.link.answeredAt)
+	}
 	switch {
-	case !now.Before(k.deadline) || age >= resendTicks<<min(max(k.attempts-1, 0), 2):
+	case !now.Before(k.deadline) || c.ticks-k.waitsFrom >= resendTicks<<min(max(k.attempts-1, 0), 2):
 		return "did not answer in time"
 	case !k.link.usable() && c.pick(k.destination()) != nil:
 		return "fell silent"
-	case age >= overtakenTicks:
+	case c.ticks-k.sentAt >= overtakenTicks:
 		if leader := c.leaderOf(k.destination()); leader != nil && leader != k.leader && leader != k.link {
 			return "had not answered when another server became the leader"
 		}
@@ -125,11 +135,8 @@ func (c *Client) unpark(now time.Time) {
 
 // evacuate moves every call off a link that is no longer usable.
 func (c *Client) evacuate(l *link) {
-	calls := l.queue
-	l.queue = nil
-	for _, k := range l.sent {
-		calls = append(calls, k)
-	}
+	calls := slices.AppendSeq(l.queue.Items(), l.sent.All)
+	l.queue = fifo.Queue[*call]{}
 	now := time.Now()
 	for _, k := range calls {
 		c.withdraw(k, "was lost before it answered")

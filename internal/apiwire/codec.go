@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -70,26 +69,13 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	if _, isBatch := v.(*tesselv1.SendBatch); isBatch && buffer.Len() > BatchBytes && !fewFields(buffer.ReadOnlyData()) {
-		return fmt.Errorf("the batch is malformed, or has over %d requests", BatchItems)
-	}
 	switch m := v.(type) {
+	case *tesselv1.SendBatch:
+		return decodeBatch(buffer.ReadOnlyData(), m)
 	case fastMessage:
 		return m.UnmarshalVT(buffer.ReadOnlyData())
 	case proto.Message:
 		return proto.Unmarshal(buffer.ReadOnlyData(), m)
 	}
 	return fmt.Errorf("%T is not a protobuf message", v)
-}
-
-// fewFields looks at a large batch before it is decoded, since an empty request grows from 2 bytes to over 100.
-func fewFields(batch []byte) bool {
-	for fields := 0; len(batch) > 0; fields++ {
-		_, _, size := protowire.ConsumeField(batch)
-		if size < 0 || fields > 2*BatchItems {
-			return false
-		}
-		batch = batch[size:]
-	}
-	return true
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
 // An open loop wakes no more often than this, and sends all that has come due.
@@ -99,6 +101,7 @@ type request struct {
 
 // send needs a slot, which the answer gives back.
 func (g *generator) send(subject int, intended time.Duration) {
+	prefetch.Value(&g.load.ledger.accounts[subject])
 	payload := make([]byte, 0, g.load.Size+7)
 	for len(payload) < g.load.Size {
 		payload = binary.LittleEndian.AppendUint64(payload, g.random.Uint64())

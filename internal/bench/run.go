@@ -14,7 +14,7 @@ import (
 
 // Remote loads a running cluster. Its subjects have fresh names, and stay there.
 func Remote(ctx context.Context, shape Shape, addresses []string, credential string) (Figures, error) {
-	store, err := dial(ctx, addresses, credential, rand.Uint64(), shape.Subjects)
+	store, err := dial(ctx, addresses, credential, rand.Uint64())
 	if err != nil {
 		return Figures{}, err
 	}

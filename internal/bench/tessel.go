@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -26,20 +27,20 @@ const (
 
 // tesselStore drives the built-in kind through the public client.
 type tesselStore struct {
-	client   *client.Client
-	subjects []string
+	client *client.Client
+	prefix string
 }
 
+// name is quicker than a list of names, which would not fit the processor's cache.
+func (s *tesselStore) name(subject int) string { return s.prefix + strconv.Itoa(subject) }
+
 // dial connects to a cluster. run keeps this run's subjects apart from those of others.
-func dial(ctx context.Context, addresses []string, credential string, run uint64, subjects int) (*tesselStore, error) {
+func dial(ctx context.Context, addresses []string, credential string, run uint64) (*tesselStore, error) {
 	site, err := findSite(ctx, addresses, credential)
 	if err != nil {
 		return nil, err
 	}
-	s := &tesselStore{subjects: make([]string, subjects)}
-	for i := range s.subjects {
-		s.subjects[i] = fmt.Sprintf("%s/log/bench-%016x-%d", site, run, i)
-	}
+	s := &tesselStore{prefix: fmt.Sprintf("%s/log/bench-%016x-", site, run)}
 	s.client, err = client.New(addresses, client.WithMaxInFlight(MaxInFlight), client.WithCredential(credential))
 	return s, err
 }
@@ -85,7 +86,7 @@ func (s *tesselStore) Append(a Append, done func(Answer)) {
 		done(Answer{Err: err})
 		return
 	}
-	request := &tesselv1.SendRequest{Subject: s.subjects[a.Subject], Command: "append.proto", Data: data}
+	request := &tesselv1.SendRequest{Subject: s.name(a.Subject), Command: "append.proto", Data: data}
 	s.client.SendAsync(request, time.Now().Add(patience), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
 }
 
@@ -104,7 +105,7 @@ func answerOf(receipt *tesselv1.Receipt) Answer {
 
 func (s *tesselStore) Read(ctx context.Context, subject int, each func(uint64, []byte)) error {
 	reader := paging.Reader{API: s.client.API(), Timeout: patience}
-	for entry, err := range reader.Journal(ctx, &tesselv1.ReadJournalRequest{Subject: s.subjects[subject]}) {
+	for entry, err := range reader.Journal(ctx, &tesselv1.ReadJournalRequest{Subject: s.name(subject)}) {
 		if err != nil {
 			return err
 		}
@@ -118,7 +119,7 @@ func (s *tesselStore) Read(ctx context.Context, subject int, each func(uint64, [
 // holder names a subject's host, waiting out a move.
 func (s *tesselStore) holder(ctx context.Context, subject int) (string, error) {
 	for {
-		described, err := s.client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: s.subjects[subject]})
+		described, err := s.client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: s.name(subject)})
 		if err != nil || described.Holder != nil {
 			return described.GetHolder().GetName(), err
 		}
@@ -142,7 +143,7 @@ func startLocal(ctx context.Context, shape Shape, options local.Options) (System
 	if err != nil {
 		return nil, err
 	}
-	store, err := dial(ctx, cluster.Addresses(), cluster.Credential, shape.Seed, shape.Subjects)
+	store, err := dial(ctx, cluster.Addresses(), cluster.Credential, shape.Seed)
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}

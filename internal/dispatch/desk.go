@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
@@ -28,7 +30,7 @@ type desk struct {
 	shard uint32
 
 	mu   sync.Mutex
-	open journeys
+	open fifo.Window[journey]
 }
 
 // journey is one request, from its arrival to its receipt.
@@ -48,6 +50,15 @@ type journey struct {
 	mayHaveRun bool
 }
 
+// Prefetch implements prefetch.Chain, for a journey that is about to be answered.
+func (j *journey) Prefetch(depth int) {
+	if depth == 0 {
+		prefetch.Value(j)
+	} else if j != nil {
+		prefetch.Captured(j.done)
+	}
+}
+
 // hop names one sending of one request.
 type hop struct {
 	tag   uint64
@@ -65,7 +76,7 @@ type leg struct {
 func (d *desk) accept(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	j := &journey{req: req, done: done}
 	d.mu.Lock()
-	j.hop.tag = d.open.add(j)
+	j.hop.tag = d.open.Add(j)
 	// The view is read under the lock, so a review after any change sees this request.
 	next := d.aim(j, d.Roster.View().Leaders[d.shard].Link, false)
 	d.mu.Unlock()
@@ -111,7 +122,7 @@ func (d *desk) send(l leg) {
 func (d *desk) redirected(h hop, host string) {
 	var next leg
 	d.mu.Lock()
-	if j := d.open.find(h.tag); j != nil && j.hop == h {
+	if j := d.open.Find(h.tag); j != nil && j.hop == h {
 		next = d.aim(j, d.Roster.View().Link(host), true)
 	}
 	d.mu.Unlock()
@@ -122,7 +133,8 @@ func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
 	// A final answer counts even if it is to a hop that was given up.
 	final := receipt.Position > 0 || !receipt.Refusal.Retryable()
 	d.mu.Lock()
-	j := d.open.find(h.tag)
+	prefetch.Ahead(d.open.From(h.tag), 2)
+	j := d.open.Find(h.tag)
 	if j == nil || !final && j.hop != h {
 		d.mu.Unlock()
 		return
@@ -135,7 +147,7 @@ func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
 		d.mu.Unlock()
 		return
 	}
-	d.open.remove(h.tag)
+	d.open.Remove(h.tag)
 	d.mu.Unlock()
 	if final {
 		j.done(receipt)
@@ -160,7 +172,7 @@ func (d *desk) review() {
 	d.mu.Lock()
 	view := d.Roster.View()
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
-	for j := range d.open.all {
+	for j := range d.open.All {
 		j.began = cmp.Or(j.began, now)
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
@@ -173,6 +185,7 @@ func (d *desk) review() {
 		}
 		switch {
 		case age >= searchTime:
+			d.open.Remove(j.hop.tag)
 			late = append(late, j)
 		case leader.Name == "":
 			// The next view or patrol comes back to it.
@@ -182,9 +195,6 @@ func (d *desk) review() {
 		default:
 			legs = append(legs, d.aim(j, leader, false))
 		}
-	}
-	for _, j := range late {
-		d.open.remove(j.hop.tag)
 	}
 	d.mu.Unlock()
 	for _, l := range legs {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -67,7 +68,7 @@ type Dispatcher struct {
 func New(cfg Config) *Dispatcher {
 	d := &Dispatcher{Config: cfg, tasks: wait.NewGroup(), parked: wait.NewBell()}
 	for shard := range cfg.Roster.View().Shards() {
-		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), open: journeys{first: rand.Uint64() >> 1}})
+		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), open: fifo.WindowFrom[journey](rand.Uint64() >> 1)})
 	}
 	cfg.Mesh.Handle(roster.ForwardChannel, d.forwarded)
 	cfg.Mesh.Handle(roster.ReturnChannel, d.returned)

@@ -1,6 +1,10 @@
 // Package fifo has a queue that reuses its storage.
 package fifo
 
+import (
+	"slices"
+)
+
 // Queue is empty in its zero value.
 type Queue[T any] struct {
 	items []T
@@ -38,4 +42,9 @@ func (q *Queue[T]) Pop() T {
 		q.items, q.head = q.items[:0], 0
 	}
 	return item
+}
+
+// DeleteFunc removes the items for which leaves returns true, and keeps the order of the rest.
+func (q *Queue[T]) DeleteFunc(leaves func(T) bool) {
+	q.items = q.items[:q.head+len(slices.DeleteFunc(q.Items(), leaves))]
 }

@@ -26,3 +26,26 @@ func TestAQueueActsLikeASlice(t *testing.T) {
 		}
 	})
 }
+
+func TestAWindowActsLikeAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		window, model, next := fifo.WindowFrom[uint64](5), map[uint64]*uint64{}, uint64(5)
+		for _, tag := range rapid.SliceOf(rapid.Uint64Max(16)).Draw(t, "tags") {
+			require.Equal(t, model[tag], window.Find(tag))
+			if model[tag] != nil {
+				window.Remove(tag)
+				delete(model, tag)
+			} else {
+				model[next] = new(next)
+				require.Equal(t, next, window.Add(model[next]))
+				next++
+			}
+			require.Equal(t, len(model), window.Len())
+		}
+		for item := range window.All {
+			require.Same(t, model[*item], item)
+			window.Remove(*item)
+		}
+		require.Zero(t, window.Len())
+	})
+}

@@ -103,7 +103,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), config.Uplink, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup,
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(),
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {

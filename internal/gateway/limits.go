@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -52,24 +51,6 @@ const (
 	// applyTimeout is how long a decision waits for the holder before it is called pending.
 	applyTimeout = time.Second
 )
-
-// load counts requests in flight, and their bytes.
-type load struct{ requests, bytes atomic.Int64 }
-
-// add counts one more request, unless that would pass a limit.
-func (l *load) add(size, requestLimit, byteLimit int64) bool {
-	requests, bytes := l.requests.Add(1), l.bytes.Add(size)
-	if requests > requestLimit || bytes > byteLimit {
-		l.remove(size)
-		return false
-	}
-	return true
-}
-
-func (l *load) remove(size int64) {
-	l.requests.Add(-1)
-	l.bytes.Add(-size)
-}
 
 // gate bounds the calls under way, and lets Close wait for them.
 type gate struct {

@@ -16,7 +16,7 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	defer cancel()
 	named := req.RequestId != ""
 	answer := make(chan *tesselv1.Receipt, 1)
-	s.submit(req, new(load), func(receipt *tesselv1.Receipt) { answer <- receipt })
+	s.submit(&caller{answer: func(_ uint64, receipt *tesselv1.Receipt) { answer <- receipt }}, 0, req)
 	var receipt *tesselv1.Receipt
 	select {
 	case receipt = <-answer:
@@ -32,23 +32,33 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	return receipt, nil
 }
 
-// submit checks a request, counts it against its stream and the server, gives it an id if it has none, and starts it.
-func (s *service) submit(req *tesselv1.SendRequest, stream *load, done func(*tesselv1.Receipt)) {
+// caller is a stream, or a call with one request.
+type caller struct {
+	inFlight load
+	// answer takes each request's receipt, and must not block.
+	answer func(tag uint64, receipt *tesselv1.Receipt)
+}
+
+// submit checks a request, counts it against its caller and the server, gives it an id if it has none, and starts it.
+func (s *service) submit(from *caller, tag uint64, req *tesselv1.SendRequest) {
 	size := int64(req.SizeVT())
-	to, refused := s.admit(req, size, stream)
+	to, refused := s.admit(req, size, &from.inFlight)
 	began := s.monitor.begin()
 	if refused != nil {
-		done(s.monitor.end(began, refusal.Receipt(refused)))
+		from.answer(tag, s.monitor.end(began, refusal.Receipt(refused)))
 		return
+	}
+	crowd := s.crowd.join()
+	done := func(receipt *tesselv1.Receipt) {
+		crowd.ended.Add(1)
+		s.load.remove(size)
+		from.inFlight.remove(size)
+		from.answer(tag, s.monitor.end(began, receipt))
 	}
 	if req.RequestId == "" {
 		done = s.identify(req, done)
 	}
-	to.Backend.Send(req, func(receipt *tesselv1.Receipt) {
-		s.load.remove(size)
-		stream.remove(size)
-		done(s.monitor.end(began, receipt))
-	})
+	to.Backend.Send(req, done)
 }
 
 func (s *service) admit(req *tesselv1.SendRequest, size int64, stream *load) (*Site, *tesselv1.Refusal) {

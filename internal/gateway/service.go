@@ -24,6 +24,7 @@ type service struct {
 	lanes   lane.Pool
 	load    load
 	feeds   load
+	crowd   *crowd
 	monitor *Monitor
 	backup  func(context.Context, io.Writer, uint32) error
 	running *sync.WaitGroup

@@ -31,8 +31,7 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 }
 
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
-	inFlight, forbidden := new(load), allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
-	expecter, expects := s.home.Backend.(Expecter)
+	from, forbidden := &caller{answer: out.put}, allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -51,13 +50,18 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 			}
 			continue
 		}
-		for i, req := range batch.Requests {
-			if expects && i%expected == 0 && len(batch.Requests) > 1 {
-				expecter.Expect(batch.Requests[i:min(i+expected, len(batch.Requests))])
-			}
-			tag := batch.Tags[i]
-			s.submit(req, inFlight, func(receipt *tesselv1.Receipt) { out.put(tag, receipt) })
+		s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
+		s.submitBatch(from, batch)
+	}
+}
+
+func (s *service) submitBatch(from *caller, batch *tesselv1.SendBatch) {
+	expecter, expects := s.home.Backend.(Expecter)
+	for i, req := range batch.Requests {
+		if rest := batch.Requests[i:]; expects && i%expected == 0 && len(rest) > 1 {
+			expecter.Expect(rest[:min(expected, len(rest))])
 		}
+		s.submit(from, batch.Tags[i], req)
 	}
 }
 

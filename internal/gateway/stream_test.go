@@ -118,3 +118,29 @@ func TestASlowClientHoldsUpOnlyItself(t *testing.T) {
 		r.requireCode(refusal.Unknown, err)
 	})
 }
+
+func TestABusyServerReadsNoFasterThanItAnswers(t *testing.T) {
+	inRig(t, func(r *rig) {
+		const crowd, perBatch, batches = 16 << 10, 1024, 60
+		held := make(chan func(*tesselv1.Receipt), batches*perBatch+1)
+		r.backend.OnSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) { held <- done })
+		busy := r.openStream()
+		for range batches {
+			require.NoError(r, busy.Send(batchOf(perBatch, 0)))
+		}
+		for range 20 {
+			time.Sleep(50 * time.Millisecond)
+			require.Len(r, held, crowd)
+			for range perBatch {
+				(<-held)(&tesselv1.Receipt{Status: tesselv1.Status_SAVED})
+			}
+		}
+
+		require.NoError(r, r.openStream().Send(batchOf(1, 0)))
+		time.Sleep(50 * time.Millisecond)
+		require.Len(r, held, crowd+1, "a stream with few requests was held back")
+
+		time.Sleep(2 * time.Second)
+		require.Len(r, held, (batches-20)*perBatch+1, "requests that are stuck kept others out")
+	})
+}

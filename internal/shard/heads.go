@@ -36,6 +36,20 @@ type heads struct {
 	first    head
 	firstRow pb.SubjectRow
 	others   map[string]*head
+	names    strings.Builder
+}
+
+// namesBytes is the size of one allocation for many subjects' names.
+const namesBytes = 2 << 10
+
+// clone copies a subject's name out of its batch.
+func (hs *heads) clone(subject string) string {
+	if hs.names.Len()+len(subject) > hs.names.Cap() {
+		hs.names.Reset()
+		hs.names.Grow(namesBytes)
+	}
+	hs.names.WriteString(subject)
+	return hs.names.String()[hs.names.Len()-len(subject):]
 }
 
 // take returns the present command's copy of a head, which is empty if it is fresh.
@@ -46,7 +60,7 @@ func (hs *heads) take(subject string) (h *head, fresh bool) {
 	case hs.first.SubjectRow == nil:
 		hs.firstRow.Reset()
 		h = &hs.first
-		*h = head{SubjectRow: &hs.firstRow, subject: strings.Clone(subject)}
+		*h = head{SubjectRow: &hs.firstRow, subject: hs.clone(subject)}
 	case hs.first.subject == subject:
 		return &hs.first, false
 	case hs.others[subject] != nil:
@@ -55,7 +69,7 @@ func (hs *heads) take(subject string) (h *head, fresh bool) {
 		if hs.others == nil {
 			hs.others = make(map[string]*head)
 		}
-		h = &head{SubjectRow: new(pb.SubjectRow), subject: strings.Clone(subject)}
+		h = &head{SubjectRow: new(pb.SubjectRow), subject: hs.clone(subject)}
 		hs.others[h.subject] = h
 	}
 	h.print = fingerprint.OfString(subject)

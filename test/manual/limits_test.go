@@ -76,6 +76,7 @@ var limitSources = map[string]string{
 	"Requests that wait on a host":                                "host.hostQueueWeight",
 	"Actions under way, for each action of a kind":                "host.actionSlots",
 	"Checks under way, for each action of a kind":                 "host.checkSlots",
+	"Requests that a server works on":                             "gateway.crowdRequests",
 	"Requests in flight on a stream":                              "gateway.maxStreamRequests gateway.maxStreamRequestBytes",
 	"Requests in flight on a server":                              "gateway.maxRequests gateway.maxRequestBytes",
 	"A stream's unread receipts":                                  "gateway.pauseReceiptBytes gateway.maxReceiptBytes",

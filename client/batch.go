@@ -1,0 +1,115 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+const (
+	// A link with busyLink requests unanswered leaves sendGap between batches. Its server
+	// is letting work gather anyway, and each batch costs that server several wake-ups.
+	busyLink = 16
+	sendGap  = 250 * time.Microsecond
+)
+
+// write sends whatever has gathered since it last sent. An idle link adds no wait.
+func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
+	for {
+		select {
+		case <-l.ready:
+		case <-l.ctx.Done():
+			return
+		}
+		batch, pause := c.nextBatch(l)
+		// If sending fails, the reader learns why.
+		if len(batch.Requests) > 0 && stream.Send(batch) != nil {
+			return
+		}
+		if pause {
+			time.Sleep(sendGap)
+		}
+	}
+}
+
+func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
+	c.mu.Lock()
+	defer c.unlock()
+	busy, calls := l.sent.Len() >= busyLink, c.takeQueued(l)
+	// A server is quicker if the requests for one shard, and for one subject, come together.
+	slices.SortFunc(calls, func(a, b placed) int { return cmp.Or(cmp.Compare(a.hash, b.hash), a.place-b.place) })
+	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, len(calls)), Tags: make([]uint64, len(calls))}
+	for i, k := range calls {
+		if k.req.RequestId == "" && k.req.Sequence == 0 {
+			k.lane = c.lanes.Take(k.hash)
+			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
+		}
+		k.attempts++
+		k.tag, k.waitsFrom = l.sent.Add(k.call), c.ticks
+		batch.Requests[i], batch.Tags[i] = k.req, k.tag
+	}
+	if l.queue.Len() > 0 {
+		signal(l.ready)
+	}
+	return batch, busy && l.queue.Len() == 0
+}
+
+// placed is a call with what orders it in its batch.
+type placed struct {
+	*call
+	hash  subject.Hash
+	place int
+}
+
+// takeQueued takes a batch of calls that still have time.
+func (c *Client) takeQueued(l *link) []placed {
+	calls, now := make([]placed, 0, min(l.queue.Len(), apiwire.BatchItems)), time.Now()
+	for size := 0; l.queue.Len() > 0 && len(calls) < apiwire.BatchItems && size < apiwire.BatchBytes; {
+		prefetch.Ahead(l.queue.Items(), 2)
+		k := l.queue.Pop()
+		if !now.Before(k.deadline) {
+			c.giveUp(k)
+		}
+		if !k.over {
+			prefetch.Bytes(k.req.Data)
+			calls, size = append(calls, placed{k, k.to.hash, len(calls)}), size+k.size
+		}
+	}
+	return calls
+}
+
+func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
+	if len(batch.Receipts) != len(batch.Tags) || slices.ContainsFunc(batch.Receipts, malformed) {
+		return errors.New("the server sent a malformed batch of receipts")
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	if batch.Routes != nil {
+		if err := c.takeRoutes(l, batch.Routes); err != nil {
+			return err
+		}
+	}
+	c.ended = slices.Grow(c.ended, len(batch.Tags))
+	for i, tag := range batch.Tags {
+		prefetch.Ahead(l.sent.From(tag), 2)
+		l.newestAnswered, l.answeredAt = max(l.newestAnswered, tag), c.ticks
+		if k := l.sent.Find(tag); k != nil {
+			c.answered(k, batch.Receipts[i])
+		} else if k := l.withdrawn[tag]; k != nil {
+			delete(l.withdrawn, tag)
+			c.answeredLate(k, l.server, batch.Receipts[i])
+		}
+	}
+	return nil
+}
+
+func malformed(receipt *tesselv1.Receipt) bool {
+	failed := receipt.Status == tesselv1.Status_REFUSED || receipt.Status == tesselv1.Status_UNKNOWN
+	return receipt.Status == tesselv1.Status_STATUS_UNSPECIFIED || failed != (receipt.Refusal != nil)
+}
