@@ -13,7 +13,8 @@ The code was read against the promises, in a pass of its own after it was writte
 
 **Expiry.** The shard's clock alone was not enough, since it stood still between leaders and while a shard was idle. A new leader now adds
 the time since it applied the last batch. That batch was stamped earlier still, so the clock stays slower than real time, as leases need.
-After a power cut no server has timed the gap, and one clock cannot tell an outage from a jump. Wall clocks still decide there.
+After a power cut no server has timed the gap, and one clock cannot tell an outage from a jump. Wall clocks decided there at first, and a site that came back with its clocks an hour ahead
+expired a ten-minute request. Now that gap does not count. Hosts and tractors time what they have fetched by their uptime, for the same reason.
 
 **Overload.** The first guess was that retries piled up lookups in the host. Counters showed at most 3,332 waiting on one server, about a
 second's worth, while hosts took in thousands of requests a second and callers heard of none. One pair of runs followed, with the race
@@ -38,9 +39,18 @@ It still drains slowly. Eight such servers on four cores, with a load average of
 | A fresh client after a kill; waiting until a tractor shows as linked | Sound. "Unknown" and "offline" were right answers, and the assertions are unchanged. |
 | No actions on tractors that lose their disks | The load was weakened. It is back, with a lease short enough to wait out. |
 
-## Left as it is
+## Limits that turned out to be faults
 
-A tractor takes any refusal of an upload for a rejection, and drops the steps. The shard keeps none from an upload that it refuses whole, as
-forbidden or malformed. No way was found for a sound tractor to meet that, but a new reason for such a refusal would lose steps.
+These had been written down as limits. Each got a test that failed, and then a fix.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A retry ran a queued request again, under a day after it was handled. | Its own row is found by way of its lane's, which could be a day older. | Writing that row renews the lane's. Reading the row for every unknown lane would have cost each new lane two reads. |
+| A tractor dropped steps that were neither saved nor listed. | It took any refusal for a rejection. The shard lists nothing of an upload that it forbids, nor an entry that it cannot read. | It drops steps only if the answer says that they are listed. |
+| A request ran on board, and again from the inbox. | The tractor had forgotten the id, or its lane had gone on. | The step marks the copy in the inbox. If the tractor's memory cannot cover its backlog, it fetches the copy only after the upload. |
+| A subject never heard of a settlement. | Its handler failed once, as old code does on a new payload. | The shard has it run again. Holding the settlement back would hide what the outside system did, and halting the subject would stop its other work. |
+| Two disks that forgot lost steps; a cloned server gave stale reads. | See [witnesses](witnesses.md#a-fourth-copy) and [twins](twins.md). | |
+
+An id that the site handled over 15 minutes ago can still run again if it is then sent on board. A tractor that is offline cannot ask, and a day's ids do not fit on it.
 
 Nothing was found in the store's flushes, checkpoints and copies, in a tractor's releases and leases, in lazy followers, or in routing and placement. That was by reading alone.

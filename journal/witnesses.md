@@ -103,6 +103,7 @@ The cost is the second round. On fake time, as above, p50 / p99 in µs:
 Since a witness now knows of every step, a restarted replica asks one even when all replicas answer, and the loss of both copies stops the
 shard. My first version asked at the start. With `FORGETFUL=2` the model lost an entry in 17 steps: the entry committed after the witnesses had
 answered, the leader forgot it too, and its lower answer was believed. So a witness is asked again after each answer that is new or lower.
+The model then holds for two elections and two disks that forget (49 million states). A term in which nothing was saved can have a second leader if all who knew of the first forget.
 
 A site of three or four has no such report. Only two servers knew of the step, and asking a third would stop a shard whenever one is away.
 

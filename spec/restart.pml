@@ -110,7 +110,9 @@ inline join() {
  * With one forgetful server it must be safe even if none answers in time. */
 inline askAWitness() {
 	n = (position[3] < position[4] -> position[3] : position[4]);
-	me.witnessed = (FORGETFUL == 2 && !BUG_NO_WITNESS_FLOOR -> max(me.witnessed, n) : me.witnessed)
+	me.witnessed = (FORGETFUL == 2 && !BUG_NO_WITNESS_FLOOR -> max(me.witnessed, n) : me.witnessed);
+	n = (term[3] < term[4] -> term[3] : term[4]);
+	me.highest = (FORGETFUL == 2 && me.role == WAITING -> max(me.highest, n) : me.highest)
 }
 
 /* Replicas 1 and 2 are alike, and so are the witnesses, so the first fault may as well spare 2 and 4. */
@@ -137,7 +139,7 @@ end:	do
 	:: d_step { me.role != WAITING && me.role != LEADER && !me.recovering && elections < ELECTIONS ->
 		elections++; term[r]++; stepDown(me); me.role = CANDIDATE; me.voted = 1 }
 	:: d_step { me.role == CANDIDATE && me.granted ->
-		assert(!(led & flag(term[r])));	/* one leader in a term */
+		assert(!(led & flag(term[r])) || FORGETFUL == 2 && term[r] > savedIn);	/* one leader in a term, unless all who knew have forgotten */
 		assert(term[r] < savedIn || holdsSaved(me));	/* a new leader has every saved entry */
 		led = led | flag(term[r]); me.role = LEADER; me.granted = 0 }
 	:: d_step { me.role == LEADER && me.length < ENTRIES -> me.length++; me.log[me.length] = term[r] }

@@ -161,8 +161,10 @@ type Commitment struct {
 	Settlement      *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// Evidence that arrived after an operator's ruling and disagrees with it.
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
-	// The latest handler_failure among its changes.
+	// Why the subject's handler for its settlement or missed deadline last failed. It runs again until it succeeds, which clears both fields.
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
+	// How many times in a row.
+	HandlerFailures uint32 `protobuf:"varint,15,opt,name=handler_failures,json=handlerFailures,proto3" json:"handler_failures,omitempty"`
 	// If not 0, the action may have run between a backup and its restore, so it is never started. See Entry.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
@@ -297,6 +299,13 @@ func (x *Commitment) GetHandlerFailure() string {
 		return x.HandlerFailure
 	}
 	return ""
+}
+
+func (x *Commitment) GetHandlerFailures() uint32 {
+	if x != nil {
+		return x.HandlerFailures
+	}
+	return 0
 }
 
 func (x *Commitment) GetEchoMs() uint64 {
@@ -546,9 +555,10 @@ type CommitmentChange struct {
 	//	*CommitmentChange_CancelRequested
 	//	*CommitmentChange_Overdue
 	//	*CommitmentChange_Contradict
+	//	*CommitmentChange_HandlerRetried
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
-	// so that the step lacks its decision. It says why.
+	// so that the step lacks its decision and it will run again. It says why.
 	HandlerFailure string `protobuf:"bytes,11,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
 	// With cancel_requested: who asked.
 	By            string `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
@@ -681,6 +691,15 @@ func (x *CommitmentChange) GetContradict() *Settlement {
 	return nil
 }
 
+func (x *CommitmentChange) GetHandlerRetried() bool {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_HandlerRetried); ok {
+			return x.HandlerRetried
+		}
+	}
+	return false
+}
+
 func (x *CommitmentChange) GetHandlerFailure() string {
 	if x != nil {
 		return x.HandlerFailure
@@ -738,6 +757,11 @@ type CommitmentChange_Contradict struct {
 	Contradict *Settlement `protobuf:"bytes,10,opt,name=contradict,proto3,oneof"`
 }
 
+type CommitmentChange_HandlerRetried struct {
+	// The handler that had failed ran again.
+	HandlerRetried bool `protobuf:"varint,13,opt,name=handler_retried,json=handlerRetried,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -756,11 +780,13 @@ func (*CommitmentChange_Overdue) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_Contradict) isCommitmentChange_Change() {}
 
+func (*CommitmentChange_HandlerRetried) isCommitmentChange_Change() {}
+
 var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x04\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x85\x05\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -779,7 +805,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"settlement\x18\f \x01(\v2\x15.tessel.v1.SettlementR\n" +
 	"settlement\x12;\n" +
 	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
-	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12\x17\n" +
+	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12)\n" +
+	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
 	"\breopened\x18) \x01(\bR\breopened\"\x99\x01\n" +
 	"\aPromise\x12\x16\n" +
@@ -798,7 +825,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xb8\x03\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xe3\x03\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -813,7 +840,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"contradict\x18\n" +
 	" \x01(\v2\x15.tessel.v1.SettlementH\x00R\n" +
-	"contradict\x12'\n" +
+	"contradict\x12)\n" +
+	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12\x0e\n" +
 	"\x02by\x18\f \x01(\tR\x02byB\b\n" +
 	"\x06change*i\n" +
@@ -891,6 +919,7 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_CancelRequested)(nil),
 		(*CommitmentChange_Overdue)(nil),
 		(*CommitmentChange_Contradict)(nil),
+		(*CommitmentChange_HandlerRetried)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

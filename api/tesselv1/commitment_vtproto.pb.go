@@ -42,6 +42,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Settlement = m.Settlement.CloneVT()
 	r.Contradiction = m.Contradiction.CloneVT()
 	r.HandlerFailure = m.HandlerFailure
+	r.HandlerFailures = m.HandlerFailures
 	r.EchoMs = m.EchoMs
 	r.Reopened = m.Reopened
 	if len(m.unknownFields) > 0 {
@@ -229,6 +230,15 @@ func (m *CommitmentChange_Contradict) CloneVT() isCommitmentChange_Change {
 	return r
 }
 
+func (m *CommitmentChange_HandlerRetried) CloneVT() isCommitmentChange_Change {
+	if m == nil {
+		return (*CommitmentChange_HandlerRetried)(nil)
+	}
+	r := new(CommitmentChange_HandlerRetried)
+	r.HandlerRetried = m.HandlerRetried
+	return r
+}
+
 func (m *Commitment) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -277,6 +287,11 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.HandlerFailures != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerFailures))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.HandlerFailure) > 0 {
 		i -= len(m.HandlerFailure)
@@ -809,6 +824,23 @@ func (m *CommitmentChange_Contradict) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *CommitmentChange_HandlerRetried) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CommitmentChange_HandlerRetried) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.HandlerRetried {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x68
+	return len(dAtA) - i, nil
+}
 func (m *Commitment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -865,6 +897,9 @@ func (m *Commitment) SizeVT() (n int) {
 	l = len(m.HandlerFailure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HandlerFailures != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerFailures))
 	}
 	if m.EchoMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
@@ -1072,6 +1107,15 @@ func (m *CommitmentChange_Contradict) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *CommitmentChange_HandlerRetried) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *Commitment) UnmarshalVT(dAtA []byte) error {
@@ -1505,6 +1549,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HandlerFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerFailures", wireType)
+			}
+			m.HandlerFailures = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandlerFailures |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
@@ -2441,6 +2504,27 @@ func (m *CommitmentChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.By = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerRetried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &CommitmentChange_HandlerRetried{HandlerRetried: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2914,6 +2998,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HandlerFailure = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerFailures", wireType)
+			}
+			m.HandlerFailures = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandlerFailures |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
@@ -3876,6 +3979,27 @@ func (m *CommitmentChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.By = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandlerRetried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &CommitmentChange_HandlerRetried{HandlerRetried: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

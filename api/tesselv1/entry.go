@@ -21,3 +21,11 @@ func (s CommitmentState) Settled() bool {
 
 // IsTractor reports whether a host, which may be nil, is a tractor.
 func (h *Host) IsTractor() bool { return h.GetClass() == HostClass_TRACTOR }
+
+// Needs names the commitment, settled or not, that a host must know to take an item, or is empty.
+func (i *InboxItem) Needs() string {
+	if report := i.GetReport(); report != nil {
+		return report.Commitment
+	}
+	return i.GetHandlerRetry().GetCommitment()
+}

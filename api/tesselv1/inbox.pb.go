@@ -40,9 +40,12 @@ type InboxItem struct {
 	//	*InboxItem_Verdict
 	//	*InboxItem_RunEnded
 	//	*InboxItem_Move
+	//	*InboxItem_HandlerRetry
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
-	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// Set if a tractor ran the request, at this position, while this copy waited. The copy then leaves without running.
+	AnsweredAt    uint64 `protobuf:"varint,12,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,9 +184,25 @@ func (x *InboxItem) GetMove() *MoveWish {
 	return nil
 }
 
+func (x *InboxItem) GetHandlerRetry() *HandlerRetry {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_HandlerRetry); ok {
+			return x.HandlerRetry
+		}
+	}
+	return nil
+}
+
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *InboxItem) GetAnsweredAt() uint64 {
+	if x != nil {
+		return x.AnsweredAt
 	}
 	return 0
 }
@@ -233,6 +252,10 @@ type InboxItem_Move struct {
 	Move *MoveWish `protobuf:"bytes,11,opt,name=move,proto3,oneof"`
 }
 
+type InboxItem_HandlerRetry struct {
+	HandlerRetry *HandlerRetry `protobuf:"bytes,13,opt,name=handler_retry,json=handlerRetry,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -253,12 +276,67 @@ func (*InboxItem_RunEnded) isInboxItem_Item() {}
 
 func (*InboxItem_Move) isInboxItem_Item() {}
 
+func (*InboxItem_HandlerRetry) isInboxItem_Item() {}
+
+// HandlerRetry asks for a commitment's failed handler to run again. It counts only while the commitment has so many failures.
+type HandlerRetry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commitment    string                 `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Failures      uint32                 `protobuf:"varint,2,opt,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandlerRetry) Reset() {
+	*x = HandlerRetry{}
+	mi := &file_tessel_v1_inbox_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandlerRetry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandlerRetry) ProtoMessage() {}
+
+func (x *HandlerRetry) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_inbox_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandlerRetry.ProtoReflect.Descriptor instead.
+func (*HandlerRetry) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HandlerRetry) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *HandlerRetry) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
 type QueuedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      *RequestID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// By the wall clock of the server that took it, which counts only after an outage that no server timed.
+	// Roughly when it expires, by the wall clock of the server that took it. The next two fields decide.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	// It may wait for so long from queued_ms, which the shard sets by its own clock.
 	Seconds       uint32 `protobuf:"varint,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
@@ -269,7 +347,7 @@ type QueuedRequest struct {
 
 func (x *QueuedRequest) Reset() {
 	*x = QueuedRequest{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[1]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +359,7 @@ func (x *QueuedRequest) String() string {
 func (*QueuedRequest) ProtoMessage() {}
 
 func (x *QueuedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[1]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +372,7 @@ func (x *QueuedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedRequest.ProtoReflect.Descriptor instead.
 func (*QueuedRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *QueuedRequest) GetId() *RequestID {
@@ -354,7 +432,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[2]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +444,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[2]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +457,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delivery) GetFrom() string {
@@ -431,7 +509,7 @@ type SetTimer struct {
 
 func (x *SetTimer) Reset() {
 	*x = SetTimer{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[3]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +521,7 @@ func (x *SetTimer) String() string {
 func (*SetTimer) ProtoMessage() {}
 
 func (x *SetTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[3]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +534,7 @@ func (x *SetTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimer.ProtoReflect.Descriptor instead.
 func (*SetTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetTimer) GetTimer() *Timer {
@@ -491,7 +569,7 @@ type FiredTimer struct {
 
 func (x *FiredTimer) Reset() {
 	*x = FiredTimer{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[4]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +581,7 @@ func (x *FiredTimer) String() string {
 func (*FiredTimer) ProtoMessage() {}
 
 func (x *FiredTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[4]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +594,7 @@ func (x *FiredTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiredTimer.ProtoReflect.Descriptor instead.
 func (*FiredTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FiredTimer) GetName() string {
@@ -550,7 +628,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[5]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +640,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[5]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +653,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetCommitment() string {
@@ -661,7 +739,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[6]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +751,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[6]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +764,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ruling) GetCommitment() string {
@@ -715,7 +793,7 @@ type CancelWish struct {
 
 func (x *CancelWish) Reset() {
 	*x = CancelWish{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +805,7 @@ func (x *CancelWish) String() string {
 func (*CancelWish) ProtoMessage() {}
 
 func (x *CancelWish) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +818,7 @@ func (x *CancelWish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWish.ProtoReflect.Descriptor instead.
 func (*CancelWish) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CancelWish) GetCommitment() string {
@@ -778,7 +856,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +868,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +881,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyVerdict) GetCommitment() string {
@@ -846,7 +924,7 @@ type MoveWish struct {
 
 func (x *MoveWish) Reset() {
 	*x = MoveWish{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +936,7 @@ func (x *MoveWish) String() string {
 func (*MoveWish) ProtoMessage() {}
 
 func (x *MoveWish) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +949,7 @@ func (x *MoveWish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveWish.ProtoReflect.Descriptor instead.
 func (*MoveWish) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveWish) GetHandOver() *HandOver {
@@ -899,7 +977,7 @@ type RunEnded struct {
 
 func (x *RunEnded) Reset() {
 	*x = RunEnded{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +989,7 @@ func (x *RunEnded) String() string {
 func (*RunEnded) ProtoMessage() {}
 
 func (x *RunEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1002,7 @@ func (x *RunEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnded.ProtoReflect.Descriptor instead.
 func (*RunEnded) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunEnded) GetRun() uint64 {
@@ -945,7 +1023,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x97\x04\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xf8\x04\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -958,9 +1036,17 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\averdict\x18\t \x01(\v2\x15.tessel.v1.KeyVerdictH\x00R\averdict\x122\n" +
 	"\trun_ended\x18\n" +
 	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEnded\x12)\n" +
-	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12\x17\n" +
-	"\aecho_ms\x18( \x01(\x04R\x06echoMsB\x06\n" +
-	"\x04item\"\xd0\x01\n" +
+	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12>\n" +
+	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x12\x17\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1f\n" +
+	"\vanswered_at\x18\f \x01(\x04R\n" +
+	"answeredAtB\x06\n" +
+	"\x04item\"J\n" +
+	"\fHandlerRetry\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x01 \x01(\tR\n" +
+	"commitment\x12\x1a\n" +
+	"\bfailures\x18\x02 \x01(\rR\bfailures\"\xd0\x01\n" +
 	"\rQueuedRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -1032,48 +1118,50 @@ func file_tessel_v1_inbox_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_inbox_proto_rawDescData
 }
 
-var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*InboxItem)(nil),             // 0: tessel.v1.InboxItem
-	(*QueuedRequest)(nil),         // 1: tessel.v1.QueuedRequest
-	(*Delivery)(nil),              // 2: tessel.v1.Delivery
-	(*SetTimer)(nil),              // 3: tessel.v1.SetTimer
-	(*FiredTimer)(nil),            // 4: tessel.v1.FiredTimer
-	(*Report)(nil),                // 5: tessel.v1.Report
-	(*Ruling)(nil),                // 6: tessel.v1.Ruling
-	(*CancelWish)(nil),            // 7: tessel.v1.CancelWish
-	(*KeyVerdict)(nil),            // 8: tessel.v1.KeyVerdict
-	(*MoveWish)(nil),              // 9: tessel.v1.MoveWish
-	(*RunEnded)(nil),              // 10: tessel.v1.RunEnded
-	(*RequestID)(nil),             // 11: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 13: tessel.v1.Timer
-	(*Release)(nil),               // 14: tessel.v1.Release
-	(*Settlement)(nil),            // 15: tessel.v1.Settlement
-	(*HandOver)(nil),              // 16: tessel.v1.HandOver
+	(*HandlerRetry)(nil),          // 1: tessel.v1.HandlerRetry
+	(*QueuedRequest)(nil),         // 2: tessel.v1.QueuedRequest
+	(*Delivery)(nil),              // 3: tessel.v1.Delivery
+	(*SetTimer)(nil),              // 4: tessel.v1.SetTimer
+	(*FiredTimer)(nil),            // 5: tessel.v1.FiredTimer
+	(*Report)(nil),                // 6: tessel.v1.Report
+	(*Ruling)(nil),                // 7: tessel.v1.Ruling
+	(*CancelWish)(nil),            // 8: tessel.v1.CancelWish
+	(*KeyVerdict)(nil),            // 9: tessel.v1.KeyVerdict
+	(*MoveWish)(nil),              // 10: tessel.v1.MoveWish
+	(*RunEnded)(nil),              // 11: tessel.v1.RunEnded
+	(*RequestID)(nil),             // 12: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 14: tessel.v1.Timer
+	(*Release)(nil),               // 15: tessel.v1.Release
+	(*Settlement)(nil),            // 16: tessel.v1.Settlement
+	(*HandOver)(nil),              // 17: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
-	1,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
-	2,  // 1: tessel.v1.InboxItem.message:type_name -> tessel.v1.Delivery
-	4,  // 2: tessel.v1.InboxItem.timer:type_name -> tessel.v1.FiredTimer
-	5,  // 3: tessel.v1.InboxItem.report:type_name -> tessel.v1.Report
-	6,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
-	7,  // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
-	8,  // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
-	10, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
-	9,  // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
-	11, // 9: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	12, // 10: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	13, // 11: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	14, // 12: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	15, // 13: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	15, // 14: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	16, // 15: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
+	3,  // 1: tessel.v1.InboxItem.message:type_name -> tessel.v1.Delivery
+	5,  // 2: tessel.v1.InboxItem.timer:type_name -> tessel.v1.FiredTimer
+	6,  // 3: tessel.v1.InboxItem.report:type_name -> tessel.v1.Report
+	7,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
+	8,  // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
+	9,  // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
+	11, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
+	10, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
+	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
+	12, // 10: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	13, // 11: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	14, // 12: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	15, // 13: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	16, // 14: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	16, // 15: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	17, // 16: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1095,8 +1183,9 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_Verdict)(nil),
 		(*InboxItem_RunEnded)(nil),
 		(*InboxItem_Move)(nil),
+		(*InboxItem_HandlerRetry)(nil),
 	}
-	file_tessel_v1_inbox_proto_msgTypes[5].OneofWrappers = []any{
+	file_tessel_v1_inbox_proto_msgTypes[6].OneofWrappers = []any{
 		(*Report_Settled)(nil),
 		(*Report_Unknown)(nil),
 		(*Report_Unstarted)(nil),
@@ -1107,7 +1196,7 @@ func file_tessel_v1_inbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_inbox_proto_rawDesc), len(file_tessel_v1_inbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,7 +142,7 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 	}
 	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
 	if l.mirror != nil {
-		l.mirror.Stock(c.Stock)
+		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
 	}
 	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
@@ -258,7 +258,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 	for _, raw := range l.tail {
 		image.Tail = append(image.Tail, &tesselv1.JournalEntry{Raw: raw})
 	}
-	c.Base.Image, c.Stock = image, stock
+	c.Base.Image, c.Stock, stock.ReadAtUnixMs = image, stock, l.inboxTime()
 	return c
 }
 

@@ -34,6 +34,7 @@ type ledger struct {
 	mu sync.Mutex
 	durable
 	flusher
+	stockroom
 	answers
 
 	// run is the host's. It is 0 from a loss until the host has given the old one up.
@@ -140,13 +141,6 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 	return nil
 }
 
-// applyStock cuts the stock down to what the mirror took.
-func (l *ledger) applyStock(stock *pb.Stock) {
-	if stock.Items = stock.Items[:l.mirror.Stock(stock)]; len(stock.Items) > 0 {
-		l.stocked = stock.Items[len(stock.Items)-1].Sequence
-	}
-}
-
 // applyBase takes a base whose tail is whole, and encoded.
 func (l *ledger) applyBase(base *pb.Base) {
 	now := l.Env.Clock.Uptime()
@@ -163,7 +157,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.tail = append(l.tail, entry.Raw)
 	}
 	l.head, l.saved, l.claimedAt = image.Position, image.Position, image.Position+1
-	l.stocked, l.ousted = 0, false
+	l.stocked, l.ousted, l.stockroom = 0, false, stockroom{}
 }
 
 func (l *ledger) applyLoss(loss *pb.Loss) {

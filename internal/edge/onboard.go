@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -86,7 +87,7 @@ func (l *ledger) checkRepeat(entry *tesselv1.Entry) *pb.Result {
 		return nil
 	default:
 		// The host then takes it out of the inbox without running it.
-		return deny(pb.Verdict_REFUSED, refusal.WrongState, "the request was answered at position %d", known.Receipt.Position)
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: shard.AnsweredAt(known.Receipt.Position)}
 	}
 }
 
@@ -150,7 +151,8 @@ func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, 
 		}
 		return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}, nil
 	case q.GetInbox() != nil:
-		return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: l.mirror.Inbox(q.GetInbox().After)}}, nil
+		page := &pb.Inbox{Items: l.mirror.Inbox(q.GetInbox().After).Items, ReadAtUnixMs: l.inboxTime()}
+		return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: page}}, nil
 	case q.GetCommitment() != nil:
 		return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: l.mirror.Commitment(q.GetCommitment().Id)}}, nil
 	case q.GetJournal() == nil:
@@ -163,7 +165,7 @@ func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, 
 
 func (l *ledger) image() *pb.Image {
 	image, stock := l.mirror.Export()
-	image.Snapshot, image.Tail, image.Inbox = l.snapshot, l.tailAfter(l.snapshot.GetPosition()), &pb.Inbox{Items: stock.Items}
+	image.Snapshot, image.Tail, image.Inbox = l.snapshot, l.tailAfter(l.snapshot.GetPosition()), &pb.Inbox{Items: stock.Items, ReadAtUnixMs: l.inboxTime()}
 	image.QuietMs = uint64(max(l.quietUntil-l.Env.Clock.Uptime(), 0).Milliseconds())
 	return image
 }

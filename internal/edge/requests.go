@@ -19,14 +19,17 @@ type requestMemory struct {
 	rows    map[requestKey]requestRow
 	bytes   int
 	sweptAt time.Duration
+	// forgotten is the latest position of a request that has been swept.
+	forgotten uint64
 }
 
 // requestKey is a request's name, after a byte that says whether that is a lane's.
 type requestKey string
 
 type requestRow struct {
-	encoded string
-	at      time.Duration
+	encoded  string
+	at       time.Duration
+	position uint64
 }
 
 func keyOf(name string, sequence uint64) requestKey {
@@ -77,7 +80,7 @@ func (m *requestMemory) put(key requestKey, r *pb.Remembered, at time.Duration) 
 		m.rows = map[requestKey]requestRow{}
 	}
 	m.remove(key)
-	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt})), at}
+	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt})), at, r.Receipt.GetPosition()}
 	m.rows[key] = row
 	m.bytes += len(key) + len(row.encoded) + requestOverhead
 }
@@ -97,6 +100,7 @@ func (m *requestMemory) sweep(now, pause time.Duration) {
 	m.sweptAt = now
 	for key, row := range m.rows {
 		if now-row.at > limits.TractorRequestMemory {
+			m.forgotten = max(m.forgotten, row.position)
 			m.remove(key)
 		}
 	}

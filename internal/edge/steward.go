@@ -92,7 +92,9 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	case standing.Position < now.saved:
 		return 0, errors.New("the answer came from a replica that is behind")
 	}
-	s.ledger.stock(standing, now)
+	if early := s.ledger.stock(standing, now); early {
+		pause = retryPause
+	}
 	s.stir()
 	if standing.QuietMs > 0 {
 		pause = min(pause, quietPoll)
@@ -142,26 +144,6 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 // still reports whether the epoch of an earlier glance goes on.
 func (l *ledger) still(then glance) bool {
 	return l.confirmed() && l.run == then.run && l.begunAt == then.begunAt
-}
-
-// stock takes a page of the inbox at a time, which bounds the tractor's copy.
-func (l *ledger) stock(standing *pb.Standing, then glance) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.still(then) {
-		return
-	}
-	l.setQuiet(standing.QuietMs)
-	l.changed.Fire()
-	standing.Inbox.ExpireBy(l.Env.Clock.Now())
-	stock := &pb.Stock{Items: standing.Inbox.GetItems(), Settled: standing.Settled}
-	if l.inboxBehind = len(stock.Items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
-		return
-	}
-	if l.applyStock(stock); len(stock.Items) > 0 {
-		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Stock{Stock: stock}}, nil)
-	}
-	l.inboxBehind = standing.Inbox.More || len(stock.Items) < len(standing.Inbox.Items)
 }
 
 // look asks how the tractor stands, and confirms the fence for its runs that have stopped.

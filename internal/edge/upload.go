@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	liveBytes = 16 << 10
 	// maxUploads is how many are under way at once.
 	maxUploads = 8
+	// resendPause spaces the tries of an upload that the site refuses whole.
+	resendPause = time.Second
 )
 
 // uploader sends the spool to the shard during one session, from where the last one got to.
@@ -28,6 +31,9 @@ type uploader struct {
 	underWay []*batch
 	// rejected says that the last verdict was a rejection.
 	rejected bool
+	// refusal is why the shard last took an upload neither for saved nor for rejected, and resendAt when to try again.
+	refusal  *tesselv1.Refusal
+	resendAt time.Time
 }
 
 // batch is one upload.
@@ -41,6 +47,9 @@ type batch struct {
 func (u *uploader) run(ctx context.Context) error {
 	for {
 		u.land()
+		if pause := time.Until(u.resendAt); pause > 0 && !wait.Sleep(ctx, pause) {
+			return nil
+		}
 		if err := u.send(); err != nil {
 			return fmt.Errorf("reading the spool: %w", err)
 		}
@@ -136,7 +145,11 @@ func (u *uploader) land() {
 			u.underWay = nil
 			return
 		}
-		u.underWay[0], u.underWay = nil, u.underWay[1:]
+		if result.Verdict != pb.Verdict_ACCEPTED && !result.Listed {
+			u.keep(result.Refusal)
+			return
+		}
+		u.underWay[0], u.underWay, u.refusal = nil, u.underWay[1:], nil
 		u.rejected = result.Verdict != pb.Verdict_ACCEPTED
 		lost, release := u.ledger.advance(b, result)
 		if lost {
@@ -147,6 +160,14 @@ func (u *uploader) land() {
 			u.host.Resume(u.cfg.Subject)
 		}
 	}
+}
+
+// keep leaves in the spool what the site has neither saved nor listed, and has it sent again.
+func (u *uploader) keep(why *tesselv1.Refusal) {
+	if u.refusal == nil || u.refusal.Reason != why.GetReason() {
+		u.cfg.Log.Error("the site refuses this tractor's upload; it keeps its steps and tries again", "reason", why)
+	}
+	u.underWay, u.refusal, u.resendAt = nil, why, time.Now().Add(resendPause)
 }
 
 // advance takes the verdict on a batch. It says whether that ends the chain, and whether releases may go on.

@@ -406,3 +406,22 @@ func TestAReleaseFromALateCopyOfARefusedStepIsCarriedOut(t *testing.T) {
 		requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1)
 	})
 }
+
+func TestAFailedOutcomeHandlerRunsAgainUntilItsDecisionIsSavedOnce(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		old := s.start("old", func(cfg *host.Config) { cfg.Kinds[0].Kind = scripted{unreadable: "new"} })
+		id := old.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: script{Note: "new"}.data()}}}).Commitments[0]
+		pass(time.Minute)
+		require.Equal(t, tesselv1.CommitmentState_FULFILLED, s.commitment(box, id).State)
+		require.NotEmpty(t, s.commitment(box, id).HandlerFailure)
+		require.Empty(t, s.notes(box))
+		require.Less(t, len(s.journal(box)), 10, "the tries must be spaced out")
+
+		old.Close()
+		s.fence(old, true)
+		s.start("mended")
+		pass(5 * time.Minute)
+		require.Equal(t, []string{"new"}, s.notes(box))
+		require.Empty(t, s.commitment(box, id).HandlerFailure)
+	})
+}

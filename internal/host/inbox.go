@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/fifo"
@@ -18,6 +20,9 @@ type inbox struct {
 	wakes, wakesRead   uint32
 	moreItems, reading bool
 	asked              *question
+	// readAt is what the clock by which the items expire showed at readAtUptime.
+	readAt       int64
+	readAtUptime time.Duration
 }
 
 // question asks the shard about a commitment that has left the view.
@@ -28,8 +33,8 @@ type question struct {
 }
 
 func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
-	if page.GetReadAtUnixMs() != 0 {
-		page.ExpireBy(a.table.host.clock.Now())
+	if len(page.GetItems()) > 0 {
+		a.readAt, a.readAtUptime = cmp.Or(page.ReadAtUnixMs, a.table.host.clock.Now().UnixMilli()), a.uptime()
 	}
 	for _, item := range page.GetItems() {
 		a.items.Push(item)
@@ -88,10 +93,10 @@ func (a *incarnation) stepInbox() bool {
 		a.woken = true
 		return a.stepBegin()
 	}
-	var reported *tesselv1.Commitment
-	if report := item.GetReport(); report != nil {
+	var needed *tesselv1.Commitment
+	if id := item.Needs(); id != "" {
 		var known bool
-		if reported, known = a.commitment(report.Commitment); !known {
+		if needed, known = a.commitment(id); !known {
 			return false
 		}
 	}
@@ -100,7 +105,7 @@ func (a *incarnation) stepInbox() bool {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
 	f := a.start(item.Sequence)
-	a.draft.Take(item, reported)
+	a.draft.Take(item, needed)
 	if item.GetRequest() != nil {
 		id := f.Entry.Request.GetId()
 		f.request = &request{
@@ -114,7 +119,7 @@ func (a *incarnation) stepInbox() bool {
 	return true
 }
 
-// commitment finds a commitment that evidence is about, which is nil if there is
+// commitment finds a commitment that an item is about, which is nil if there is
 // none. A settled one must be asked for, once the step that settled it has landed.
 func (a *incarnation) commitment(id string) (_ *tesselv1.Commitment, known bool) {
 	q := a.asked
@@ -136,6 +141,11 @@ func (a *incarnation) commitment(id string) (_ *tesselv1.Commitment, known bool)
 		})
 	}
 	return nil, false
+}
+
+// InboxTime implements decide.Host. No jump of this host's wall clock moves it.
+func (a *incarnation) InboxTime() time.Time {
+	return time.UnixMilli(a.readAt).Add(a.uptime() - a.readAtUptime)
 }
 
 // RunEnding implements decide.Host.

@@ -10,9 +10,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func in(span time.Duration) *timestamppb.Timestamp { return timestamppb.New(time.Now().Add(span)) }
@@ -123,5 +125,19 @@ func TestTimers(t *testing.T) {
 		require.Equal(t, []string{"prompt", "missed late", "replacement"}, s.notes(box))
 		require.Zero(t, s.describe(box).InboxCount)
 		require.Empty(t, s.describe(box).Timers)
+	})
+}
+
+func TestAJumpOfTheHostsClockExpiresNothingThatItHasRead(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(queued("slow", script{Note: "slow", Sleep: time.Second}, time.Minute))
+		s.post(queued("brief", script{Note: "brief"}, time.Second/2))
+		s.post(queued("next", script{Note: "next"}, time.Minute))
+		wall := fault.NewClock(s.clock)
+		s.start("a", func(cfg *host.Config) { cfg.Clock = wall }).Wake(box)
+		pass(time.Second / 2)
+		wall.Jump(time.Hour)
+		pass(time.Second)
+		require.Equal(t, []string{"slow", "next"}, s.notes(box))
 	})
 }

@@ -30,6 +30,22 @@ func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
 			time.Sleep(away)
 		}
 	}
+	powerCut := func(skew time.Duration) func(site) {
+		return func(s site) {
+			all, adjust := s.Servers(), s.Adjust
+			time.Sleep(away / 2)
+			s.Kill(all...)
+			s.Adjust = func(cfg *node.Config) {
+				adjust(cfg)
+				s.clocks[cfg.Name].Jump(skew)
+			}
+			s.Start(all...)
+			s.AwaitHealth()
+			time.Sleep(away / 2)
+			s.Kill("s1")
+			s.Start("s1")
+		}
+	}
 	for name, c := range map[string]struct {
 		hostSkew  time.Duration
 		meanwhile func(site)
@@ -53,16 +69,8 @@ func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
 				s.AwaitHealth()
 			}
 		}},
-		"the power is off": {time.Hour, func(s site) {
-			all := s.Servers()
-			s.Kill(all...)
-			time.Sleep(away)
-			s.Start(all...)
-			s.AwaitHealth()
-			time.Sleep(time.Second)
-			s.Kill("s1")
-			s.Start("s1")
-		}},
+		"the clocks come back from a power cut ahead":  {time.Hour, powerCut(time.Hour)},
+		"the clocks come back from a power cut behind": {-time.Hour, powerCut(-time.Hour)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -97,9 +97,6 @@ type Batch struct {
 	WallUnixMs int64 `protobuf:"varint,3,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
 	// Each is an encoded Command, so that a leader passes them on unread.
 	Commands [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
-	// Where the shard's clock stood when this leader began, if it has known no other
-	// since it started, and so cannot tell for how long that clock stood still.
-	OutageMs uint64 `protobuf:"varint,11,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// Asks each replica for a digest of this slice of its state, just after this batch.
 	Compare *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Never in a log: it is applied to a copy from a backup, before any replica runs.
@@ -164,13 +161,6 @@ func (x *Batch) GetCommands() [][]byte {
 		return x.Commands
 	}
 	return nil
-}
-
-func (x *Batch) GetOutageMs() uint64 {
-	if x != nil {
-		return x.OutageMs
-	}
-	return 0
 }
 
 func (x *Batch) GetCompare() *Slice {
@@ -1321,7 +1311,9 @@ type Result struct {
 	// From the control group: the version of the site map that shows the change.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// For an Upload that is denied: how many of its entries are saved all the same.
-	SavedEntries  uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
+	SavedEntries uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
+	// For an Upload that is denied: all its other entries are listed as rejected. Without this the tractor must keep them.
+	Listed        bool `protobuf:"varint,13,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,21 +1411,27 @@ func (x *Result) GetSavedEntries() uint32 {
 	return 0
 }
 
+func (x *Result) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe6\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1a\n" +
-	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1b\n" +
-	"\toutage_ms\x18\v \x01(\x04R\boutageMs\x12/\n" +
+	"\bcommands\x18\x04 \x03(\fR\bcommands\x12/\n" +
 	"\acompare\x18\n" +
 	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\"v\n" +
+	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestoreJ\x04\b\v\x10\f\"v\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
@@ -1508,7 +1506,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\xdf\x02\n" +
+	"\vdestination\"\xf7\x02\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1519,7 +1517,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
-	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries*`\n" +
+	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
+	"\x06listed\x18\r \x01(\bR\x06listed*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +

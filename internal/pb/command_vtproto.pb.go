@@ -30,7 +30,6 @@ func (m *Batch) CloneVT() *Batch {
 	r.Format = m.Format
 	r.ClockMs = m.ClockMs
 	r.WallUnixMs = m.WallUnixMs
-	r.OutageMs = m.OutageMs
 	r.Compare = m.Compare.CloneVT()
 	r.Restore = m.Restore.CloneVT()
 	if rhs := m.Commands; rhs != nil {
@@ -534,6 +533,7 @@ func (m *Result) CloneVT() *Result {
 	r.QuietMs = m.QuietMs
 	r.MapVersion = m.MapVersion
 	r.SavedEntries = m.SavedEntries
+	r.Listed = m.Listed
 	if rhs := m.Refusal; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Refusal }); ok {
 			r.Refusal = vtpb.CloneVT()
@@ -600,11 +600,6 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
-	}
-	if m.OutageMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
-		i--
-		dAtA[i] = 0x58
 	}
 	if m.Compare != nil {
 		size, err := m.Compare.MarshalToSizedBufferVT(dAtA[:i])
@@ -1811,6 +1806,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Listed {
+		i--
+		if m.Listed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.SavedEntries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedEntries))
 		i--
@@ -1924,9 +1929,6 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Compare != nil {
 		l = m.Compare.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.OutageMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
@@ -2520,6 +2522,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.SavedEntries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedEntries))
 	}
+	if m.Listed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2678,25 +2683,6 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
-			}
-			m.OutageMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutageMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -5440,6 +5426,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Listed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5615,25 +5621,6 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
-			}
-			m.OutageMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutageMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -8455,6 +8442,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Listed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

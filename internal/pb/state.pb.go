@@ -457,7 +457,9 @@ type CommitmentRow struct {
 	// Counts a subject's commitments from 1, in order of opening.
 	Ordinal uint64 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	// If set, why the run that has the release lost it.
-	Orphaned      string `protobuf:"bytes,3,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
+	Orphaned string `protobuf:"bytes,3,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
+	// When its handler is to run again, by the leader's wall clock, if that has failed.
+	RetryUnixMs   int64 `protobuf:"varint,4,opt,name=retry_unix_ms,json=retryUnixMs,proto3" json:"retry_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *CommitmentRow) GetOrphaned() string {
 		return x.Orphaned
 	}
 	return ""
+}
+
+func (x *CommitmentRow) GetRetryUnixMs() int64 {
+	if x != nil {
+		return x.RetryUnixMs
+	}
+	return 0
 }
 
 // RequestRow remembers a request id, or the newest request of a lane.
@@ -634,13 +643,14 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1a\n" +
 	"\brebooted\x18\x04 \x01(\bR\brebooted\x12\x1d\n" +
 	"\n" +
-	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\"|\n" +
+	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\"\xa0\x01\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1a\n" +
-	"\borphaned\x18\x03 \x01(\tR\borphaned\"v\n" +
+	"\borphaned\x18\x03 \x01(\tR\borphaned\x12\"\n" +
+	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\"v\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +

@@ -146,6 +146,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r := new(CommitmentRow)
 	r.Ordinal = m.Ordinal
 	r.Orphaned = m.Orphaned
+	r.RetryUnixMs = m.RetryUnixMs
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -604,6 +605,11 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryUnixMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Orphaned) > 0 {
 		i -= len(m.Orphaned)
 		copy(dAtA[i:], m.Orphaned)
@@ -877,6 +883,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	l = len(m.Orphaned)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetryUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2036,6 +2045,25 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Orphaned = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryUnixMs", wireType)
+			}
+			m.RetryUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3340,6 +3368,25 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Orphaned = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryUnixMs", wireType)
+			}
+			m.RetryUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -755,8 +755,10 @@ func (x *SpooledStep) GetEntry() []byte {
 type Stock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*tesselv1.InboxItem  `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	// The settled commitments that reports among the items are about.
-	Settled       []*tesselv1.Commitment `protobuf:"bytes,2,rep,name=settled,proto3" json:"settled,omitempty"`
+	// The settled commitments that the items are about.
+	Settled []*tesselv1.Commitment `protobuf:"bytes,2,rep,name=settled,proto3" json:"settled,omitempty"`
+	// As in Inbox.
+	ReadAtUnixMs  int64 `protobuf:"varint,3,opt,name=read_at_unix_ms,json=readAtUnixMs,proto3" json:"read_at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +805,13 @@ func (x *Stock) GetSettled() []*tesselv1.Commitment {
 		return x.Settled
 	}
 	return nil
+}
+
+func (x *Stock) GetReadAtUnixMs() int64 {
+	if x != nil {
+		return x.ReadAtUnixMs
+	}
+	return 0
 }
 
 // Loss says that the tractor's chain has ended, and every step after `saved` is rejected.
@@ -1084,10 +1093,11 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"d\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\"\x8b\x01\n" +
 	"\x05Stock\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12/\n" +
-	"\asettled\x18\x02 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\"4\n" +
+	"\asettled\x18\x02 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12%\n" +
+	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\"4\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x16\n" +
 	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +

@@ -334,6 +334,7 @@ func (m *Stock) CloneVT() *Stock {
 		return (*Stock)(nil)
 	}
 	r := new(Stock)
+	r.ReadAtUnixMs = m.ReadAtUnixMs
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*tesselv1.InboxItem, len(rhs))
 		for k, v := range rhs {
@@ -1265,6 +1266,11 @@ func (m *Stock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadAtUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadAtUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Settled) > 0 {
 		for iNdEx := len(m.Settled) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Settled[iNdEx]).(interface {
@@ -1898,6 +1904,9 @@ func (m *Stock) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReadAtUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadAtUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3720,6 +3729,25 @@ func (m *Stock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAtUnixMs", wireType)
+			}
+			m.ReadAtUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadAtUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5953,6 +5981,25 @@ func (m *Stock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAtUnixMs", wireType)
+			}
+			m.ReadAtUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadAtUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,8 @@ func (d *draft) forbids(row *pb.CommitmentRow, change *tesselv1.CommitmentChange
 		return "it does not exist"
 	case change.GetContradict() != nil:
 		return d.forbidsContradiction(c, change.GetContradict())
+	case change.GetHandlerRetried():
+		return unless(RetryIsDue(c, d.taken.GetHandlerRetry()), "only the step that takes the call to run its handler again may record that")
 	case c.State.Settled():
 		return "it is settled, which is final"
 	case c.EchoMs > 0 && forbidsOfEcho(c, change) != "":

@@ -69,6 +69,7 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 			Ordinal:    e.after.GetOrdinal(),
 			Orphaned:   e.after.GetOrphaned(),
 		}
+		e.after.RetryUnixMs = m.retryTime(e.before, e.after.Commitment)
 		if change.GetOpen() != nil {
 			opened++
 			e.after.Ordinal = opened
@@ -86,6 +87,11 @@ func (m *Machine) checkNoticeHeeded(d *draft) *tesselv1.Refusal {
 			if row = d.current(row); row.Orphaned != "" && row.Commitment.State == tesselv1.CommitmentState_OPEN {
 				return wrongState("commitment %s must be put in doubt, since its run ended", row.Commitment.Id)
 			}
+		}
+	}
+	if retry := d.taken.GetHandlerRetry(); retry != nil {
+		if RetryIsDue(d.current(m.indexedCommitment(d.head.subject, []byte(retry.Commitment))).Commitment, retry) {
+			return wrongState("the handler of commitment %s must run again", retry.Commitment)
 		}
 	}
 	if report := d.taken.GetReport(); report.GetUnstarted() {
@@ -153,6 +159,7 @@ func (m *Machine) indexCommitment(h *head, e *edit[pb.CommitmentRow]) {
 	m.indexForLists(e)
 	m.reindex(releaseKey(e.before), releaseKey(e.after), nil)
 	m.moveAlarm(deadlineKey(e.before), deadlineKey(e.after), 0)
+	m.moveRetryAlarm(e.before, e.after)
 }
 
 // reindex moves an index row from one key to another. Either may be nil.

@@ -223,10 +223,10 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	c := shard.Fold(nil, job, keyed("c", "k"), at)
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
-	unhandled := st.Overdue("c")
+	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure = "it panicked"
-	for _, change := range (changes{st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), unhandled,
-		st.Settle("c", fulfilled, byRuling), st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
+	for _, change := range (changes{st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+		unhandled, st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
 		c = shard.Fold(input, job, change, at)
 		require.Equal(t, before, input.String())

@@ -22,10 +22,10 @@ func echoAfter(echoMS uint64, waitMS int64) uint64 {
 	return echoMS - min(echoMS, uint64(max(waitMS, 0)))
 }
 
-// EchoOf is the echo of a step that tells a subject of a commitment as it now stands.
-// An operator who rules that the work was not done vouches that nothing followed from it.
-func EchoOf(c *tesselv1.Commitment) uint64 {
-	if c.State == tesselv1.CommitmentState_CANCELLED && c.Settlement.GetBasis() == tesselv1.Basis_RULING {
+// EchoOf is the echo of a step that tells a subject of a commitment as a change leaves it. An operator who rules that
+// the work was not done vouches that nothing followed from it, but the ruling behind a handler's retry may be from before the backup.
+func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) uint64 {
+	if !change.GetHandlerRetried() && c.State == tesselv1.CommitmentState_CANCELLED && c.Settlement.GetBasis() == tesselv1.Basis_RULING {
 		return 0
 	}
 	return c.EchoMs
@@ -65,8 +65,8 @@ func (d *draft) checkEcho() *tesselv1.Refusal {
 		}
 	}
 	for _, change := range d.entry.Commitments {
-		if change.GetSettle() != nil || change.GetOverdue() {
-			least = max(least, EchoOf(d.commitments.byName[change.Id].after.Commitment))
+		if change.GetSettle() != nil || change.GetOverdue() || change.GetHandlerRetried() {
+			least = max(least, EchoOf(d.commitments.byName[change.Id].after.Commitment, change))
 		}
 	}
 	if d.entry.EchoMs < least {

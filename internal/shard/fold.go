@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -24,7 +23,12 @@ func Fold(c *tesselv1.Commitment, subject string, change *tesselv1.CommitmentCha
 		}
 	}
 	next := shallowCopy(c)
-	next.HandlerFailure = cmp.Or(change.HandlerFailure, c.HandlerFailure)
+	if change.HandlerFailure != "" {
+		next.HandlerFailure, next.HandlerFailures = change.HandlerFailure, c.HandlerFailures+1
+	} else if change.GetSettle() != nil || change.GetHandlerRetried() {
+		// A subject that has heard how it ended need not hear that it was late.
+		next.HandlerFailure, next.HandlerFailures = "", 0
+	}
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
 		next.AwaitingKey = false
@@ -70,6 +74,7 @@ func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {
 		Settlement:      c.Settlement,
 		Contradiction:   c.Contradiction,
 		HandlerFailure:  c.HandlerFailure,
+		HandlerFailures: c.HandlerFailures,
 		EchoMs:          c.EchoMs,
 		Reopened:        c.Reopened,
 	}

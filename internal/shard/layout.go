@@ -12,7 +12,6 @@ type table byte
 
 const (
 	clockTable   table = 'T' // → the shard's clock
-	outageTable  table = 'O' // → that clock at the last outage that no server timed
 	restoreTable table = 'F' // → the latest Restoration
 
 	liveRunTable  table = 'L' // run → RunRow
@@ -46,7 +45,7 @@ const (
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict
 
 	timerTable table = 't' // subject, name → SetTimer
-	dueTable   table = 'D' // time, subject, alarm, name or id → the timer's set_at
+	dueTable   table = 'D' // time, subject, alarm, name or id → the timer's set_at, or the handler's failures
 
 	requestTable table = 'r' // generation, subject (empty for a lane), sequence, name → RequestRow
 )
@@ -54,7 +53,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
+	case clockTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
 		return false
 	default:
 		return true

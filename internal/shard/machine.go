@@ -42,8 +42,10 @@ type Machine struct {
 	applied Applied
 	runs    []*pb.Run
 	due     dueBound
-	scratch []byte
-	spare   spares
+	// wallUnixMS is the leader's clock at the batch that is being applied.
+	wallUnixMS int64
+	scratch    []byte
+	spare      spares
 	// restored is nil unless the shard comes from a backup.
 	restored *pb.Restoration
 }
@@ -94,9 +96,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", batch.Format, BatchFormat))
 	}
 	m.advanceClock(batch.GetClockMs())
-	if outage := batch.GetOutageMs(); outage > 0 {
-		m.put(outageTable.key(), encodeNumber(outage))
-	}
+	m.wallUnixMS = batch.GetWallUnixMs()
 	if batch.GetRestore() != nil {
 		m.restore(batch.Restore)
 	}
@@ -106,7 +106,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		results[i] = m.applyCommand(command)
 		m.heads.endCommand()
 	}
-	m.fireDue(batch.GetWallUnixMs())
+	m.fireDue(m.wallUnixMS)
 	m.heads.endCommand()
 	m.lanes.trim(cacheBytes / 4)
 	m.heads.cached.trim(cacheBytes - cacheBytes/4)

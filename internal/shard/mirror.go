@@ -74,6 +74,12 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 	if entry.Position <= r.h.position {
 		return brokenChain("entry %d of %s is written already", entry.Position, r.h.subject)
 	}
+	if entry.Takes != 0 && entry.Request.GetId() != nil && entry.Request.Refusal == nil {
+		// The real shard would let a tractor run it again, rather than reject its steps.
+		if at := read[tesselv1.InboxItem](r.m.view, inboxKey(r.h.subject, entry.Takes)).GetAnsweredAt(); at != 0 {
+			return refuse(AnsweredAt(at))
+		}
+	}
 	if entry.Begin != nil {
 		// Only the real shard ends the earlier run, and numbers the notice of that.
 		r.h.Run, r.h.PinnedTo = 0, ""
@@ -85,11 +91,11 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 }
 
 // Stock copies in inbox items, which must follow those stocked before. It stops
-// at a report on a commitment that it lacks, and returns how many it took.
+// at an item on a commitment that it lacks, and returns how many it took.
 func (r *Mirror) Stock(stock *pb.Stock) (taken int) {
 	r.add(stock.GetSettled(), nil)
 	for _, item := range stock.GetItems() {
-		if report := item.GetReport(); report != nil && r.m.commitment(r.h.subject, report.Commitment) == nil {
+		if id := item.Needs(); id != "" && r.m.commitment(r.h.subject, id) == nil {
 			break
 		}
 		r.h.LastSequence = item.Sequence - 1
@@ -114,7 +120,7 @@ func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
 	})
 	stock := &pb.Stock{Items: r.Inbox(0).Items}
 	for _, item := range stock.Items {
-		if c := r.Commitment(item.GetReport().GetCommitment()); c.GetState().Settled() {
+		if c := r.Commitment(item.Needs()); c.GetState().Settled() {
 			stock.Settled = append(stock.Settled, c)
 		}
 	}

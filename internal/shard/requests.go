@@ -137,15 +137,20 @@ func (v *view) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memo
 	return refusal.Receipt(refused), refused
 }
 
+// AnsweredAt is the refusal by which the copy of a request that has run leaves the inbox.
+func AnsweredAt(position uint64) *tesselv1.Refusal {
+	return wrongState("the request was answered at position %d", position)
+}
+
 func (m *Machine) draftRequest(d *draft) *pb.Result {
 	handled := d.entry.Request
 	if handled.GetId().GetName() == "" {
 		return nil
 	}
 	d.request = m.remember(d.head, handled.Id)
-	if position := d.request.row.GetPosition(); position != 0 && d.taken.GetRequest() != nil && handled.Refusal == nil && !d.byTractor {
+	if position := cmp.Or(d.taken.GetAnsweredAt(), d.request.row.GetPosition()); position != 0 && d.taken.GetRequest() != nil && handled.Refusal == nil && !d.byTractor {
 		// It ran on a tractor while a copy waited in the inbox, which must now leave without running.
-		return refuse(wrongState("the request was answered at position %d", position))
+		return refuse(AnsweredAt(position))
 	}
 	if !d.request.any() || d.taken.GetRequest() != nil || d.byTractor {
 		return nil
@@ -158,13 +163,20 @@ func (m *Machine) draftRequest(d *draft) *pb.Result {
 func (m *Machine) commitRequest(d *draft) {
 	handled, known := d.entry.Request, d.request
 	// The first result stands, even if a tractor ran the request again.
-	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 {
+	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 {
 		return
 	}
 	id := handled.Id
-	// A lane stays with the subject that has its newest id.
-	if id.Sequence > 0 && known.newest <= id.Sequence && known.anothers == nil {
+	if known.row != nil && d.taken == nil {
+		m.markAnswered(d.head, id, d.entry.Position)
+	}
+	switch {
+	case id.Sequence == 0:
+	case known.newest <= id.Sequence && known.anothers == nil:
+		// A lane stays with the subject that has its newest id.
 		m.advanceLane(d.head, id, handled.Digest, d.entry.Position)
+	case known.any():
+		m.renewLane(id.Name)
 	}
 	if id.Sequence == 0 || known.any() {
 		m.spare.request = pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position}
@@ -176,6 +188,23 @@ func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position 
 	m.lanes.set(fingerprint.OfString(id.Name), lane{id.Sequence, generation(m.clock)})
 	m.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position}
 	m.writeRequest("", 0, id.Name)
+}
+
+// renewLane keeps a lane for as long as a row that one of its requests has to itself, which is found only by way of it.
+func (m *Machine) renewLane(name string) {
+	row, filed := m.recall("", 0, name)
+	if now := generation(m.clock); row != nil && filed != now {
+		m.lanes.set(fingerprint.OfString(name), lane{row.Sequence, now})
+		m.write(requestTable.key().request(now, "", 0, name), row)
+	}
+}
+
+// markAnswered keeps the inbox's copy of a request from running, however long it waits.
+func (m *Machine) markAnswered(h *head, id *tesselv1.RequestID, position uint64) {
+	if item := m.waiting(h, aboutRequest(id)); item != nil && item.AnsweredAt == 0 {
+		item.AnsweredAt = position
+		m.write(inboxKey(h.subject, item.Sequence), item)
+	}
 }
 
 // writeRequest files the spare request row.

@@ -172,3 +172,31 @@ func TestAPlainStepReadsNothing(t *testing.T) {
 	require.Zero(t, r.tables.reads)
 	require.Equal(t, 2, r.tables.writes, "the entry and the lane")
 }
+
+func TestAQueuedRequestIsRememberedForADayFromItsHandling(t *testing.T) {
+	for _, cacheBytes := range []int{0, 1 << 30} {
+		r := newRig(t)
+		r.cacheBytes = cacheBytes
+		r.ok(r.begin(job, runA))
+		r.ok(st.Queue(job, id(1), []byte("x")))
+		r.ok(r.handle(job, id(2), "x", 0))
+		r.clock = 2*day - 1
+		r.ok(r.handle(job, id(1), "x", 1))
+		r.clock += day
+		require.EqualValues(t, 3, r.expect(pb.Verdict_DUPLICATE, r.handle(job, id(1), "x", 0)).Receipt.Position)
+		require.EqualValues(t, 3, r.idle(st.Queue(job, id(1), []byte("x"))).Receipt.Position)
+		require.EqualValues(t, 3, r.outcome(id(1)).Receipt.Position)
+	}
+}
+
+func TestTheCopyOfWhatATractorRanOutlastsTheMemoryOfItsID(t *testing.T) {
+	bothKinds(t, func(r *rig, id *tesselv1.RequestID) {
+		r.ok(r.begin(other, firstBoot))
+		r.ok(st.Queue(other, id, []byte("x")))
+		r.ok(r.handle(other, id, "x", 0))
+		r.ok(r.step(other, &entry{HandOver: new(tesselv1.HandOver)}))
+		r.clock = 3 * day
+		r.ok(r.begin(other, runB))
+		r.refused(refusal.WrongState, r.handle(other, id, "x", 1))
+	})
+}

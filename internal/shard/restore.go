@@ -26,6 +26,7 @@ func (m *Machine) restore(r *pb.Restoration) {
 		m.echoPending(m.head(subject), echoMS)
 		m.heads.endCommand()
 	}
+	m.echoRetries(echoMS)
 	for _, subject := range m.subjectsIn(queueTable.key()) {
 		m.echoOutbox(m.head(subject), echoMS)
 		m.heads.endCommand()

@@ -10,10 +10,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 )
 
-// An alarm is a timer or a deadline that has not fired.
+// An alarm is a timer, a deadline or a failed handler's next try that has not fired.
 const (
 	timerAlarm    = 't'
 	deadlineAlarm = 'd'
+	retryAlarm    = 'r'
 )
 
 // alarmsPerBatch keeps a backlog of alarms from holding up the log.
@@ -105,8 +106,11 @@ func (m *Machine) fire(key rowKey, setAt uint64) {
 	subject, rest := cutText(key[1+numberBytes:])
 	alarm, name := rest[0], string(rest[1:])
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
-	if alarm == timerAlarm {
+	switch alarm {
+	case timerAlarm:
 		item.Item = &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}
+	case retryAlarm:
+		item.Item = &tesselv1.InboxItem_HandlerRetry{HandlerRetry: &tesselv1.HandlerRetry{Commitment: name, Failures: uint32(setAt)}}
 	}
 	h := m.head(subject)
 	m.enqueue(h, item)

@@ -45,14 +45,14 @@ func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	return &pb.Answer{Answer: &pb.Answer_Standing{Standing: s}}
 }
 
-// addSettled adds what a tractor needs to take the inbox's reports with no link.
+// addSettled adds what a tractor needs to take the inbox's items with no link.
 func (v *view) addSettled(h *head, s *pb.Standing) {
 	room := pageOf(0)
 	for i, item := range s.Inbox.Items {
-		if item.GetReport() == nil {
+		if item.Needs() == "" {
 			continue
 		}
-		c := v.indexedCommitment(h.subject, []byte(item.GetReport().Commitment)).Commitment
+		c := v.indexedCommitment(h.subject, []byte(item.Needs())).Commitment
 		if c.State.Settled() && !gather(&room, &s.Settled, c) {
 			s.Inbox.Items, s.Inbox.More = s.Inbox.Items[:i], true
 			return

@@ -26,9 +26,10 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		answer := m.step(step)
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
 			answer.SavedEntries = uint32(i)
-			if !u.Anchored {
+			if !u.Anchored || slices.ContainsFunc(u.Entries[i:], func(raw []byte) bool { return listable(raw) == nil }) {
 				return answer
 			}
+			answer.Listed = true
 			m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
 			result = answer
 			break
@@ -61,14 +62,21 @@ func (m *Machine) report(subject string, report *tesselv1.Report) {
 	m.post(&pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}})
 }
 
+// listable returns nil for an entry that this version cannot read, such as one of a later version.
+func listable(raw []byte) *tesselv1.Entry {
+	entry := new(tesselv1.Entry)
+	if entry.UnmarshalVTUnsafe(raw) != nil || checkEntry(entry) != nil {
+		return nil
+	}
+	return entry
+}
+
 // reject keeps entries beside the journal. It ends the runs that wrote them, so
 // that no late copy of one can be accepted after all.
 func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason string) {
 	for _, raw := range entries {
-		entry := new(tesselv1.Entry)
-		if hash = chain.Next(hash, raw); entry.UnmarshalVTUnsafe(raw) != nil || checkEntry(entry) != nil {
-			continue
-		}
+		entry := listable(raw)
+		hash = chain.Next(hash, raw)
 		if run := m.run(entry.Run); !run.GetEnded() && (run == nil || run.Host.IsTractor()) {
 			m.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")
 		}

@@ -127,7 +127,7 @@ func checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
 	case *tesselv1.CommitmentChange_Contradict:
 		return checkSettlement(c.Contradict)
 	}
-	if change.GetKeyGranted() || change.GetRelease() || change.GetHandBack() || change.GetCancelRequested() || change.GetOverdue() {
+	if change.GetKeyGranted() || change.GetRelease() || change.GetHandBack() || change.GetCancelRequested() || change.GetOverdue() || change.GetHandlerRetried() {
 		return nil
 	}
 	return invalid("the change to commitment %q is empty or of an unknown kind", change.Id)

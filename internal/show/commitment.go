@@ -111,6 +111,8 @@ func change(c *tesselv1.CommitmentChange) string {
 		return "asked to cancel by " + Text(c.By)
 	case *tesselv1.CommitmentChange_Overdue:
 		return "overdue"
+	case *tesselv1.CommitmentChange_HandlerRetried:
+		return "its handler ran again"
 	case *tesselv1.CommitmentChange_Contradict:
 		return "contradicted: " + settlement(what.Contradict)
 	}

@@ -128,6 +128,8 @@ func inboxItem(item *tesselv1.InboxItem) string {
 		return "timer " + Text(what.Timer.GetName()) + " fired"
 	case *tesselv1.InboxItem_Overdue:
 		return "commitment " + Text(what.Overdue) + " is overdue"
+	case *tesselv1.InboxItem_HandlerRetry:
+		return "run the handler of commitment " + Text(what.HandlerRetry.GetCommitment()) + " again"
 	case *tesselv1.InboxItem_Report:
 		return "report on commitment " + Text(what.Report.GetCommitment())
 	case *tesselv1.InboxItem_Ruling:

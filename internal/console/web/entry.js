@@ -11,6 +11,7 @@ function change(c) {
   if (c.contradict) return [badge('contradicted', 'bad'), stateBadge(c.contradict.state), settlement(c.contradict)];
   if ('doubt' in c) return [stateBadge('IN_DOUBT'), said(c.doubt)];
   if (c.overdue) return badge('overdue', 'warn');
+  if (c.handler_retried) return 'its handler ran again';
   if (c.key_granted) return 'was granted its key';
   if (c.release) return 'released to this host';
   if (c.hand_back) return 'handed back unstarted';

@@ -23,10 +23,10 @@ const identity = d => facts({
 
 const cutShort = (some = [], count = 0) => some.length < count && el('p.more', `The first ${some.length} of ${number(count)}.`);
 
-function inboxRow({ sequence, ...item }) {
+function inboxRow({ sequence, answered_at: answeredAt, ...item }) {
   const [[kind, value]] = Object.entries(item);
   const detail = value.command ? named(value.command, value) : said(value.commitment ?? value.name ?? value.reason ?? value.hand_over?.reason ?? value);
-  return row(`item ${sequence}`, word(kind), detail, value.expires && ['expires ', relative(value.expires)]);
+  return row(`item ${sequence}`, word(kind), detail, answeredAt ? `has run, at position ${answeredAt}` : value.expires && ['expires ', relative(value.expires)]);
 }
 
 const timerRow = ({ timer }) => row(`timer ${timer.name}`, ['timer ', said(timer.name)], named(timer.command, timer), ['due ', relative(timer.due)]);

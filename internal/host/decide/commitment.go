@@ -2,7 +2,6 @@ package decide
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
 )
 
 // maxCancels bounds the settlements of one step, since each handler may cancel more.
@@ -61,8 +60,7 @@ func (d *Draft) doubt(id, reason string) {
 
 func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
 	d.bytes += len(settlement.Data)
-	c := d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
-	d.notify(kind.Input{Settled: c})
+	d.notify(d.view.owed[id], &tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
 }
 
 // cancel cancels a waiting commitment, and asks its run to give up a released one. c may be nil.

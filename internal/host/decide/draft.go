@@ -21,6 +21,8 @@ type Host interface {
 	MayRelease(c *tesselv1.Commitment) bool
 	// RunEnding reports whether a notice that the run ended is yet to be taken.
 	RunEnding(run uint64) bool
+	// InboxTime is the time by which queued requests expire.
+	InboxTime() time.Time
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
 	// HandlerFailed tells of a commitment's handler that failed, which no caller hears of.
@@ -112,9 +114,13 @@ func (d *Draft) HandOver(to, reason string) {
 
 // change records one change to a commitment, and returns the commitment after it.
 func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+	return d.changeFrom(d.view.owed[change.Id], change)
+}
+
+func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 	entry := &d.step.Entry
 	entry.Commitments = append(entry.Commitments, change)
-	c := shard.Fold(d.view.owed[change.Id], d.view.subject, change, entry)
+	c := shard.Fold(before, d.view.subject, change, entry)
 	d.view.putCommitment(c)
 	return c
 }

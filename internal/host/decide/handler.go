@@ -1,8 +1,6 @@
 package decide
 
 import (
-	"cmp"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -47,24 +45,24 @@ func (d *Draft) command(in kind.Input) {
 	}
 }
 
-// notify tells the subject of the change just made to a commitment. If the
-// handler fails the change stands, and says so.
-func (d *Draft) notify(in kind.Input) {
-	changes := d.step.Entry.Commitments
-	change := changes[len(changes)-1]
-	d.echo(shard.EchoOf(cmp.Or(in.Settled, in.Overdue)))
-	d.in = in
+// notify makes a change to a commitment, and tells the subject that it is settled or else overdue.
+// If the handler fails the change stands, and says so. The shard then asks for it to run again.
+func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) {
+	c := d.changeFrom(before, change)
+	if d.in = (kind.Input{Overdue: c}); c.State.Settled() {
+		d.in = kind.Input{Settled: c}
+	}
+	d.echo(shard.EchoOf(c, change))
 	refused := d.handle()
 	if refused == nil || d.postponed != nil {
 		return
 	}
 	d.host.HandlerFailed(change.Id, refused)
-	why := refusal.Clip(refused.Error())
-	if d.bytes+len(why) > decisionBytes {
-		change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
-		return
+	change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
+	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
+		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
 	}
-	change.HandlerFailure, d.bytes = why, d.bytes+len(why)
+	d.view.putCommitment(shard.Fold(before, d.view.subject, change, &d.step.Entry))
 }
 
 // handle runs the handler on d.in, and adds its decision to the step whole or not at all.

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -19,13 +20,14 @@ const (
 	doubtBytes = 128
 )
 
-// Take decides an inbox item. For a report, reported is its commitment, as for Report.
-func (d *Draft) Take(item *tesselv1.InboxItem, reported *tesselv1.Commitment) {
+// Take decides an inbox item. needed is the commitment that the item needs, as it stands, and may be nil.
+func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	d.step.Entry.Takes = item.Sequence
 	d.echo(item.EchoMs)
+	answeredAt := item.AnsweredAt
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
-		d.queued(item.Request)
+		d.queued(item.Request, answeredAt)
 	case *tesselv1.InboxItem_Message:
 		d.command(kind.Input{Command: item.Message.Command, Data: item.Message.Data, From: item.Message.From})
 	case *tesselv1.InboxItem_Timer:
@@ -33,7 +35,11 @@ func (d *Draft) Take(item *tesselv1.InboxItem, reported *tesselv1.Commitment) {
 	case *tesselv1.InboxItem_Overdue:
 		d.overdue(d.view.owed[item.Overdue])
 	case *tesselv1.InboxItem_Report:
-		d.Report(reported, item.Report)
+		d.Report(needed, item.Report)
+	case *tesselv1.InboxItem_HandlerRetry:
+		if shard.RetryIsDue(needed, item.HandlerRetry) {
+			d.notify(needed, &tesselv1.CommitmentChange{Id: needed.Id, Change: &tesselv1.CommitmentChange_HandlerRetried{HandlerRetried: true}})
+		}
 	case *tesselv1.InboxItem_Ruling:
 		if InDoubt(d.view.owed[item.Ruling.Commitment]) {
 			d.settle(item.Ruling.Commitment, item.Ruling.Settlement)
@@ -47,16 +53,19 @@ func (d *Draft) Take(item *tesselv1.InboxItem, reported *tesselv1.Commitment) {
 	}
 }
 
-func (d *Draft) queued(queued *tesselv1.QueuedRequest) {
+func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64) {
 	r := Request{
 		ID: queued.Id.GetName(), Sequence: queued.Id.GetSequence(), Command: queued.Command, Data: queued.Data,
 		Digest: chain.Digest(d.view.subject, queued.Command, queued.Data),
 	}
-	if queued.Expires != nil && d.now.After(queued.Expires.AsTime()) {
+	switch {
+	case answeredAt != 0:
+		d.record(r).Refusal = shard.AnsweredAt(answeredAt)
+	case queued.Expires != nil && d.host.InboxTime().After(queued.Expires.AsTime()):
 		d.record(r).Refusal = refusal.New(refusal.Expired, "the request expired in the inbox at %s", queued.Expires.AsTime().Format(time.RFC3339))
-		return
+	default:
+		d.Request(r)
 	}
-	d.Request(r)
 }
 
 func (d *Draft) fired(fired *tesselv1.FiredTimer) {
@@ -74,8 +83,7 @@ func (d *Draft) overdue(c *tesselv1.Commitment) {
 	if c == nil || c.Overdue {
 		return
 	}
-	c = d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}})
-	d.notify(kind.Input{Overdue: c})
+	d.notify(c, &tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}})
 }
 
 func (d *Draft) verdict(verdict *tesselv1.KeyVerdict) {

@@ -138,8 +138,9 @@ func (v *View) Owed(match func(*tesselv1.Commitment) bool) []*tesselv1.Commitmen
 func (v *View) putCommitment(c *tesselv1.Commitment) {
 	_, known := v.owed[c.Id]
 	if c.State.Settled() {
-		delete(v.owed, c.Id)
-		v.owedBytes -= c.Promise.SizeVT()
+		if delete(v.owed, c.Id); known {
+			v.owedBytes -= c.Promise.SizeVT()
+		}
 		if len(v.owed) == 0 {
 			v.owed = nil
 		}

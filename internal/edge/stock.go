@@ -1,0 +1,82 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// stockroom is what the ledger knows of the part of the inbox that is on board.
+type stockroom struct {
+	// readAt is what the clock by which the stock expires showed at readAtUptime. It stands still while the tractor is off.
+	readAt       int64
+	readAtUptime time.Duration
+	// If the request at the sequence doubted ran on board, it did so by the position doubtedAt.
+	doubted, doubtedAt uint64
+}
+
+// stock takes a page of the inbox at a time, which bounds the tractor's copy.
+// It reports whether the page came too early to be taken whole.
+func (l *ledger) stock(standing *pb.Standing, then glance) (early bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.still(then) {
+		return false
+	}
+	l.setQuiet(standing.QuietMs)
+	l.changed.Fire()
+	items := standing.Inbox.GetItems()
+	if l.inboxBehind = len(items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
+		return false
+	}
+	sure := l.vet(items, standing.Position)
+	stock := &pb.Stock{Items: items[:sure], Settled: standing.Settled, ReadAtUnixMs: standing.Inbox.ReadAtUnixMs}
+	if l.applyStock(stock); len(stock.Items) > 0 {
+		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Stock{Stock: stock}}, nil)
+	}
+	l.inboxBehind = standing.Inbox.More || len(stock.Items) < len(items)
+	return sure < len(items)
+}
+
+// vet marks the requests that have run on board, and returns how many items are known to be
+// marked rightly. The shard has marked those that ran up to a position. The tractor's own memory
+// covers the rest, unless it has forgotten some, or the request's lane has gone on.
+func (l *ledger) vet(items []*tesselv1.InboxItem, markedThrough uint64) (sure int) {
+	for i, item := range items {
+		id := item.GetRequest().GetId()
+		if id == nil || item.AnsweredAt != 0 {
+			continue
+		}
+		switch known := l.requests.outcome(id.Name, id.Sequence); {
+		case known.GetReceipt() != nil:
+			item.AnsweredAt = known.Receipt.Position
+		case min(l.requests.forgotten, l.head) > markedThrough: // What it has forgotten may be of a longer chain that was lost.
+			return i
+		case known.GetSuperseded():
+			if item.Sequence > l.doubted {
+				l.doubted, l.doubtedAt = item.Sequence, l.head
+			}
+			if l.doubtedAt > markedThrough {
+				return i
+			}
+		}
+	}
+	return len(items)
+}
+
+// applyStock cuts the stock down to what the mirror took.
+func (l *ledger) applyStock(stock *pb.Stock) {
+	l.readAt, l.readAtUptime = stock.ReadAtUnixMs, l.Env.Clock.Uptime()
+	if stock.Items = stock.Items[:l.mirror.Stock(stock)]; len(stock.Items) > 0 {
+		l.stocked = stock.Items[len(stock.Items)-1].Sequence
+	}
+}
+
+// inboxTime is for pb.Inbox.ReadAtUnixMs.
+func (l *ledger) inboxTime() int64 {
+	if l.readAt == 0 {
+		return 0
+	}
+	return l.readAt + (l.Env.Clock.Uptime() - l.readAtUptime).Milliseconds()
+}

@@ -1,0 +1,52 @@
+package edge_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+)
+
+// The tractor runs the request offline, and no longer knows its id when it finds the copy in its inbox.
+func TestARequestSentToTheSiteAndOnBoardRunsOnce(t *testing.T) {
+	for _, sequence := range []uint64{0, 1} {
+		t.Run(fmt.Sprint("sequence ", sequence), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.goOffline()
+				// A backlog keeps the request's step from the shard while the inbox is first read.
+				want := tr.recordMany(tesselv1.Status_PROVISIONAL, "before", 2000)
+				req := tr.request("both")
+				req.Sequence, req.QueueSeconds = sequence, 3600
+				queued, err := tr.client.Send(t.Context(), req)
+				require.NoError(t, err)
+				require.Equal(t, tesselv1.Status_QUEUED, queued.Status)
+				first, err := tr.Send(t.Context(), req)
+				require.NoError(t, err)
+
+				next := tr.request("next")
+				if sequence == 0 {
+					servers := y.Servers()
+					y.Kill(servers...) // which makes the wait cheap
+					time.Sleep(limits.TractorRequestMemory + time.Minute)
+					y.Start(servers...)
+				} else {
+					next.RequestId, next.Sequence = req.RequestId, sequence+1
+				}
+				_, err = tr.Send(t.Context(), next)
+				require.NoError(t, err)
+				tr.heal()
+				tr.await("the inbox is empty", func() bool { return tr.Status().Online && tr.describe().InboxCount == 0 })
+				tr.awaitHolding()
+				require.Equal(t, append(want, "both", "next"), tr.events())
+				again, err := tr.client.Send(t.Context(), req)
+				require.NoError(t, err)
+				require.Equal(t, first.Position, again.Position)
+			})
+		})
+	}
+}

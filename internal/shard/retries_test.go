@@ -1,0 +1,98 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+func retried(failure string) *st.Change {
+	return &st.Change{Id: "c", HandlerFailure: failure, Change: &tesselv1.CommitmentChange_HandlerRetried{HandlerRetried: true}}
+}
+
+func cancelling(failure string) *st.Change {
+	settlement := &tesselv1.Settlement{State: cancelled, Basis: unstarted}
+	return &st.Change{Id: "c", HandlerFailure: failure, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}}
+}
+
+// now applies a command in a batch that bears the rig's wall clock.
+func (r *rig) now(command *pb.Command) {
+	r.Helper()
+	require.Nil(r, r.apply(st.Batch(r.clock, r.wall, command))[0])
+}
+
+func TestAFailedHandlerIsCalledForUntilItSucceeds(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c")))
+	r.refused(refusal.WrongState, r.change(job, retried("")))
+	r.now(r.change(job, cancelling("panic")))
+	for _, seconds := range []int64{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 600, 600} {
+		r.wall += seconds*1000 - 1
+		r.tick()
+		require.Empty(t, r.inbox(job))
+		r.refused(refusal.WrongState, r.change(job, retried("")))
+		r.wall++
+		r.tick()
+		r.refused(refusal.WrongState, r.take(job))
+		r.now(r.take(job, retried("panic")))
+	}
+	r.wall += 600_000
+	r.tick()
+	r.now(r.take(job, retried("")))
+	require.Empty(t, r.commitment("c").HandlerFailure)
+	_, due := r.machine.NextDue()
+	require.False(t, due)
+}
+
+func TestASettlementOvertakesTheRetryOfAnOverdueHandler(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, st.Open("c", &tesselv1.Promise{Action: "act", Deadline: timestamppb.New(time.UnixMilli(0))})))
+	r.now(r.take(job, &st.Change{Id: "c", HandlerFailure: "panic", Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}}))
+	r.wall += 1000
+	r.tick()
+	r.now(r.change(job, cancelling("")))
+	r.refused(refusal.WrongState, r.take(job, retried("")))
+	r.ok(r.take(job))
+}
+
+func TestAnUploadIsSaidToBeListedOnlyIfAllOfItIs(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, firstBoot))
+	sound := pb.Encode(&entry{Position: 9, Epoch: 1, Run: firstBoot})
+	unknown := pb.Encode(&entry{Position: 10, Epoch: 1, Run: firstBoot, Commitments: changes{{Id: "of a later version"}}})
+	upload := func(anchored bool, entries ...[]byte) *pb.Result {
+		u := &pb.Upload{Subject: job, Anchored: anchored, PreviousHash: make([]byte, len(chain.Hash{})), Entries: entries}
+		return r.apply(st.Batch(r.clock, r.wall, &pb.Command{Command: &pb.Command_Upload{Upload: u}}))[0]
+	}
+	require.False(t, upload(false, sound).Listed)
+	require.False(t, upload(true, sound, unknown).Listed)
+	require.True(t, upload(true, sound).Listed)
+}
+
+func TestAHandlerThatWasToRunAgainAtABackupIsAnEcho(t *testing.T) {
+	for _, waited := range []int64{0, 1000} {
+		r := newRig(t)
+		r.ok(r.begin(job, runA, plain("c")))
+		r.now(r.change(job, cancelling("panic")))
+		r.wall += waited
+		r.tick()
+		r.apply(&pb.Batch{WallUnixMs: r.wall, Restore: &pb.Restoration{UntilUnixMs: 60_000}})
+		r.ok(r.begin(job, runB))
+		for _, failure := range []string{"panic", ""} {
+			r.wall += 2000
+			r.tick()
+			step := &entry{Takes: r.inbox(job)[0].Sequence, Commitments: changes{retried(failure)}}
+			r.refused(refusal.WrongState, r.step(job, step))
+			step.EchoMs = 60_000
+			r.now(r.step(job, step))
+		}
+	}
+}
