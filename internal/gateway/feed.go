@@ -44,7 +44,7 @@ type pageEncoder func(*tesselv1.FeedPage) ([]byte, error)
 func feedFormat(name string) (pageEncoder, error) {
 	switch name {
 	case "", "pages":
-		return func(page *tesselv1.FeedPage) ([]byte, error) { return apijson.Marshal(page) }, nil
+		return apijson.MarshalFeedPage, nil
 	case "cloudevents":
 		return func(page *tesselv1.FeedPage) ([]byte, error) {
 			return cloudevents.Marshal(cloudevents.Of(page.Entries...))
