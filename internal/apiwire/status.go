@@ -3,6 +3,7 @@ package apiwire
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -56,6 +57,17 @@ func Statuses(refused *tesselv1.Refusal) (codes.Code, int) {
 	return codes.FailedPrecondition, http.StatusUnprocessableEntity
 }
 
+// summaryBytes keeps a status within the 8 KiB of trailers that most gRPC clients
+// take. It has three copies of the reason, of which the Refusal's is whole.
+const summaryBytes = 128
+
+func summarize(reason string) string {
+	if len(reason) <= summaryBytes {
+		return reason
+	}
+	return strings.ToValidUTF8(reason[:summaryBytes], "") + "..."
+}
+
 // ToStatus makes a gRPC error with the refusal in its details, and a Failure's receipt too.
 func ToStatus(err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
@@ -64,12 +76,14 @@ func ToStatus(err error) error {
 	refused := refusal.From(err)
 	details := []protoadapt.MessageV1{refused}
 	if failure, ok := errors.AsType[Failure](err); ok {
-		details = append(details, failure.Receipt)
+		receipt := failure.Receipt.CloneVT()
+		receipt.Refusal.Reason = summarize(receipt.Refusal.Reason)
+		details = append(details, receipt)
 	}
 	code, _ := Statuses(refused)
-	detailed, err := status.New(code, refused.Error()).WithDetails(details...)
+	detailed, err := status.New(code, summarize(refused.Error())).WithDetails(details...)
 	if err != nil {
-		return status.Error(code, refused.Error())
+		return status.Error(code, summarize(refused.Error()))
 	}
 	return detailed.Err()
 }
@@ -88,7 +102,10 @@ func FromStatus(err error) (refused *tesselv1.Refusal, answered bool) {
 	case codes.InvalidArgument, codes.Unimplemented:
 		code = refusal.Invalid
 	case codes.ResourceExhausted:
-		code = refusal.TooLarge
+		// A stream that was reset has this code too, and its call may have run.
+		if strings.Contains(s.Message(), "larger than max") {
+			code = refusal.TooLarge
+		}
 	}
 	return refusal.New(code, "%s", s.Message()), false
 }
