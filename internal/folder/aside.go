@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // asidePrefix starts the name of a folder of damaged data, here and among the Raft logs.
@@ -17,13 +19,13 @@ func (f *Folder) SetAside(name string) error {
 		return nil
 	}
 	aside := f.Path(f.aside)
-	if err := makeDir(f.fs, aside); err != nil {
+	if err := env.MakeDir(f.fs, aside, 0o700); err != nil {
 		return err
 	}
 	if err := f.fs.Rename(f.Path(name), f.fs.PathJoin(aside, name)); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(f.fs, aside), syncDir(f.fs, f.dir))
+	return errors.Join(env.SyncDir(f.fs, aside), env.SyncDir(f.fs, f.dir))
 }
 
 // Aside lists the folders of damaged data in a subfolder, or with "" at the top.

@@ -12,6 +12,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // Read returns a small file's content.
@@ -38,30 +40,7 @@ func (f *Folder) Write(name string, data []byte) error {
 	if err := f.fs.Rename(draft, f.Path(name)); err != nil {
 		return err
 	}
-	return syncDir(f.fs, f.dir)
-}
-
-// makeDir makes a folder and its parents so that they survive a power cut.
-func makeDir(disk vfs.FS, dir string) error {
-	parent := disk.PathDir(dir)
-	if _, err := disk.Stat(dir); parent == dir || !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := makeDir(disk, parent); err != nil {
-		return err
-	}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncDir(disk, parent)
-}
-
-func syncDir(disk vfs.FS, dir string) error {
-	file, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return env.SyncDir(f.fs, f.dir)
 }
 
 // fileID differs between a file and any copy of it on the same machine.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 const (
@@ -59,7 +61,7 @@ type Folder struct {
 // Open makes or checks a folder, locks it, and records this lifetime in it.
 // machine names the computer that this process runs on.
 func Open(disk vfs.FS, dir, machine string, owner Owner, boot uint64) (*Folder, error) {
-	if err := makeDir(disk, dir); err != nil {
+	if err := env.MakeDir(disk, dir, 0o700); err != nil {
 		return nil, err
 	}
 	lock, err := disk.Lock(disk.PathJoin(dir, lockFile))

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // restoringFile is there from before a restore writes anything until it has written all.
@@ -33,7 +35,7 @@ func (f *Folder) Restore(fill func() error) error {
 		// An empty folder may be used under other settings.
 		err = errors.Join(err, f.Remove(identityFile))
 	}
-	return errors.Join(err, f.Remove(restoringFile), syncDir(f.fs, f.dir))
+	return errors.Join(err, f.Remove(restoringFile), env.SyncDir(f.fs, f.dir))
 }
 
 // content lists all but what an unused folder may hold.
@@ -52,7 +54,7 @@ func (f *Folder) clear() error {
 			err = errors.Join(err, f.fs.RemoveAll(f.Path(name)))
 		}
 	}
-	return errors.Join(err, syncDir(f.fs, f.dir))
+	return errors.Join(err, env.SyncDir(f.fs, f.dir))
 }
 
 // CheckRestored fails if a restore to the folder was cut short.

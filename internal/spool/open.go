@@ -59,7 +59,7 @@ func (s *Spool) list() error {
 func (s *Spool) recover(i int, visit func(Frame) error) error {
 	start, last := s.starts[i], i == len(s.starts)-1
 	s.end = start
-	content, err := s.readSegment(start, last)
+	content, err := s.readSegment(start)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,8 @@ func (s *Spool) recover(i int, visit func(Frame) error) error {
 	if !last {
 		body = body[:min(uint64(len(body)), s.starts[i+1]-start)]
 	}
-	for _, frame := range decodeFrames(start, body) {
+	frames := decodeFrames(start, body)
+	for _, frame := range frames {
 		if err := visit(frame); err != nil {
 			return err
 		}
@@ -85,20 +86,30 @@ func (s *Spool) recover(i int, visit func(Frame) error) error {
 	if last && hasLaterFrame(s.end, body[s.end-start:]) || !last && s.end != s.starts[i+1] {
 		return s.damaged(start, s.end)
 	}
+	if last && len(frames) > 0 {
+		return s.rewrite(start, frames[len(frames)-1])
+	}
 	return nil
 }
 
-// readSegment flushes the last one, since a process may have died between a write and its flush.
-func (s *Spool) readSegment(start uint64, last bool) ([]byte, error) {
-	file, err := s.fs.OpenReadWrite(s.path(start), vfs.WriteCategoryUnspecified)
+func (s *Spool) readSegment(start uint64) ([]byte, error) {
+	file, err := s.fs.Open(s.path(start))
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<62))
-	if last {
-		err = errors.Join(err, file.Sync())
-	}
+	content, err := io.ReadAll(file)
 	return content, errors.Join(err, file.Close())
+}
+
+// rewrite flushes the one frame that may be only in the page cache. If its flush
+// failed, Linux has marked the pages clean, and another flush alone would skip them.
+func (s *Spool) rewrite(start uint64, frame Frame) error {
+	file, err := s.fs.OpenReadWrite(s.path(start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(encodeFrame(frame.Offset, frame.Data), int64(segmentHeaderBytes+frame.Offset-start))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // hasLaterFrame tells damage from a torn tail: a frame is written only once the one before it is flushed.

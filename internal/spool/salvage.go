@@ -49,7 +49,7 @@ func Salvage(fs vfs.FS, dir string, rewrite func(data []byte, afterGap bool) [][
 func (s *Spool) visitWhole(visit func(_ Frame, afterGap bool) error) error {
 	var expected uint64
 	for _, start := range s.starts {
-		content, err := s.readSegment(start, false)
+		content, err := s.readSegment(start)
 		if err != nil {
 			return err
 		}

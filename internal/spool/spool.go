@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // segmentBytes ends a segment. It is also how much may linger after it was trimmed.
@@ -76,7 +78,7 @@ func (s *Spool) beginSegment() error {
 		return err
 	}
 	_, err = file.Write(segmentHeader())
-	if err = errors.Join(err, file.Sync(), s.syncDir()); err != nil {
+	if err = errors.Join(err, file.Sync(), env.SyncDir(s.fs, s.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.mu.Lock()
@@ -86,14 +88,6 @@ func (s *Spool) beginSegment() error {
 	}
 	s.file, s.starts = file, slices.Compact(append(s.starts, s.end))
 	return err
-}
-
-func (s *Spool) syncDir() error {
-	dir, err := s.fs.OpenDir(s.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Read returns frames from an offset: at least one unless that is the end, and more while they fit in limit.
@@ -145,7 +139,7 @@ func (s *Spool) Trim(offset uint64) error {
 		s.starts = s.starts[1:]
 		s.mu.Unlock()
 		// One at a time, so that a power cut leaves no hole between segments.
-		if err := errors.Join(s.fs.Remove(s.path(oldest)), s.syncDir()); err != nil {
+		if err := errors.Join(s.fs.Remove(s.path(oldest)), env.SyncDir(s.fs, s.dir)); err != nil {
 			return err
 		}
 	}

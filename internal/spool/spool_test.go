@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 const dir = "/"
@@ -107,4 +109,24 @@ func TestAMissingSegmentIsRefused(t *testing.T) {
 		_, _, err := reopen(short, 0, want[29].End)
 		require.ErrorIs(t, err, ErrDamaged)
 	}
+}
+
+func TestAFrameWhoseFlushFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
+	disk := fault.NewPageCache()
+	s, _, err := reopen(disk, 0, 0)
+	require.NoError(t, err)
+	disk.Failing.Store(true)
+	_, err = s.Append([]byte("only in the cache"))
+	require.Error(t, err)
+	disk.Failing.Store(false)
+
+	s, want, err := reopen(disk, 0, 0)
+	require.NoError(t, err)
+	later, err := s.Append([]byte("later"))
+	require.NoError(t, err)
+	cut, err := disk.PowerCut()
+	require.NoError(t, err)
+	_, found, err := reopen(cut, 0, 0)
+	require.NoError(t, err)
+	require.Equal(t, append(want, later), found)
 }

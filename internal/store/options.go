@@ -26,7 +26,7 @@ func (s *Store) measure() { s.small.Store(s.db.Metrics().Total().TablesSize < sm
 
 func (s *Store) options() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 s.config.FS,
+		FS:                 pebbleFS{s.config.FS, s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		CacheSize:          blockCacheBytes,

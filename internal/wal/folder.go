@@ -1,10 +1,9 @@
 package wal
 
 import (
-	"errors"
-	"io/fs"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // folder changes a directory's entries durably.
@@ -15,28 +14,7 @@ type folder struct {
 
 func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
-func (f folder) sync() error {
-	dir, err := f.fs.OpenDir(f.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
-// create makes the folder, and flushes each one on the way to it.
-func (f folder) create() error {
-	if err := f.fs.MkdirAll(f.dir, 0o750); err != nil {
-		return err
-	}
-	for parent := f.fs.PathDir(f.dir); parent != f.dir; parent = f.fs.PathDir(f.dir) {
-		f.dir = parent
-		// A folder that we may not read is not one that we made.
-		if err := f.sync(); err != nil && !errors.Is(err, fs.ErrPermission) {
-			return err
-		}
-	}
-	return nil
-}
+func (f folder) sync() error { return env.SyncDir(f.fs, f.dir) }
 
 func (f folder) rename(from, to string) error {
 	if err := f.fs.Rename(from, to); err != nil {

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // recovery reads a log's segments in order.
@@ -18,8 +20,8 @@ type recovery struct {
 	end     Position
 	started bool
 	// empty lists the segments that hold no whole batch.
-	empty  []uint64
-	buffer []byte
+	empty             []uint64
+	buffer, lastBatch []byte
 }
 
 func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, Position, error) {
@@ -39,7 +41,7 @@ func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, 
 }
 
 func (r *recovery) readAll() error {
-	if err := r.create(); err != nil {
+	if err := env.MakeDir(r.fs, r.dir, 0o750); err != nil {
 		return err
 	}
 	names, err := r.fs.List(r.dir)
@@ -63,11 +65,8 @@ func (r *recovery) readAll() error {
 // startSegment leaves the old segments as they are, so that the remains of a
 // torn batch never mix with new ones.
 func (r *recovery) startSegment() error {
-	// After a mere process crash, what was just read may be only in the page cache.
-	if len(r.used) > 0 {
-		if err := r.used[len(r.used)-1].file.SyncData(); err != nil {
-			return err
-		}
+	if err := r.rewriteLastBatch(); err != nil {
+		return err
 	}
 	for _, sequence := range r.empty {
 		if err := r.remove(r.pathOf(sequence)); err != nil {
@@ -81,6 +80,16 @@ func (r *recovery) startSegment() error {
 	s.first = r.end
 	r.used = append(r.used, s)
 	return nil
+}
+
+// rewriteLastBatch flushes the one batch that may be only in the page cache. If its
+// flush failed, Linux has marked the pages clean, and another flush alone would skip them.
+func (r *recovery) rewriteLastBatch() error {
+	if len(r.used) == 0 {
+		return nil
+	}
+	s := r.used[len(r.used)-1]
+	return writeFlushed(s.file, r.lastBatch, s.offset(r.end-Position(len(r.lastBatch))))
 }
 
 func (r *recovery) readSegment(sequence uint64) error {
@@ -109,6 +118,7 @@ func (r *recovery) readBatches(s *segment) (int, error) {
 		return 0, err
 	}
 	data = data[segmentHeaderSize:]
+	var last []byte
 	for length := 0; ; {
 		rest := data[length:]
 		header, ok := parseBatchHeader(rest, s.salt)
@@ -123,12 +133,15 @@ func (r *recovery) readBatches(s *segment) (int, error) {
 			if batchFollows(rest, s.salt) {
 				return 0, fmt.Errorf("%w: bad batch at offset %d", ErrDamaged, segmentHeaderSize+length)
 			}
+			if length > 0 {
+				r.lastBatch = append(r.lastBatch[:0], last...)
+			}
 			return length, nil
 		}
 		if err := r.replayBatch(header.position, rest[:header.length]); err != nil {
 			return 0, err
 		}
-		length += header.length
+		last, length = rest[:header.length], length+header.length
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 const dir = "/data/log"
@@ -302,4 +304,25 @@ func TestOpenFlushesWhatAKilledProcessLeftInTheCache(t *testing.T) {
 	recovered := mustOpen(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	defer recovered.Close()
 	requireSame(t, o.records, recovered.records)
+}
+
+func TestABatchWhoseFlushFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
+	disk := fault.NewPageCache()
+	o := mustOpen(t, disk)
+	o.commit(10)
+	disk.Failing.Store(true)
+	o.add(20)
+	o.Flush()
+	require.Error(t, <-o.fatal)
+	require.NoError(t, o.Close())
+	disk.Failing.Store(false)
+
+	o = mustOpen(t, disk)
+	o.commit(30)
+	require.NoError(t, o.Close())
+	cut, err := disk.PowerCut()
+	require.NoError(t, err)
+	after := mustOpen(t, cut)
+	requireSame(t, o.records, after.records)
+	require.NoError(t, after.Close())
 }
