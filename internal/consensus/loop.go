@@ -72,7 +72,9 @@ func (e *Engine) run() {
 		}
 		e.advance()
 		e.sendWitnessReplies()
-		e.store.wal.Flush()
+		if !e.pacer.beat.holds() {
+			e.store.wal.Flush()
+		}
 		e.outbox.send(polled)
 	}
 }
@@ -93,17 +95,26 @@ func (e *Engine) drainInbox(empty inbox) inbox {
 		f()
 	}
 	for _, m := range work.messages {
-		if m.kind == kindNote || m.kind == kindSeal {
-			e.witness(m)
-		} else if m.kind == kindCheck {
-			e.check(m)
-		} else if g := e.running(m.group); g != nil {
-			g.receive(m)
-		}
+		e.deliver(m)
 	}
 	clear(work.calls)
 	clear(work.messages)
 	return inbox{calls: work.calls[:0], messages: work.messages[:0]}
+}
+
+func (e *Engine) deliver(m message) {
+	switch m.kind {
+	case kindNote, kindSeal:
+		e.witness(m)
+	case kindCheck:
+		e.check(m)
+	case kindBeat:
+		e.pacer.beat.hear(m.from, m.beat)
+	default:
+		if g := e.running(m.group); g != nil {
+			g.receive(m)
+		}
+	}
 }
 
 func (e *Engine) running(id GroupID) *Group {
@@ -136,16 +147,19 @@ func (e *Engine) advance() {
 		g.serveChanges()
 		overlaps = overlaps || g.leads() && g.log.commit < g.log.lastIndex()
 	}
-	mayPull, pulled := e.pacer.open(flushed) && !e.logFull(), false
+	mayPull, pulled := e.pacer.open(flushed) && !e.logFull(), 0
 	for _, g := range e.ordered {
 		if mayPull && g.pull() {
-			pulled = true
+			pulled++
 		}
 		g.serveBarriers()
 		g.handleReady()
 	}
-	if pulled {
-		e.pacer.begin(e.store.wal.End(), overlaps)
+	if pulled > 0 || mayPull && e.pacer.called() {
+		if e.pacer.begin(e.store.wal.End(), pulled > 1 || pulled > 0 && overlaps); e.pacer.busy() {
+			e.announceRound()
+			e.pacer.timer.Reset(maxBeatWait)
+		}
 	}
 	e.flushWaiters = slices.DeleteFunc(e.flushWaiters, func(w flushWaiter) bool {
 		if w.at <= flushed {

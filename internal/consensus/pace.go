@@ -14,7 +14,7 @@ const (
 	minGap        = time.Millisecond
 	maxGap        = 4 * time.Millisecond
 	flushesPerGap = 2
-	// pacedRounds is how long one overlap marks the server as busy.
+	// pacedRounds is how long one crowded round marks the server as busy.
 	pacedRounds = 16
 	// maxHold is the longest that a round waits for the flush of the last one. That may be queued
 	// behind another flush, so on a very slow disk a proposal would otherwise wait for three.
@@ -24,7 +24,7 @@ const (
 // pacer says when the next round of proposals may be pulled.
 //
 // That is not before the last round is flushed, or has had maxHold. If rounds have
-// overlapped of late, the server is busy, and lets work gather for the rest of the
+// been crowded of late, the server is busy, and lets work gather for the rest of the
 // gap. Otherwise it goes at once, so a caller who waits for each answer never waits for the gap.
 type pacer struct {
 	// closed tells Notify that the loop will look without being woken.
@@ -40,11 +40,18 @@ type pacer struct {
 	flushTime time.Duration
 	// toPace is how many more rounds count as busy.
 	toPace int
+	beat   beat
 }
 
-// begin notes a round whose records end at a position, and whether an earlier one is unfinished.
-func (p *pacer) begin(end wal.Position, overlaps bool) {
-	if p.toPace = max(p.toPace-1, 0); overlaps {
+func (p *pacer) busy() bool { return p.toPace > 0 }
+
+// called reports whether a round is due because other servers have begun theirs.
+func (p *pacer) called() bool { return p.busy() && p.beat.called() }
+
+// begin notes a round whose records end at a position, and whether it is crowded: it has
+// several groups, or an earlier one is unfinished.
+func (p *pacer) begin(end wal.Position, crowded bool) {
+	if p.toPace = max(p.toPace-1, 0); crowded {
 		p.toPace = pacedRounds
 	}
 	p.began, p.end = time.Now(), end
@@ -63,12 +70,12 @@ func (p *pacer) open(flushed wal.Position) bool {
 	if p.gatherUntil.IsZero() {
 		p.flushTime += (min(now.Sub(p.began), maxGap) - p.flushTime) / 16
 		next := p.began.Add(min(max(flushesPerGap*p.flushTime, minGap), maxGap))
-		if now.Before(next) && p.toPace > 0 {
+		if now.Before(next) && p.busy() {
 			p.gatherUntil = next
 			p.timer.Reset(next.Sub(now))
 		}
 	}
-	if now.Before(p.gatherUntil) {
+	if now.Before(p.gatherUntil) && !p.called() {
 		return false
 	}
 	p.timer.Stop()

@@ -9,7 +9,7 @@ import (
 
 // A frame is a version and then messages, each a group, a kind and a sized body.
 const (
-	wireVersion = 3
+	wireVersion = 4
 
 	kindRaft = 1
 	// kindRaftRecovering is a Raft message from a replica that is below its floor.
@@ -26,18 +26,21 @@ const (
 	// It answers kindCheck, which a leader sends for its readers, with its term in kindChecked.
 	kindCheck   = 10
 	kindChecked = 11
+	// kindBeat belongs to no group. Its body is the number of the round that its sender has begun.
+	kindBeat = 12
 
 	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
 	fullFrame = 1 << 20
 )
 
-// message is a Raft message, or else a report.
+// message is a Raft message, a report or a beat.
 type message struct {
 	from   NodeID
 	group  GroupID
 	kind   uint64
 	raft   *pb.Message
 	report *report
+	beat   uint64
 }
 
 // report is what a replica says of itself under the restart rule. What goes to
@@ -92,6 +95,10 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 			m.raft, err = parseRaft(from, to, body)
 		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed, kindCheck, kindChecked:
 			m.report, err = parseReport(body)
+		case kindBeat:
+			number := decoder{rest: body}
+			m.beat = number.number()
+			err = number.err
 		default:
 			err = errMalformed
 		}
@@ -140,6 +147,12 @@ func (o *outbox) addRaft(group GroupID, kind uint64, m *pb.Message, urgent bool)
 func (o *outbox) addReport(to NodeID, group GroupID, kind uint64, r *report) {
 	body := r.encode()
 	f := o.begin(to, group, kind, len(body))
+	f.data, f.urgent = append(f.data, body...), true
+}
+
+func (o *outbox) addBeat(to NodeID, number uint64) {
+	body := appendNumbers(make([]byte, 0, 16), number)
+	f := o.begin(to, 0, kindBeat, len(body))
 	f.data, f.urgent = append(f.data, body...), true
 }
 
