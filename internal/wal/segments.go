@@ -14,7 +14,9 @@ import (
 const (
 	minSegmentSize = 64 << 10
 	// zeroChunk bounds the dirty data that preparing a segment puts in the way of a flush.
-	zeroChunk = 1 << 20
+	zeroChunk = 256 << 10
+	// zeroPiece bounds one write. Linux caches it as one unit, all of whose blocks each later flush looks at.
+	zeroPiece = 32 << 10
 	// maxRecyclable is how many trimmed segments wait to be used again.
 	maxRecyclable = 4
 
@@ -192,9 +194,12 @@ func (ss *segments) writeZeros(path string, size int64) error {
 	if err != nil {
 		return err
 	}
-	zeros := make([]byte, min(size, zeroChunk))
-	for at := int64(0); at < size && err == nil; at += zeroChunk {
-		err = writeFlushed(file, zeros[:min(size-at, zeroChunk)], at)
+	zeros := make([]byte, zeroPiece)
+	for at := int64(0); at < size && err == nil; at += zeroPiece {
+		_, err = file.WriteAt(zeros[:min(size-at, zeroPiece)], at)
+		if end := at + zeroPiece; err == nil && (end >= size || end%zeroChunk == 0) {
+			err = file.SyncData()
+		}
 	}
 	return errors.Join(err, file.Close())
 }
