@@ -39,6 +39,7 @@ type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
 
 // Wire is one end of a link. One goroutine receives, and any may send.
@@ -88,13 +89,17 @@ func (w *Wire) Receive(into Message) error {
 		return errFrame
 	}
 	body, err := w.take(int(size))
-	if err == nil && into.UnmarshalVT(body) != nil {
+	decode := into.UnmarshalVT
+	if size > bufferBytes {
+		decode = into.UnmarshalVTUnsafe
+	}
+	if err == nil && decode(body) != nil {
 		return errFrame
 	}
 	return err
 }
 
-// take returns bytes that are valid until the next call.
+// take returns bytes that are valid until the next call, or for good if there are over bufferBytes.
 func (w *Wire) take(count int) (data []byte, err error) {
 	if count > bufferBytes {
 		data = make([]byte, count)

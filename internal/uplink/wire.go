@@ -72,5 +72,10 @@ func (j *Joiner) Add(up *pb.Up) (call *pb.Call, size int, err error) {
 		}
 	}
 	call = new(pb.Call)
-	return call, len(body), call.UnmarshalVT(body)
+	if err = call.UnmarshalVTUnsafe(body); err == nil && call.GetCommand().GetUpload() == nil {
+		// Any other call's names may be kept for long, and must not pin its body.
+		call = new(pb.Call)
+		err = call.UnmarshalVT(body)
+	}
+	return call, len(body), err
 }
