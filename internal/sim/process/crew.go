@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	// crewSize is how many tractors share a process, and crewThreads is its GOMAXPROCS.
-	crewSize    = 200
-	crewThreads = 2
+	// crewSize is how many tractors share a process.
+	crewSize = 200
 	// A backlog's waiting callers make a collection long, so fewer such tractors share one.
 	backlogCrewSize = 40
 )
@@ -64,6 +63,14 @@ func (t Tractors) crews(plan *scenario.Plan, tractors []uint32) (crews [][]uint3
 	return slices.AppendSeq(crews, slices.Chunk(sharing, crewSize))
 }
 
+// crewThreads is a crew's GOMAXPROCS. A second thread spends most of its time being woken, unless there is a backlog.
+func crewThreads(plan *scenario.Plan, tractors []uint32) int {
+	if len(tractors) == 1 || plan.Strikes(tractors[0], leavesBacklog) {
+		return 2
+	}
+	return 1
+}
+
 func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, share load.Share, fixed setup, logs string) error {
 	fleet.Tractors = map[uint32]timeline.Machine{}
 	for _, tractors := range t.crews(plan, share.Only(plan.Groups["tractors"].Tractors)) {
@@ -71,7 +78,7 @@ func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, 
 		if len(tractors) > 1 {
 			name += "-and-others"
 		}
-		fixed.Tractors, fixed.Record, fixed.Threads, fixed.Lossy = tractors, t.Record, crewThreads, plan.Strikes(tractors[0], losesUnflushed)
+		fixed.Tractors, fixed.Record, fixed.Threads, fixed.Lossy = tractors, t.Record, crewThreads(plan, tractors), plan.Strikes(tractors[0], losesUnflushed)
 		m, err := newMachine(name, filepath.Join(t.Spools, name), logs, fixed)
 		if err != nil {
 			return err
