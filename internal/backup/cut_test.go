@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,9 +16,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/backup"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/trust/trusttest"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -31,7 +35,7 @@ func (y *yard) chatter() (stop func()) {
 	y.T.Cleanup(load.Stop)
 	for i := range pairs {
 		load.Go(func(ctx context.Context) {
-			for n := 0; wait.Sleep(ctx, 15*time.Millisecond); n++ {
+			for n := 0; wait.Sleep(ctx, 25*time.Millisecond); n++ {
 				note, job := fmt.Sprint(n), fmt.Sprint(i/2, "-", n)
 				_, _, _ = y.obey.Send(ctx, y.client, sender(i), order{Note: note, To: receiver(i), Then: &order{Note: note, Job: job, Key: job}})
 			}
@@ -40,20 +44,42 @@ func (y *yard) chatter() (stop func()) {
 	return load.Stop
 }
 
+// slowDials holds up a backup's orders to other servers, so that their shards are pinned long after its own.
+type slowDials struct {
+	env.Network
+	on *atomic.Bool
+}
+
+func (n slowDials) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil || !n.on.Load() {
+		return conn, err
+	}
+	return slowConn{conn}, nil
+}
+
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Write(data []byte) (int, error) {
+	time.Sleep(40 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
 func TestABackupUnderLoadIsAConsistentCut(t *testing.T) {
 	for _, servers := range []int{3, 5} {
 		t.Run(fmt.Sprint("restored to ", servers), func(t *testing.T) {
 			inYard(t, func(t *testing.T, y *yard) {
+				var slow atomic.Bool
+				adjust := y.Adjust
+				y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Env.Net = slowDials{cfg.Env.Net, &slow} }
 				y.found()
-				// Whichever server takes the backup, its orders reach the others at different times.
-				for i, from := range y.Servers() {
-					y.Net.SetDelay(from, y.Server((i+1)%3+1), 30*time.Millisecond)
-				}
 				stop := y.chatter()
-				time.Sleep(500 * time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
 				saved := y.journal(sender(0))
+				slow.Store(true)
 				file := y.Backup()
-				time.Sleep(time.Second)
+				slow.Store(false)
+				time.Sleep(300 * time.Millisecond)
 				stop()
 				ranBefore := y.crane.started()
 
@@ -113,15 +139,16 @@ func (y *yard) fill(mib int) {
 
 func TestABackupKeepsToItsRateAndFailsIfASourceIsLost(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
+		y.Authority = trusttest.New(t)
 		y.found().fill(8)
 		began := time.Now()
-		summary, err := backup.Download(t.Context(), y.client.Admin(), 2, io.Discard)
+		summary, err := backup.Download(t.Context(), y.client.Admin(), time.Minute, 2, io.Discard)
 		require.NoError(t, err)
 		require.Greater(t, summary.Bytes, uint64(8<<20))
 		require.Greater(t, time.Since(began), 3500*time.Millisecond, "on fake time")
 
 		var file bytes.Buffer
-		_, err = backup.Download(t.Context(), y.client.Admin(), 1, io.MultiWriter(&file, &onWrite{func() { y.Kill("yard2", "yard3") }}))
+		_, err = backup.Download(t.Context(), y.client.Admin(), time.Minute, 1, io.MultiWriter(&file, &onWrite{func() { y.Kill("yard2", "yard3") }}))
 		require.True(t, refusal.Is(err, refusal.Unavailable), "%v", err)
 		delete(y.Disks, "yard2")
 		require.ErrorIs(t, y.TryRestore("yard2", file.Bytes()), backup.ErrCutShort)
@@ -140,7 +167,7 @@ func TestABackupWaitsOutAFailoverAndLeavesNoHoldBehind(t *testing.T) {
 
 		y.Kill("yard3")
 		time.Sleep(2 * time.Second)
-		_, err := backup.Download(t.Context(), y.Client().Admin(), 0, io.Discard)
+		_, err := backup.Download(t.Context(), y.Client().Admin(), time.Minute, 0, io.Discard)
 		require.ErrorContains(t, err, "leader")
 		y.Restore(file)
 		require.Equal(t, []string{"before"}, y.notes(sender(0)))

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -11,8 +12,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// Download asks a server for a backup, and checks that what it writes is whole.
-func Download(ctx context.Context, admin tesselv1.AdminClient, mibPerSecond uint32, to io.Writer) (_ *pb.BackupSummary, err error) {
+// Download asks a server for a backup, and checks that what it writes is whole. patience bounds the wait for a server.
+func Download(ctx context.Context, admin tesselv1.AdminClient, patience time.Duration, mibPerSecond uint32, to io.Writer) (_ *pb.BackupSummary, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() {
@@ -21,7 +22,11 @@ func Download(ctx context.Context, admin tesselv1.AdminClient, mibPerSecond uint
 			err = refusal.New(refusal.Unavailable, "the backup broke off, since its server was lost")
 		}
 	}()
+	late := time.AfterFunc(patience, cancel)
 	stream, err := admin.Backup(ctx, &tesselv1.BackupRequest{MibPerSecond: mibPerSecond})
+	if !late.Stop() {
+		return nil, refusal.New(refusal.Unavailable, "no server answered within %v", patience)
+	}
 	if err != nil {
 		return nil, err
 	}

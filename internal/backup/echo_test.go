@@ -141,13 +141,30 @@ func TestEpochsRiseAndKeysStayUniqueThroughAnyRestores(t *testing.T) {
 func TestTheJournalRecordsTheRestoreAndLaterCursorsAreRefused(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		kept := y.found().send(named("a"), order{Note: "kept"}, tessel.RequestID("kept"))
+		readFeed := func(cursor string) (string, error) {
+			for page, err := range y.client.Feed(t.Context(), &tesselv1.FollowFeedRequest{Cursor: cursor, UntilCaughtUp: true}) {
+				if err != nil {
+					return "", err
+				}
+				cursor = page.Cursor
+			}
+			return cursor, nil
+		}
+		within, err := readFeed("")
+		require.NoError(t, err)
 		file := y.Backup()
 		y.send(named("a"), order{Note: "lost"})
+		beyond, err := readFeed(within)
+		require.NoError(t, err)
 		lost := y.journal(named("a"))[kept.Position]
 		y.Restore(file)
 		requireRefused := func() {
 			_, err := y.client.API().ReadJournal(t.Context(), &tesselv1.ReadJournalRequest{Subject: named("a"), After: lost.Entry.Position, AfterHash: lost.Hash})
 			require.True(t, refusal.Is(err, refusal.WrongCursor), "%v", err)
+			_, err = readFeed(beyond)
+			require.True(t, refusal.Is(err, refusal.WrongCursor), "%v", err)
+			_, err = readFeed(within)
+			require.NoError(t, err)
 		}
 		requireRefused()
 		// The client's lane is ahead of what the shard remembers.
@@ -242,10 +259,16 @@ func TestTheEarlierSitesProcessesAreShutOut(t *testing.T) {
 		y.Kill(y.Servers()...)
 		clear(y.Disks)
 		require.NoError(t, y.TryRestore("yard1", file))
-		// The empty servers hear the survivors long before they hear the restored one.
+		for _, founder := range y.Founders {
+			y.Net.Boot(founder.Name)
+		}
+		time.Sleep(time.Second)
+		// The empty servers hear the survivors before they hear the restored one.
 		y.Net.SetDelay("yard1", "yard2", 20*time.Millisecond)
 		y.Net.SetDelay("yard1", "yard3", 20*time.Millisecond)
-		y.Start("yard1", "yard2", "yard3")
+		y.Start("yard2", "yard3")
+		time.Sleep(150 * time.Millisecond)
+		y.Start("yard1")
 		for name, process := range survivors {
 			y.awaitRefusal(process)
 			require.NoError(t, process.Close())

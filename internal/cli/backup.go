@@ -29,7 +29,7 @@ func takeCommand() *cobra.Command {
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		var summary *pb.BackupSummary
 		err := durable.Create(args[0], 0o600, func(file io.Writer) (err error) {
-			summary, err = backup.Download(ctx, r.client.Admin(), *rate, file)
+			summary, err = backup.Download(ctx, r.client.Admin(), r.Timeout, *rate, file)
 			return err
 		})
 		if err != nil {

@@ -46,8 +46,10 @@ func provesUnstarted(report *tesselv1.Report) bool {
 // forbidsOfEcho says why a step may not make a change to an unsettled commitment that may have run before a restore.
 func forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {
 	settled := change.GetSettle()
+	// No other release can have followed one that was lost before the backup.
+	neverStarted := c.AwaitingKey || c.Release != nil && c.State == tesselv1.CommitmentState_IN_DOUBT
 	switch {
-	case change.GetRelease(), settled.GetBasis() == tesselv1.Basis_UNSTARTED && c.Release == nil && !c.AwaitingKey:
+	case change.GetRelease(), settled.GetBasis() == tesselv1.Basis_UNSTARTED && !neverStarted:
 		return "it may have run between a backup and its restore"
 	case c.Reopened && settled.GetBasis() == tesselv1.Basis_LOOKUP && settled.State == tesselv1.CommitmentState_CANCELLED:
 		return "it may have run under another key"

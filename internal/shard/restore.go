@@ -33,7 +33,7 @@ func (m *Machine) restore(r *pb.Restoration) {
 	}
 	for _, subject := range m.subjectsIn(timerTable.key()) {
 		for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(subject)) {
-			set.EchoMs = echoAfter(echoMS+set.EchoMs, set.Timer.Due.AsTime().UnixMilli()-r.TakenUnixMs)
+			set.EchoMs = max(set.EchoMs, echoAfter(echoMS, set.Timer.Due.AsTime().UnixMilli()-r.TakenUnixMs))
 			m.write(rowKey(key), set)
 		}
 	}
@@ -67,12 +67,12 @@ func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) map[string]P {
 	return rows
 }
 
-// echoPending adds to an echo from an earlier restore, since both earlier sites may have done the work.
+// echoPending keeps a longer echo from an earlier restore, since either earlier site may have done the work.
 func (m *Machine) echoPending(h *head, echoMS uint64) {
 	for key, item := range rowsUnder[tesselv1.InboxItem](m.view, inboxTable.of(h.subject)) {
 		// A timer's echo is in its own row, and a move runs no handler.
 		if item.GetTimer() == nil && item.GetMove() == nil {
-			item.EchoMs += echoMS
+			item.EchoMs = max(item.EchoMs, echoMS)
 			m.write(rowKey(key), item)
 		}
 	}
@@ -82,7 +82,7 @@ func (m *Machine) echoPending(h *head, echoMS uint64) {
 		return true
 	})
 	for _, row := range rows {
-		row.Commitment.EchoMs += echoMS
+		row.Commitment.EchoMs = max(row.Commitment.EchoMs, echoMS)
 		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
 	}
 }
@@ -92,7 +92,7 @@ func (m *Machine) echoOutbox(h *head, echoMS uint64) {
 	site, _, _ := strings.Cut(h.subject, "/")
 	for key, parcel := range rowsUnder[pb.Parcel](m.view, parcelTable.of(h.subject).tag(toSubject).last(site+"/")) {
 		h.OutboxBytes -= int64(parcel.SizeVT())
-		parcel.EchoMs += echoMS
+		parcel.EchoMs = max(parcel.EchoMs, echoMS)
 		h.OutboxBytes += int64(parcel.SizeVT())
 		m.write(rowKey(key), parcel)
 	}

@@ -3,6 +3,7 @@ package nodetest
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +17,7 @@ func (s *Site) Backup() []byte {
 	c := s.Client()
 	defer c.Close()
 	var file bytes.Buffer
-	_, err := backup.Download(context.Background(), c.Admin(), 0, &file)
+	_, err := backup.Download(context.Background(), c.Admin(), time.Minute, 0, &file)
 	require.NoError(s.T, err)
 	return file.Bytes()
 }

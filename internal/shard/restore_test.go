@@ -1,0 +1,160 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+const floor, ranOnMS = 1000, 60_000
+
+func (r *rig) restore(epochFloor uint64, spanMS int64) {
+	r.apply(&pb.Batch{Format: shard.BatchFormat, Restore: &pb.Restoration{EpochFloor: epochFloor, UntilUnixMs: spanMS}})
+	r.reopen()
+}
+
+func (r *rig) beginAt(subject string, epoch uint64) *pb.Command {
+	return r.step(subject, &entry{Run: runB, Epoch: epoch, Begin: &tesselv1.Begin{Host: hostOf(runB)}})
+}
+
+func restored(situation func(*rig)) func(*rig) {
+	return func(r *rig) {
+		situation(r)
+		r.restore(floor, ranOnMS)
+		r.ok(r.beginAt(job, floor+1))
+	}
+}
+
+func reopened(r *rig) {
+	restored(func(*rig) {})(r)
+	r.ok(r.step(job, &entry{EchoMs: ranOnMS, Commitments: changes{plain("c")}}))
+}
+
+func TestARestoreFencesEveryEarlierRunAndEpoch(t *testing.T) {
+	r := newRig(t)
+	waiting(r)
+	r.restore(floor, ranOnMS)
+	r.expect(pb.Verdict_RUN_ENDED, r.step(job, &entry{Run: runA}))
+	// These began after the backup.
+	r.expect(pb.Verdict_FENCED, r.beginAt(job, 2))
+	r.expect(pb.Verdict_FENCED, r.step(job, &entry{Run: runB, Epoch: 2}))
+	r.expect(pb.Verdict_FENCED, r.beginAt(other, 1))
+	r.ok(r.beginAt(other, r.image(other).EpochFloor+1))
+}
+
+func TestNoHostCanStartAnEchoOrCallItUnstarted(t *testing.T) {
+	all := map[string]changes{
+		"release": {st.Release("c")},
+		"unstart": {st.Settle("c", cancelled, unstarted)},
+		"fulfil":  {st.Settle("c", fulfilled, byReport)},
+		"doubt":   {st.Doubt("c")},
+		"done":    {st.Doubt("c"), st.Settle("c", fulfilled, byLookup)},
+		"closed":  {st.Doubt("c"), st.Settle("c", cancelled, byLookup)},
+		"again":   {st.HandBack("c"), st.Release("c")},
+	}
+	for name, c := range map[string]struct {
+		situation func(*rig)
+		allowed   []string
+	}{
+		"waiting":    {restored(waiting), []string{"doubt", "done", "closed"}},
+		"released":   {restored(released), []string{"doubt", "done", "closed"}},
+		"given back": {restored(told(released, open)), []string{"doubt", "done", "closed"}},
+		"reopened":   {reopened, []string{"doubt", "done"}},
+	} {
+		for change, list := range all {
+			t.Run(name+"/"+change, func(t *testing.T) {
+				r := newRig(t)
+				c.situation(r)
+				e := &entry{EchoMs: ranOnMS, Commitments: list}
+				if inbox := r.inbox(job); len(inbox) > 0 {
+					e.Takes = inbox[0].Sequence
+				}
+				if slices.Contains(c.allowed, change) {
+					r.ok(r.step(job, e))
+				} else {
+					r.refused(refusal.WrongState, r.step(job, e))
+				}
+			})
+		}
+	}
+}
+
+func TestAHandBackFromAfterTheBackupProvesNothing(t *testing.T) {
+	r := newRig(t)
+	restored(released)(r)
+	r.refused(refusal.WrongState, r.report(open))
+}
+
+func TestAStepThatHidesItsEchoIsRefused(t *testing.T) {
+	for name, situation := range map[string]func(*rig){
+		"request": func(r *rig) { r.ok(st.Queue(job, &tesselv1.RequestID{Name: "r"}, nil)) },
+		"message": func(r *rig) {
+			r.ok(r.begin(other, runA))
+			r.ok(r.step(other, &entry{Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
+		},
+		"timer": func(r *rig) {
+			r.ok(r.begin(job, runA))
+			r.ok(r.step(job, &entry{Timers: []*tesselv1.Timer{{Name: "t", Due: timestamppb.New(time.UnixMilli(1))}}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			restored(situation)(r)
+			r.wall = 2
+			r.tick()
+			r.carry()
+			e := &entry{Takes: r.inbox(job)[0].Sequence}
+			if queued := r.inbox(job)[0].GetRequest(); queued != nil {
+				e.Request = &tesselv1.Handled{Id: queued.Id, Digest: chain.Digest(job, queued.Command, queued.Data)}
+			}
+			require.Contains(t, r.refused(refusal.WrongState, r.step(job, e)).Refusal.Reason, "echo")
+			e.EchoMs = ranOnMS
+			r.ok(r.step(job, e))
+		})
+	}
+}
+
+func TestATimersEchoShrinksByItsWaitAndOutlastsAnotherRestore(t *testing.T) {
+	r := newRig(t)
+	restored(func(*rig) {})(r)
+	timer := func(name string, dueMS int64) *tesselv1.Timer {
+		return &tesselv1.Timer{Name: name, Due: timestamppb.New(time.UnixMilli(dueMS))}
+	}
+	r.ok(r.step(job, &entry{EchoMs: ranOnMS, Time: timestamppb.New(time.UnixMilli(0)), Timers: []*tesselv1.Timer{timer("a", 40_000), timer("b", 90_000)}}))
+	for range 2 {
+		timers := r.image(job).Timers
+		require.Equal(t, []uint64{20_000, 0}, []uint64{timers[0].EchoMs, timers[1].EchoMs})
+		r.restore(2*floor, 1000)
+	}
+}
+
+// forged gives another entry under the hash of the second.
+type forged struct{ shard.Reader }
+
+func (f forged) Links(subject string, after uint64, visit func(shard.Link) bool) error {
+	return f.Reader.Links(subject, after, func(link shard.Link) bool {
+		if link.Position == 2 {
+			link.Entry = append(slices.Clone(link.Entry), 0)
+		}
+		return visit(link)
+	})
+}
+
+func TestACensusChecksEveryChain(t *testing.T) {
+	r, sum, goOn := newRig(t), new(pb.BackupSummary), func() error { return nil }
+	released(r)
+	r.ok(r.begin(other, runA))
+	require.NoError(t, shard.Census(r.tables, sum, goOn))
+	require.Equal(t, []uint64{2, 3, 1, 1}, []uint64{sum.Subjects, sum.Entries, sum.Unsettled, sum.HighestEpoch})
+	require.ErrorContains(t, shard.Census(forged{r.tables}, sum, goOn), "entry 2 of")
+}

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/local"
+)
+
+func (s *site) takeBackup(t *testing.T) (path string) {
+	path = filepath.Join(t.TempDir(), "yard.backup")
+	run(t, 0, "backup", "take", path, "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")
+	return path
+}
+
+// loseDisks kills the servers, and deletes their data.
+func (s *site) loseDisks() {
+	for _, server := range s.Servers {
+		server.Kill()
+	}
+	for _, server := range s.Servers {
+		require.NoError(s.t, os.RemoveAll(filepath.Join(s.Dir, server.Name)))
+	}
+}
+
+func (s *site) restoreCommand(path string, flags ...string) []string {
+	return slices.Concat([]string{"backup", "restore", path}, s.Servers[0].Args[1:], flags)
+}
+
+func (s *site) startServers() {
+	for _, server := range s.Servers {
+		require.NoError(s.t, server.Start())
+	}
+	require.NoError(s.t, s.AwaitReady(s.t.Context()))
+}
+
+func TestBackupVerbs(t *testing.T) {
+	const subject = "yard/log/a"
+	s := startSite(t)
+	s.append(subject, `{"events":[{"type":"kept"}]}`)
+	path := s.takeBackup(t)
+	servers := "--server=" + strings.Join(s.Addresses(), ",")
+	require.Contains(t, run(t, 1, "backup", "take", path, servers), "will not be overwritten")
+	s.append(subject, `{"events":[{"type":"lost"}]}`)
+	s.loseDisks()
+	run(t, 4, "backup", "take", path+"2", servers, "--timeout", "200ms")
+	left, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, left, 1)
+
+	file, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path+".cut", file[:len(file)/2], 0o600))
+	privateTemp(t)
+	require.Contains(t, run(t, 0, "backup", "verify", path), "1 entries of 1 subjects, with every hash chain whole")
+	require.Contains(t, run(t, 1, "backup", "verify", path+".cut"), "cut short")
+	require.Contains(t, run(t, 1, s.restoreCommand(path+".cut")...), "cut short")
+	elsewhere := []string{"--cluster", "drill", "--data-dir", filepath.Join(s.Dir, "drill")}
+	require.Contains(t, run(t, 1, s.restoreCommand(path, elsewhere...)...), "of another site")
+	require.Contains(t, run(t, 0, s.restoreCommand(path, append(elsewhere, "--from-cluster", "local", "--json")...)...), `"site":"`+local.Site)
+
+	run(t, 0, s.restoreCommand(path)...)
+	s.startServers()
+	require.Equal(t, uint64(2), s.append(subject, `{"events":[{"type":"new"}]}`).Position)
+	require.Contains(t, run(t, 0, "subject", "journal", subject, servers), "restored from its backup")
+}
