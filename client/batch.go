@@ -51,7 +51,7 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
 		}
 		k.attempts++
-		k.tag, k.waitsFrom = l.sent.Add(k.call), c.ticks
+		k.tag, k.sentAt, k.waitsFrom = l.sent.Add(k.call), c.ticks, c.ticks
 		batch.Requests[i], batch.Tags[i] = k.req, k.tag
 	}
 	if l.queue.Len() > 0 {
@@ -73,7 +73,7 @@ func (c *Client) takeQueued(l *link) []placed {
 	for size := 0; l.queue.Len() > 0 && len(calls) < apiwire.BatchItems && size < apiwire.BatchBytes; {
 		prefetch.Ahead(l.queue.Items(), 2)
 		k := l.queue.Pop()
-		if !now.Before(k.deadline) {
+		if k.deadline.Sub(now) <= l.timeNeeded(c.ticks-k.queuedAt) {
 			c.giveUp(k)
 		}
 		if !k.over {
@@ -100,9 +100,11 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 		prefetch.Ahead(l.sent.From(tag), 2)
 		l.newestAnswered, l.answeredAt = max(l.newestAnswered, tag), c.ticks
 		if k := l.sent.Find(tag); k != nil {
+			l.answerTicks = c.ticks - k.sentAt
 			c.answered(k, batch.Receipts[i])
 		} else if k := l.withdrawn[tag]; k != nil {
 			delete(l.withdrawn, tag)
+			l.answerTicks = c.ticks - k.sentAt
 			c.answeredLate(k, l.server, batch.Receipts[i])
 		}
 	}
@@ -112,4 +114,10 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 func malformed(receipt *tesselv1.Receipt) bool {
 	failed := receipt.Status == tesselv1.Status_REFUSED || receipt.Status == tesselv1.Status_UNKNOWN
 	return receipt.Status == tesselv1.Status_STATUS_UNSPECIFIED || failed != (receipt.Refusal != nil)
+}
+
+// timeNeeded is the least time that a call must have left to be worth sending. Behind a backlog, calls
+// that are answered too late would otherwise take all of a server's time. Without one, any time will do.
+func (l *link) timeNeeded(queuedTicks int) time.Duration {
+	return time.Duration(min(l.answerTicks*5/4, 4*max(queuedTicks-1, 0))) * tick
 }

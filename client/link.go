@@ -44,6 +44,8 @@ type link struct {
 	// The server has read up to newestAnswered at least. It last answered at answeredAt, in ticks.
 	newestAnswered uint64
 	answeredAt     int
+	// answerTicks is how long its last answer took.
+	answerTicks int
 	// sweepAt is the tick at which its calls are next looked through.
 	sweepAt int
 	// withdrawn holds the calls whose attempts here were given up, until the server answers those.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/prefetch"
@@ -44,9 +43,9 @@ type call struct {
 	// The attempt under way. tag is 0 until the link's writer takes it.
 	link *link
 	tag  uint64
-	// In ticks: when it came to its link, and from when the server may have been at work on it.
-	sentAt, waitsFrom int
-	leader            *link
+	// In ticks: when it came to its link, when it was sent, and from when the server may have been at work on it.
+	queuedAt, sentAt, waitsFrom int
+	leader                      *link
 }
 
 // Prefetch implements prefetch.Chain, for a call that is about to be sent or answered.
@@ -166,7 +165,7 @@ func (c *Client) dispatch(k *call) {
 		k.req = k.req.CloneVT()
 		k.req.Retry = true
 	}
-	k.sentAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
+	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	if k.link.queue.Push(k); k.link.queue.Len() == 1 {
 		signal(k.link.ready)
 	}
@@ -222,7 +221,7 @@ func queuedTooLong() *tesselv1.Receipt {
 // withdraw takes a call off its link, without waiting for the answer.
 func (c *Client) withdraw(k *call, why string) {
 	if k.tag == 0 {
-		if k.last == nil && k.link.usable() && k.link.queue.Len() > apiwire.BatchItems {
+		if k.last == nil && k.link.usable() && k.link.answeredAt > k.queuedAt {
 			k.last = queuedTooLong()
 		}
 		k.link = nil

@@ -117,7 +117,7 @@ func (c *Client) reasonToLeave(k *call, now time.Time) string {
 		return "did not answer in time"
 	case !k.link.usable() && c.pick(k.destination()) != nil:
 		return "fell silent"
-	case c.ticks-k.sentAt >= overtakenTicks:
+	case c.ticks-k.queuedAt >= overtakenTicks:
 		if leader := c.leaderOf(k.destination()); leader != nil && leader != k.leader && leader != k.link {
 			return "had not answered when another server became the leader"
 		}
