@@ -7,6 +7,7 @@ package collector
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -63,7 +64,7 @@ func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
 		room = max(float64(now.allocated-last.allocated)*float64(spacing/lookEvery), min(room, maxRoom)*0.98)
 		last = now
 		// Each change stops the program for a moment.
-		if want := percent(now.live, room, maxRoom); want > chosen*5/4 || want < chosen*9/10 {
+		if want := percent(now, room, maxRoom); want > chosen*5/4 || want < chosen*9/10 {
 			debug.SetGCPercent(want)
 			chosen = want
 		}
@@ -80,18 +81,21 @@ func KeepSmall() {
 	}
 }
 
-// percent is the setting that gives a heap this much room, and no less than Go would.
-func percent(live uint64, room, maxRoom float64) int {
-	return max(goDefault, int(100*min(room, maxRoom)/float64(max(live, smallestHeap))))
+// percent is the setting that gives a heap this much room. A small heap gets no less than Go would give
+// it. A large one grows only by the part that holds pointers, since the rest costs a collection nothing.
+func percent(heap reading, room, maxRoom float64) int {
+	live := float64(max(heap.live, smallestHeap))
+	room = max(min(max(room, live), maxRoom), min(float64(heap.scanned), live))
+	return int(math.Ceil(100 * room / live))
 }
 
 type reading struct {
-	percent         int
-	live, allocated uint64
+	percent                  int
+	live, scanned, allocated uint64
 }
 
 func read() reading {
-	s := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	s := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(s)
-	return reading{int(s[0].Value.Uint64()), s[1].Value.Uint64(), s[2].Value.Uint64()}
+	return reading{int(s[0].Value.Uint64()), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64()}
 }

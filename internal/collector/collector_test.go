@@ -11,10 +11,13 @@ import (
 )
 
 func TestRoomFollowsTheGarbageWithinBounds(t *testing.T) {
-	require.Equal(t, 100, percent(64<<20, 1<<20, maxRoom), "an idle process is left as Go has it")
-	require.Equal(t, 200, percent(64<<20, 128<<20, maxRoom))
-	require.Equal(t, 400, percent(64<<20, 10<<30, maxRoom))
-	require.Equal(t, 100, percent(1<<30, 10<<30, maxRoom), "a large heap only doubles")
+	small := reading{live: 64 << 20}
+	require.Equal(t, 100, percent(small, 1<<20, maxRoom), "an idle process is left as Go has it")
+	require.Equal(t, 200, percent(small, 128<<20, maxRoom))
+	require.Equal(t, 400, percent(small, 10<<30, maxRoom))
+	require.Equal(t, 100, percent(reading{live: 1 << 30, scanned: 2 << 30}, 10<<30, maxRoom), "a large heap only doubles")
+	require.Equal(t, 50, percent(reading{live: 1 << 30, scanned: 512 << 20}, 10<<30, maxRoom))
+	require.Equal(t, 25, percent(reading{live: 1 << 30}, 10<<30, maxRoom), "plain bytes need no more room")
 }
 
 var garbage []byte
