@@ -89,6 +89,7 @@ func (f *flight) Prefetch(depth int) {
 		prefetch.Value(f.by)
 		prefetch.Value(f.work)
 		prefetch.Value(f.request)
+		prefetch.Value(f.receipt)
 		f.view.Prefetch(0)
 	case f.request != nil:
 		prefetch.Captured(f.request.done)

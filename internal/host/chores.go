@@ -52,7 +52,8 @@ func (a *incarnation) stepChores() {
 	if !a.draft.Empty() {
 		a.takeOffOwn(f)
 		// One step settles only so many.
-		a.choresDue = a.choresDue || len(f.Released) < len(f.Entry.Commitments)
+		step := a.draft.Step()
+		a.choresDue = a.choresDue || len(step.Released) < len(step.Entry.Commitments)
 	}
 }
 

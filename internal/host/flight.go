@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -14,7 +15,6 @@ import (
 
 // flight is a step from when it is decided until its result is dealt with.
 type flight struct {
-	decide.Step
 	// by is whose step it is, and work and view are what that had at the time.
 	by   *incarnation
 	work *work
@@ -28,10 +28,26 @@ type flight struct {
 	asked              time.Duration
 	result             atomic.Pointer[pb.Result]
 
-	// The command's parts, here to share one allocation.
-	command pb.Command
-	oneof   pb.Command_Step
-	step    pb.Step
+	// These are what it needs of its entry. receipt is nil if that answers no request.
+	position, epoch, run uint64
+	bytes                int
+	handsOver            bool
+	receipt              *tesselv1.Receipt
+}
+
+// stepCommand has a command's parts, so that they share one allocation.
+type stepCommand struct {
+	pb.Command
+	oneof    pb.Command_Step
+	step     pb.Step
+	previous chain.Hash
+}
+
+func commandOf(subject string, step *decide.Step) *pb.Command {
+	c := &stepCommand{previous: step.Previous}
+	c.step.Subject, c.step.PreviousHash, c.step.Entry = subject, c.previous[:], step.Raw
+	c.oneof.Step, c.Command.Command = &c.step, &c.oneof
+	return &c.Command
 }
 
 // flights is a subject's work with its shard's verdicts.
@@ -71,7 +87,7 @@ func (a *incarnation) paused() bool {
 // race, so it gets a second try first.
 func (a *incarnation) start(cause any) *flight {
 	f := &flight{by: a, work: a.work, view: a.view, cause: cause}
-	a.draft.Start(&f.Step, a.view, a, a.table.host.clock.Now())
+	a.draft.Start(a.view, a, a.table.host.clock.Now())
 	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
 		if _, isRequest := cause.(*request); isRequest || refused.count > 1 {
 			a.draft.Veto(refused.why)
@@ -83,16 +99,17 @@ func (a *incarnation) start(cause any) *flight {
 // takeOff seals the draft and submits it, or says why it must wait.
 func (a *incarnation) takeOff(f *flight) (postponed *tesselv1.Refusal) {
 	postponed = a.draft.Seal()
-	a.noteReleases(f)
+	step := a.draft.Step()
+	a.noteReleases(f, step.Released)
 	if postponed == nil {
-		a.send(f)
+		a.send(f, step)
 	} else {
 		a.undo(f)
 	}
 	if a.view.Spoiled() {
 		a.discard()
-	} else if postponed == nil && f.Entry.HandOver == nil {
-		a.grow(&f.Step)
+	} else if postponed == nil && step.Entry.HandOver == nil {
+		a.grow(step)
 	}
 	return postponed
 }
@@ -107,17 +124,21 @@ func (a *incarnation) takeOffOwn(f *flight) bool {
 	return false
 }
 
-func (a *incarnation) send(f *flight) {
-	a.noteChanges(f.Entry.Commitments)
-	f.step.Subject, f.step.PreviousHash, f.step.Entry = a.id, f.Previous[:], f.Raw
-	f.oneof.Step, f.command.Command = &f.step, &f.oneof
+func (a *incarnation) send(f *flight, step *decide.Step) {
+	entry := &step.Entry
+	a.noteChanges(entry.Commitments)
+	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, len(step.Raw), entry.HandOver != nil
+	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
+	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {
+		f.receipt = entry.Receipt()
+	}
 	a.inFlight.Push(f)
-	a.flightBytes += len(f.Raw)
+	a.flightBytes += f.bytes
 	if len(f.releases) > 0 {
 		f.asked = a.uptime()
 	}
 	a.table.airborne.add(f)
-	a.table.submit(&f.command, f.answered)
+	a.table.submit(commandOf(a.id, step), f.answered)
 }
 
 func (f *flight) answered(result *pb.Result) {
@@ -150,7 +171,7 @@ func (a *incarnation) land() {
 			return
 		}
 		f := a.inFlight.Pop()
-		a.flightBytes -= len(f.Raw)
+		a.flightBytes -= f.bytes
 		if result.Verdict == pb.Verdict_ACCEPTED {
 			a.accepted(f, result)
 		} else {
@@ -162,27 +183,21 @@ func (a *incarnation) land() {
 }
 
 func (a *incarnation) accepted(f *flight, result *pb.Result) {
-	entry := &f.Entry
 	a.table.stepsSaved.Add(1)
-	a.saved, a.failures = entry.Position, 0
+	a.saved, a.failures = f.position, 0
 	if len(a.refusals) > 0 {
 		delete(a.refusals, f.cause)
 	}
-	if a.epoch != entry.Epoch {
-		a.hold(entry.Epoch)
+	if a.epoch != f.epoch {
+		a.hold(f.epoch)
 		a.quietUntil = max(a.quietUntil, a.quietFor(result.QuietMs))
 	}
 	a.releasesSaved(f)
-	if entry.HandOver != nil {
+	if f.handsOver {
 		a.fence()
 	}
-	switch {
-	case f.request == nil:
-	case entry.Takes != 0 && entry.Request.Refusal != nil:
-		// This may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
-		a.finish(f.request, nil)
-	default:
-		a.finish(f.request, entry.Receipt())
+	if f.request != nil {
+		a.finish(f.request, f.receipt)
 	}
 }
 
@@ -219,7 +234,7 @@ func (a *incarnation) rejected(f *flight, result *pb.Result) {
 
 // judge acts on the verdict that broke the chain of flights.
 func (a *incarnation) judge(f *flight, result *pb.Result) {
-	if a.heedFence(f.Entry.Run, result) || result.Verdict == pb.Verdict_DUPLICATE && f.cause == any(f.request) {
+	if a.heedFence(f.run, result) || result.Verdict == pb.Verdict_DUPLICATE && f.cause == any(f.request) {
 		return
 	}
 	why := cmp.Or(result.Refusal, refusal.New(refusal.Internal, "the shard answered %s", result.Verdict))
@@ -232,7 +247,7 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 			a.outboxFullUntil = a.uptime() + outboxWait
 			return
 		}
-		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.Entry.Position, "reason", why)
+		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)
 	}
 	a.fail(why)
 }

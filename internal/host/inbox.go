@@ -107,10 +107,11 @@ func (a *incarnation) stepInbox() bool {
 	f := a.start(item.Sequence)
 	a.draft.Take(item, needed)
 	if item.GetRequest() != nil {
-		id := f.Entry.Request.GetId()
+		handled := a.draft.Step().Entry.Request
+		id := handled.GetId()
 		f.request = &request{
 			send:   &tesselv1.SendRequest{RequestId: id.GetName(), Sequence: id.GetSequence()},
-			digest: f.Entry.Request.GetDigest(), submitted: true,
+			digest: handled.GetDigest(), submitted: true,
 		}
 	}
 	if a.takeOffOwn(f) && f.request != nil {

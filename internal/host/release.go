@@ -34,8 +34,8 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	return true
 }
 
-func (a *incarnation) noteReleases(f *flight) {
-	for _, c := range f.Released {
+func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
+	for _, c := range released {
 		at := &attempt{commitment: c, action: a.kind.actions[c.Promise.Action], unwant: func() {}}
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)

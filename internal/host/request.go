@@ -40,28 +40,6 @@ func (r *request) id() requestID { return requestID{r.send.RequestId, r.send.Seq
 
 func (r *request) weight() int64 { return int64(len(r.send.Data) + requestWeight) }
 
-// requestList is a queue that allocates nothing. A request is on one at a time.
-type requestList struct{ first, last *request }
-
-func (l *requestList) push(r *request) {
-	if l.first == nil {
-		l.first = r
-	} else {
-		l.last.next = r
-	}
-	l.last = r
-}
-
-func (l *requestList) pop() *request {
-	r := l.first
-	if r == l.last {
-		*l = requestList{}
-	} else {
-		l.first, r.next = r.next, nil
-	}
-	return r
-}
-
 // requests is a subject's work for callers.
 type requests struct {
 	waiting requestList
@@ -69,45 +47,6 @@ type requests struct {
 	redo requestList
 	// byID holds the first of each id that is waiting or in flight.
 	byID requestIndex
-}
-
-// requestIndex finds requests by id. Most subjects have one at a time, which needs no map.
-type requestIndex struct {
-	one  *request
-	more map[requestID]*request
-}
-
-// add returns the request that has r's id, which is r if there was none.
-func (x *requestIndex) add(r *request) *request {
-	if x.one == r || x.one != nil && x.one.id() == r.id() {
-		return x.one
-	}
-	if first := x.more[r.id()]; first != nil {
-		return first
-	}
-	switch {
-	case x.one == nil:
-		x.one = r
-	case x.more == nil:
-		x.more = map[requestID]*request{r.id(): r}
-	default:
-		x.more[r.id()] = r
-	}
-	return r
-}
-
-// replace makes r the request with its id.
-func (x *requestIndex) replace(r *request) {
-	x.remove(x.add(r))
-	x.add(r)
-}
-
-func (x *requestIndex) remove(r *request) {
-	if x.one == r {
-		x.one = nil
-	} else if x.more[r.id()] == r {
-		delete(x.more, r.id())
-	}
 }
 
 // reserve makes room for a request, or refuses it.

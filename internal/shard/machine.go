@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -102,7 +103,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	results := make([]*pb.Result, len(batch.GetCommands()))
 	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
-	for i, command := range batch.GetCommands() {
+	commands := batch.GetCommands()
+	for i, command := range commands {
+		prefetch.Bytes(commands[min(i+2, len(commands)-1)])
 		results[i] = m.applyCommand(command)
 		m.heads.endCommand()
 	}

@@ -39,14 +39,38 @@ func (id ID) String() string { return id.Site + "/" + id.Kind + "/" + id.Name }
 
 // CheckLabel checks the name of a site, kind or host. what says which, for the error.
 func CheckLabel(what, label string) error {
-	if label == "" || len(label) > limits.LabelBytes || strings.ContainsFunc(label, outsideLabel) {
+	if label == "" || len(label) > limits.LabelBytes || !labelBytes.holds(label) {
 		return fmt.Errorf("%s %q must be 1 to %d ASCII letters, digits, '-', '_' or '.'", what, label, limits.LabelBytes)
 	}
 	return nil
 }
 
-func outsideLabel(r rune) bool {
-	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '-' && r != '_' && r != '.'
+// byteSet says which bytes are in it.
+type byteSet [256]bool
+
+var (
+	labelBytes = spans("az", "AZ", "09", "--", "__", "..")
+	// printableASCII is the usual text, which needs no decoding.
+	printableASCII = spans(" ~")
+)
+
+// spans makes a set from pairs of a first and a last byte.
+func spans(pairs ...string) (set byteSet) {
+	for _, pair := range pairs {
+		for b := pair[0]; b <= pair[1]; b++ {
+			set[b] = true
+		}
+	}
+	return set
+}
+
+func (s *byteSet) holds(text string) bool {
+	for i := range len(text) {
+		if !s[text[i]] {
+			return false
+		}
+	}
+	return true
 }
 
 // CheckName checks a request id, a key, or the name of a command, event, action or timer.
@@ -60,20 +84,10 @@ func CheckName(what, name string) error {
 // CheckText checks free-form text that identifies something. Stored keys rely
 // on it to hold no zero byte.
 func CheckText(what, text string) error {
-	if !printableASCII(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
+	if !printableASCII.holds(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
 		return fmt.Errorf("%s %q must be UTF-8 without control characters", what, text)
 	}
 	return nil
-}
-
-// printableASCII is the usual case, which needs no decoding.
-func printableASCII(text string) bool {
-	for i := range len(text) {
-		if text[i] < ' ' || text[i] > '~' {
-			return false
-		}
-	}
-	return true
 }
 
 // Shard maps a subject id, or a site-wide key, to one of count equal hash ranges.

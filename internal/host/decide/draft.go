@@ -29,8 +29,8 @@ type Host interface {
 	HandlerFailed(commitment string, why *tesselv1.Refusal)
 }
 
-// Step is a decided entry, with the parts of it that every step has, so that
-// they share one allocation.
+// Step is a decided entry, with the parts of it that every step has. Its draft reuses
+// that memory, so what must outlast the next Start is copied. Raw and the lists may be kept.
 type Step struct {
 	Entry    tesselv1.Entry
 	Previous chain.Hash
@@ -49,7 +49,7 @@ type Step struct {
 type Draft struct {
 	view *View
 	host Host
-	step *Step
+	step Step
 	now  time.Time
 	veto *tesselv1.Refusal
 
@@ -66,11 +66,12 @@ type Draft struct {
 }
 
 // Start begins the view's next step.
-func (d *Draft) Start(step *Step, view *View, host Host, now time.Time) {
+func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
 		d.newID = func() string { return d.host.NewID() }
 	}
-	*d = Draft{view: view, host: host, step: step, now: now, newID: d.newID}
+	*d = Draft{view: view, host: host, now: now, newID: d.newID}
+	step := &d.step
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
 	entry.Position, entry.Epoch, entry.Run, entry.Time = view.position+1, view.epoch, view.run, &step.time
@@ -78,6 +79,9 @@ func (d *Draft) Start(step *Step, view *View, host Host, now time.Time) {
 		entry.Begin = &tesselv1.Begin{Host: host.Self(), Takeover: view.begins.Takeover}
 	}
 }
+
+// Step is the step that was last started.
+func (d *Draft) Step() *Step { return &d.step }
 
 // Veto runs no handler in this step, and stands as their refusal. It is the way
 // past an input whose step the shard refuses.
@@ -90,9 +94,8 @@ func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancel
 // there is no step, and the input may be tried again later. Either way, the
 // view may now be spoiled.
 func (d *Draft) Seal() *tesselv1.Refusal {
-	defer func() { *d = Draft{newID: d.newID} }()
 	d.cancelUnwanted()
-	view, step := d.view, d.step
+	view, step := d.view, &d.step
 	if d.postponed != nil {
 		entry := &step.Entry
 		view.spoiled = view.spoiled || entry.Takes != 0 || len(entry.Commitments)+len(entry.Events)+len(entry.Timers) > 0

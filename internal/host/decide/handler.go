@@ -27,7 +27,7 @@ func (d *Draft) Request(r Request) {
 }
 
 func (d *Draft) record(r Request) *tesselv1.Handled {
-	step := d.step
+	step := &d.step
 	step.handled.Digest, step.handled.Command = r.Digest, r.Command
 	if r.ID != "" {
 		step.id.Name, step.id.Sequence = r.ID, r.Sequence

@@ -4,9 +4,15 @@ import (
 	"encoding/binary"
 	"math"
 	"sync"
+
+	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
-const blockBytes = 64 << 10
+const (
+	blockBytes = 64 << 10
+	// lead is how far ahead of its writing a block is fetched.
+	lead = 1 << 10
+)
 
 // Pool recycles the memory of tables, which spares the collector and the kernel
 // a steady stream of fresh pages. Its zero value is ready.
@@ -79,6 +85,8 @@ func (t *Table) allocate(keyBytes, valueBytes int) (ref, record) {
 	}
 	at, r := t.end, record(t.free[:size])
 	t.end, t.free = t.end+ref(size), t.free[size:]
+	// A block was last used long ago, and writing to memory that is not at hand holds up whatever follows.
+	prefetch.Bytes(t.free[min(lead, len(t.free)):min(lead+size, len(t.free))])
 	binary.LittleEndian.PutUint32(r[8:], uint32(keyBytes))
 	binary.LittleEndian.PutUint32(r[12:], uint32(valueBytes))
 	return at, r

@@ -22,7 +22,7 @@ func (t *Table) sorted(in *index) []keyed {
 		list = append(list, keyed{at: *at})
 	}
 	// Keys are far apart in the blocks, so they are sorted as a copy.
-	keys := make([]byte, 0, 32*len(list))
+	keys := make([]byte, 0, usualKeyBytes*len(list))
 	for i := range list {
 		t.blocks.at(list[min(i+ahead, len(list)-1)].at).expect(2 * lineBytes)
 		list[i].start = uint32(len(keys))
@@ -40,7 +40,8 @@ type keyed struct {
 }
 
 const (
-	lineBytes = 64
+	lineBytes     = 64
+	usualKeyBytes = 48
 	// typicalBytes is about the size of an entry's record.
 	typicalBytes = 6 * lineBytes
 	// abreast is how many subjects' records are traced together, so that their misses of the cache overlap.

@@ -71,6 +71,7 @@ func (t *Table) Successor() *Table {
 	next := New(t.pool)
 	next.rows.Reserve(rows)
 	next.links.Reserve(links)
+	next.order = make([]ref, 0, 2*links)
 	return next
 }
 

@@ -32,6 +32,9 @@ func (w *Writer) End() int64 { return w.written + int64(len(w.pending)) }
 // Add writes a chunk of a subject's entries, and says where and how many it took.
 func (w *Writer) Add(subject []byte, links []shard.Link) (place Place, count int) {
 	place.At = w.End()
+	if w.pending == nil {
+		w.pending = make([]byte, 0, pieceBytes+2*chunkBytes)
+	}
 	w.pending, count = appendChunk(w.pending, subject, links)
 	place.Size = int(w.End() - place.At)
 	w.writeIfFull()
