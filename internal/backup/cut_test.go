@@ -101,7 +101,9 @@ func TestABackupUnderLoadIsAConsistentCut(t *testing.T) {
 				y.requireNoRepeat()
 				echoes := 0
 				for job, claims := range y.commitments() {
-					holders := slices.DeleteFunc(claims, func(c *tesselv1.Commitment) bool { return strings.Contains(c.Settlement.GetReason(), "is held by") })
+					holders := slices.DeleteFunc(claims, func(c *tesselv1.Commitment) bool {
+						return strings.Contains(c.Settlement.GetReason()+c.Doubt, "is held by")
+					})
 					require.Len(t, holders, 1, job)
 					require.Contains(t, []tesselv1.CommitmentState{fulfilled, cancelled, inDoubt}, holders[0].State, job)
 					if holders[0].EchoMs > 0 {

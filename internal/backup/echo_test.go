@@ -63,6 +63,7 @@ func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
 		}
 		queue("request", order{Job: "request"})
 		queue("keyed", order{Job: "keyed", Key: "k"})
+		queue("rival", order{Job: "keyed", Key: "k"})
 		queue("message", order{To: named("relay"), Then: &order{After: time.Second, Then: &order{Job: "relayed"}}})
 		queue("later", order{After: 2 * time.Minute, Then: &order{Job: "later"}})
 		file := y.Backup()
@@ -76,13 +77,17 @@ func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
 		for _, job := range []string{"request", "relayed", "timer"} {
 			require.True(t, y.awaitState(job, inDoubt).Reopened, job)
 		}
-		y.awaitState("keyed", fulfilled)
+		y.await("the key's holder is fulfilled, and its rival in doubt", func() bool {
+			rivals := y.commitments()["keyed"]
+			return len(rivals) == 2 && min(rivals[0].State, rivals[1].State) == fulfilled && max(rivals[0].State, rivals[1].State) == inDoubt
+		})
 		y.send(named("request"), order{Job: "fresh"})
 		y.awaitStart("fresh")
 		// The earlier site was gone before these were due.
 		time.Sleep(time.Minute)
 		y.awaitStart("later")
 		y.awaitStart("far")
+		require.True(t, slices.ContainsFunc(y.commitments()["keyed"], func(c *tesselv1.Commitment) bool { return c.State == inDoubt && c.AwaitingKey }))
 		y.requireNoRepeat()
 	})
 }

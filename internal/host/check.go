@@ -20,7 +20,8 @@ func (a *incarnation) startChecks() {
 	}
 	for _, c := range a.view.Owed(decide.InDoubt) {
 		action := a.kind.actions[c.Promise.Action]
-		if action == nil || a.checking[c.Id] || a.quiet() {
+		// One that lost its key after a restore must not ask about, or close, the key of another.
+		if action == nil || c.AwaitingKey || a.checking[c.Id] || a.quiet() {
 			continue
 		}
 		if _, seen := a.retries[c.Id]; !seen {

@@ -47,10 +47,12 @@ func provesUnstarted(report *tesselv1.Report) bool {
 func forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {
 	settled := change.GetSettle()
 	// No other release can have followed one that was lost before the backup.
-	neverStarted := c.AwaitingKey || c.Release != nil && c.State == tesselv1.CommitmentState_IN_DOUBT
+	neverStarted := c.Release != nil && c.State == tesselv1.CommitmentState_IN_DOUBT
 	switch {
 	case change.GetRelease(), settled.GetBasis() == tesselv1.Basis_UNSTARTED && !neverStarted:
 		return "it may have run between a backup and its restore"
+	case c.AwaitingKey && settled.GetBasis() == tesselv1.Basis_LOOKUP:
+		return "its key is not granted"
 	case c.Reopened && settled.GetBasis() == tesselv1.Basis_LOOKUP && settled.State == tesselv1.CommitmentState_CANCELLED:
 		return "it may have run under another key"
 	default:

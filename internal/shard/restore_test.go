@@ -69,6 +69,7 @@ func TestNoHostCanStartAnEchoOrCallItUnstarted(t *testing.T) {
 		"waiting":    {restored(waiting), []string{"doubt", "done", "closed"}},
 		"released":   {restored(released), []string{"doubt", "done", "closed"}},
 		"given back": {restored(told(released, open)), []string{"doubt", "done", "closed"}},
+		"claiming":   {restored(claiming), []string{"doubt"}},
 		"reopened":   {reopened, []string{"doubt", "done"}},
 	} {
 		for change, list := range all {

@@ -63,7 +63,7 @@ func (m *Machine) echoRetries(echoMS uint64) {
 	})
 	for key := range keys {
 		if row := read[pb.CommitmentRow](m.view, rowKey(key)); !isUnsettled(row) {
-			row.Commitment.EchoMs += echoMS
+			row.Commitment.EchoMs = max(row.Commitment.EchoMs, echoMS)
 			m.write(rowKey(key), row)
 		}
 	}

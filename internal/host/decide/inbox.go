@@ -93,10 +93,15 @@ func (d *Draft) verdict(verdict *tesselv1.KeyVerdict) {
 	case verdict.Granted:
 		d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}})
 		d.releasable = append(d.releasable, c.Id)
-	default:
-		d.settle(c.Id, unstarted(d.host.Self().Name,
-			fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)))
+	case c.EchoMs == 0:
+		d.settle(c.Id, unstarted(d.host.Self().Name, lostKey(c, verdict)))
+	case Waiting(c):
+		d.doubt(c.Id, lostKey(c, verdict)+", but this one may have won it between a backup and its restore")
 	}
+}
+
+func lostKey(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict) string {
+	return fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)
 }
 
 func (d *Draft) runEnded(ended *tesselv1.RunEnded) {
