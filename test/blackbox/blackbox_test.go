@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +23,7 @@ import (
 var (
 	seed     = flag.Uint64("seed", 1, "chooses the load and the faults; the timing is the machine's")
 	duration = flag.Duration("duration", 150*time.Second, "how long the load and the faults last")
+	ballast  = flag.Int("ballast", 0, "adds this many unrecorded steps of 4 KiB a second, so that logs are trimmed and shards copied")
 	keep     = flag.String("keep", "", "a folder in which to keep the logs, the disks and the record")
 )
 
@@ -33,15 +35,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, sh := range []shape{{"two sites of three", 3, true}, {"a site of five", 5, false}} {
 		t.Run(sh.name, func(t *testing.T) {
 			t.Parallel()
-			m := startMachine(t, built, folder(t, sh.name), sh)
-			defer m.save(m.dir)
-			m.play(rand.New(rand.NewPCG(*seed, uint64(sh.servers))), m.harms())
-			m.settle()
-			m.stopAll()
-			r := m.summarize()
-			m.report(r)
-			if !t.Failed() && sh.full { // Its record has something for every rule.
-				t.Run("doctored", func(t *testing.T) { doctor(t, r) })
+			m, seeds := startMachine(t, built, folder(t, sh.name), sh), rand.New(rand.NewPCG(*seed, uint64(sh.servers)))
+			first := m.phase(m.dir+"/record.json", func() {
+				play(seeds, *duration, slices.Concat(m.load(), m.harms(), []actor{m.takeBackup}))
+				m.settle()
+			})
+			restored := m.phase(m.dir+"/restored.json", func() {
+				m.restore(seeds)
+				m.stopAll()
+			})
+			if sh.full { // Its records have something for every rule.
+				t.Run("doctored", func(t *testing.T) { doctor(t, first, restored) })
 			}
 		})
 	}
@@ -59,12 +63,22 @@ func folder(t *testing.T, name string) string {
 // actor does its part until the context ends, and leaves no fault behind.
 type actor func(context.Context, *rand.Rand)
 
-// play runs the load beside those who disturb it.
-func (s *system) play(seeds *rand.Rand, disturbers []actor) {
-	ctx, cancel := context.WithTimeout(context.Background(), *duration)
+// phase runs a part of the check, and judges its record. The test ends if anything was wrong.
+func (s *system) phase(recordFile string, run func()) *record {
+	defer s.save(recordFile)
+	run()
+	r := s.summarize()
+	if s.report(r); s.t.Failed() {
+		s.t.FailNow()
+	}
+	return r
+}
+
+func play(seeds *rand.Rand, length time.Duration, actors []actor) {
+	ctx, cancel := context.WithTimeout(context.Background(), length)
 	defer cancel()
 	var all sync.WaitGroup
-	for _, act := range append(s.load(), disturbers...) {
+	for _, act := range actors {
 		rng := rand.New(rand.NewPCG(seeds.Uint64(), 0))
 		all.Go(func() { act(ctx, rng) })
 	}
@@ -121,7 +135,6 @@ func (s *system) summarize() *record {
 	}
 	for _, e := range s.Endings {
 		ends["entries"] += len(e.Journal)
-		ends["epochs"] += int(e.Description.GetEpoch())
 		ends["rejected"] += len(e.Rejected)
 		for _, c := range e.Commitments {
 			ends[c.State.String()+"/"+c.Settlement.GetBasis().String()]++
@@ -151,7 +164,7 @@ func (s *system) report(r *record) {
 	s.t.Logf("%d rules were applied, and %d broken", len(j.applied), len(j.broken))
 }
 
-func (s *system) save(dir string) {
+func (s *system) save(path string) {
 	if *keep == "" {
 		return
 	}
@@ -159,5 +172,5 @@ func (s *system) save(dir string) {
 	defer s.mu.Unlock()
 	data, err := json.Marshal(map[string]any{"Began": s.began, "Record": s.record})
 	must(err)
-	must(os.WriteFile(dir+"/record.json", data, 0o600))
+	must(os.WriteFile(path, data, 0o600))
 }

@@ -16,21 +16,23 @@ import (
 )
 
 // doctor forges one wrong thing at a time into a sound record, and requires the rule against it to notice.
-func doctor(t *testing.T, sound *record) {
-	applied := judge(sound).applied
-	for r := range applied {
-		require.Contains(t, doctorings, r, "this rule has not been shown to fail")
-	}
+func doctor(t *testing.T, first, restored *record) {
 	cores := make(chan struct{}, 3)
-	for r, forge := range doctorings {
-		t.Run(string(r), func(t *testing.T) {
-			t.Parallel()
-			cores <- struct{}{}
-			defer func() { <-cores }()
-			f := forgery{t, sound.copyToDoctor()}
-			forge(f)
-			require.NotEmpty(t, judgeWith(f.record, cmp.Or(applied[r], ^parts(0))).broken[r], "the forgery went unnoticed")
-		})
+	for sound, forgeries := range map[*record]map[rule]func(forgery){first: doctorings, restored: restoreDoctorings} {
+		applied := judge(sound).applied
+		for r := range applied {
+			require.True(t, doctorings[r] != nil || forgeries[r] != nil, "%q has not been shown to fail", r)
+		}
+		for r, forge := range forgeries {
+			t.Run(string(r), func(t *testing.T) {
+				t.Parallel()
+				cores <- struct{}{}
+				defer func() { <-cores }()
+				f := forgery{t, sound.copyToDoctor()}
+				forge(f)
+				require.NotEmpty(t, judgeWith(f.record, cmp.Or(applied[r], ^parts(0))).broken[r], "the forgery went unnoticed")
+			})
+		}
 	}
 }
 
@@ -97,7 +99,7 @@ var doctorings = map[rule]func(forgery){
 	"a request does not expire early":                   func(f forgery) { a := f.saved(); a.End, a.Receipt = a.Start, refused("expired") },
 
 	"a commitment changes only as allowed": func(f forgery) {
-		e := f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil })
+		e := f.entry(box, settles)
 		e.Commitments = append(e.Commitments, e.Commitments[0])
 	},
 	"an action runs at most once for each key":     func(f forgery) { f.Calls = append(f.Calls, f.Calls[0]) },
@@ -108,8 +110,7 @@ var doctorings = map[rule]func(forgery){
 	"no commitment vanishes":                       func(f forgery) { e := f.Endings[box]; e.Commitments = e.Commitments[1:]; f.Endings[box] = e },
 	"nothing is given up unasked": func(f forgery) {
 		f.Cancels, f.Rulings = nil, nil
-		f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil }).
-			Commitments[0].GetSettle().Basis = pb.Basis_RULING
+		f.settlement().Basis = pb.Basis_RULING
 	},
 	"an acknowledged ruling settles": func(f forgery) { f.Ruled = []string{"unheard of"} },
 	"a settlement is for good": func(f forgery) {
@@ -119,10 +120,7 @@ var doctorings = map[rule]func(forgery){
 	"a release is saved before its action starts": func(f forgery) {
 		f.Sights = []sight{{ID: f.fulfilled().Id, Commitment: waiting, ByCrane: true}}
 	},
-	"a ruling bears its maker's name": func(f forgery) {
-		f.entry(box, func(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil }).
-			Commitments[0].GetSettle().Basis = pb.Basis_RULING
-	},
+	"a ruling bears its maker's name":        func(f forgery) { s := f.settlement(); s.Basis, s.By = pb.Basis_RULING, claimedName },
 	"a site's listings have everything once": func(f forgery) { f.ListedCommitments = f.ListedCommitments[1:] },
 	"a caller without the role changes nothing": func(f forgery) {
 		find(f, f.Attempts, func(a attempt) bool { return f.Requests[a.Tag].Forbidden && a.Verb == send }).Receipt = &pb.Receipt{Status: pb.Status_QUEUED}
@@ -165,6 +163,15 @@ var doctorings = map[rule]func(forgery){
 	},
 }
 
+var restoreDoctorings = map[rule]func(forgery){
+	"epochs rise through a restore": func(f forgery) { f.Endings[box].Journal[1].Hash[0]++ },
+	"a cursor past the backup is refused": func(f forgery) {
+		f.Restored = &restoration{Earlier: f.Restored.Earlier, LateCursors: map[string]string{box: "invalid"}}
+	},
+	"a restored site starts only new work": func(f forgery) { f.Calls[0].At = 1000 * time.Hour },
+	"a restored site settles truthfully":   func(f forgery) { f.Calls = nil },
+}
+
 var waiting = &pb.Commitment{State: pb.CommitmentState_OPEN}
 
 func refused(code string) *pb.Receipt { return failure(&pb.Refusal{Code: code, Reason: "forged"}) }
@@ -178,6 +185,10 @@ func find[T any](f forgery, all []T, suits func(T) bool) *T {
 func (f forgery) entry(subject string, suits func(*pb.Entry) bool) *pb.Entry {
 	return (*find(f, f.Endings[subject].Journal, func(e *pb.JournalEntry) bool { return suits(e.Entry) })).Entry
 }
+
+func settles(e *pb.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetSettle() != nil }
+
+func (f forgery) settlement() *pb.Settlement { return f.entry(box, settles).Commitments[0].GetSettle() }
 
 // having is a desk's first entry with an event of that type.
 func (f forgery) having(eventType string) *pb.Entry {

@@ -56,16 +56,16 @@ func TestOtherMachines(t *testing.T) {
 	require.NoError(t, err)
 	defer crane.Close()
 	s := connect(t, l, dir, crane)
-	defer s.save(folder(t, "other machines"))
 	s.awaitStart()
 	s.require("a cluster that no earlier run has used", s.used)
 	// Nobody tells the test when this tractor loses its disk.
 	note(s.recorder, &s.Faults, fault{span{0, math.MaxInt64}, emptyDisk, forgetful})
 	t.Logf("the load begins, and lasts %v", *duration)
-	s.play(rand.New(rand.NewPCG(*seed, 0)), s.operators())
-	t.Log("the load has ended; every process must now be up, and every link whole")
-	s.settle()
-	s.report(s.summarize())
+	s.phase(folder(t, "other machines")+"/record.json", func() {
+		play(rand.New(rand.NewPCG(*seed, 0)), *duration, append(s.load(), s.operators()...))
+		t.Log("the load has ended; every process must now be up, and every link whole")
+		s.settle()
+	})
 }
 
 func (s *system) used() error {

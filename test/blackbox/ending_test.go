@@ -5,6 +5,7 @@ package blackbox
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,7 +56,7 @@ func (s *system) settle() {
 	}
 }
 
-// unfinished is nil once messages have arrived, timers have fired, inboxes are empty, and all that is owed is jammed and has been told of its deadline.
+// unfinished is nil once messages have arrived, timers have fired, inboxes are empty, and all that is owed needs a ruling and has been told of its deadline.
 func (s *system) unfinished() error {
 	sent, heard := s.post()
 	for way, texts := range sent {
@@ -74,7 +75,8 @@ func (s *system) unfinished() error {
 			if settled(c.State) {
 				continue
 			}
-			if c.State == pb.CommitmentState_OPEN || !s.crane.isJammed(c.IdempotencyKey) || c.Promise.Deadline != nil && !c.Overdue {
+			needsRuling := s.crane.isJammed(c.IdempotencyKey) || c.Reopened
+			if c.State == pb.CommitmentState_OPEN || !needsRuling || c.Promise.Deadline != nil && !c.Overdue {
 				return fmt.Errorf("unsettled: %v", c)
 			}
 		}
@@ -155,7 +157,7 @@ func (s *system) list(at *site) error {
 		return page.GetNextPageToken(), err
 	}))
 	if err == nil {
-		s.Listed, s.ListedCommitments = append(s.Listed, subjects...), append(s.ListedCommitments, ids...)
+		s.Listed, s.ListedCommitments = append(s.Listed, slices.DeleteFunc(subjects, isBallast)...), append(s.ListedCommitments, ids...)
 	}
 	return err
 }

@@ -49,7 +49,9 @@ func checksum(e *pb.Entry) uint32 {
 func (f *feed) add(when span, page *pb.FeedPage) {
 	got := feedPage{span: when, CaughtUp: page.CaughtUp, Cursor: page.Cursor}
 	for _, e := range page.Entries {
-		got.Entries = append(got.Entries, fed{link{e.Entry.GetPosition(), hex.EncodeToString(e.Hash)}, e.Subject, checksum(e.Entry)})
+		if !isBallast(e.Subject) {
+			got.Entries = append(got.Entries, fed{link{e.Entry.GetPosition(), hex.EncodeToString(e.Hash)}, e.Subject, checksum(e.Entry)})
+		}
 	}
 	f.Pages = append(f.Pages, got)
 }

@@ -17,6 +17,8 @@ type history struct {
 	opening    *pb.Entry
 	state      pb.CommitmentState
 	settlement *pb.Settlement
+	// settledIn is the epoch of that settlement.
+	settledIn uint64
 	// release is the entry of its newest release, unless that was handed back.
 	release          *pb.Entry
 	doubted, overdue bool
@@ -30,7 +32,7 @@ func (h *history) key(id string) string {
 }
 
 // apply reports whether the change was allowed.
-func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, skew time.Duration) bool {
+func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, r *record) bool {
 	ok := !settled(h.state)
 	switch c := change.Change.(type) {
 	case *pb.CommitmentChange_Open:
@@ -42,13 +44,13 @@ func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, skew time.Dura
 		ok = ok && h.release != nil
 		h.state, h.release = pb.CommitmentState_OPEN, nil
 	case *pb.CommitmentChange_Doubt:
-		ok = ok && h.release != nil
+		ok = ok && (h.release != nil || r.inherited(h))
 		h.state, h.doubted = pb.CommitmentState_IN_DOUBT, true
 	case *pb.CommitmentChange_Settle:
 		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.state == pb.CommitmentState_IN_DOUBT)
-		h.state, h.settlement = c.Settle.State, c.Settle
+		h.state, h.settlement, h.settledIn = c.Settle.State, c.Settle, e.Epoch
 	case *pb.CommitmentChange_Overdue:
-		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Add(skew).Before(h.promise.Deadline.AsTime())
+		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Add(r.ClockSkew).Before(h.promise.Deadline.AsTime())
 		h.overdue = true
 	case *pb.CommitmentChange_Contradict:
 		ok = false // The operator and the crane never lie.
@@ -66,12 +68,12 @@ func (j *judgement) histories() map[string]*history {
 					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN}
 					continue
 				}
-				j.holds(h != nil && h.apply(link.Entry, change, j.ClockSkew), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
+				j.holds(h != nil && h.apply(link.Entry, change, j.record), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
 			}
 		}
 		for _, step := range end.Rejected {
 			for _, change := range step.Entry.Commitments {
-				if change.GetOpen() != nil && all[change.Id] == nil {
+				if change.GetOpen() != nil && all[change.Id] == nil && !j.rejectedByRestore(subject, step) {
 					all[change.Id] = &history{subject: subject, promise: change.GetOpen(), state: pb.CommitmentState_CANCELLED}
 				}
 			}
@@ -84,6 +86,14 @@ func (j *judgement) commitments() {
 	histories := j.histories()
 	j.listings(histories)
 	j.sights(histories)
+	if j.Restored != nil {
+		j.restoredActions(histories)
+	} else {
+		j.actions(histories)
+	}
+}
+
+func (j *judgement) actions(histories map[string]*history) {
 	calls, byKey := map[string]call{}, map[string]call{}
 	for _, c := range j.Calls {
 		first, again := byKey[c.Key]
@@ -94,10 +104,7 @@ func (j *judgement) commitments() {
 			h.key(c.ID) == c.Key && string(h.promise.Data) == c.Body
 		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
 	}
-	claims := map[string]int{}
-	for id, h := range histories {
-		claims[h.key(id)]++
-	}
+	claims := countClaims(histories)
 	for id, h := range histories {
 		c, called := calls[id]
 		basis := h.settlement.GetBasis()
@@ -115,6 +122,14 @@ func (j *judgement) commitments() {
 	for _, id := range j.Ruled {
 		j.holds(histories[id] != nil && settled(histories[id].state), "an acknowledged ruling settles", "%s %+v", id, histories[id])
 	}
+}
+
+func countClaims(histories map[string]*history) map[string]int {
+	claims := map[string]int{}
+	for id, h := range histories {
+		claims[h.key(id)]++
+	}
+	return claims
 }
 
 func (j *judgement) listings(histories map[string]*history) {

@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
@@ -48,6 +49,11 @@ func (r *record) post() (sent, heard map[route][]string) {
 				heard[route{h.From, subject}] = append(heard[route{h.From, subject}], h.Text)
 			}
 		}
+	}
+	if r.Restored != nil { // A backup is of one site, so only the messages within it are bound to agree.
+		beyond := func(way route, _ []string) bool { return siteOf(way.from) != home || siteOf(way.to) != home }
+		maps.DeleteFunc(sent, beyond)
+		maps.DeleteFunc(heard, beyond)
 	}
 	return sent, heard
 }

@@ -43,7 +43,11 @@ func judgeWith(r *record, chosen parts) *judgement {
 			}
 		}
 	}
-	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.feeds, j.handlers, j.commitments, j.tractors, j.exits} {
+	last := j.tractors
+	if r.Restored != nil {
+		last = j.restoredJournals
+	}
+	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.feeds, j.handlers, j.commitments, j.exits, last} {
 		if j.part = 1 << i; j.part&chosen != 0 {
 			part()
 		}

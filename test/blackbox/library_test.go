@@ -4,8 +4,11 @@ package blackbox
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +32,7 @@ func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
 	defer all.Wait()
 	all.Go(func() { s.followWithLibrary(ctx, library, s.boxes[0]) })
 	all.Go(func() { s.feedWithLibrary(ctx, library) })
+	all.Go(func() { sendBallast(ctx, library) })
 	c := caller{system: s, rng: rng, seen: map[string]uint64{}}
 	for n := uint64(1); pause(ctx, between(rng, 100, 500)); {
 		subject, deadline := pick(rng, s.subjects...), time.Now().Add(time.Duration(pick(rng, 20, 1000, 5000, 5000))*time.Millisecond)
@@ -41,6 +45,22 @@ func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
 			s.noteRequest(q)
 			all.Add(1)
 			s.sendAsync(library, q, q.message(), deadline, all.Done)
+		}
+	}
+}
+
+const ballastPrefix = home + "/log/ballast-"
+
+func isBallast(subject string) bool { return strings.HasPrefix(subject, ballastPrefix) }
+
+func sendBallast(ctx context.Context, library *client.Client) {
+	noise := make([]byte, 3<<10)
+	for began, sent := time.Now(), 0; *ballast > 0 && pause(ctx, 10*time.Millisecond); {
+		for ; float64(sent) < time.Since(began).Seconds()*float64(*ballast); sent++ {
+			_, _ = cryptorand.Read(noise)
+			data := fmt.Appendf(nil, `{"events":[{"type":"ballast","data":"%s"}]}`, base64.StdEncoding.EncodeToString(noise))
+			req := &pb.SendRequest{Subject: fmt.Sprint(ballastPrefix, sent%200), Command: "append", Data: data}
+			library.SendAsync(req, time.Now().Add(time.Second), func(*pb.Receipt) {})
 		}
 	}
 }

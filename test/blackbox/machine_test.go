@@ -23,7 +23,10 @@ type shape struct {
 // machine runs a system's processes here, each behind proxies, so that it can harm them.
 type machine struct {
 	*system
-	network   *network
+	programs
+	network *network
+	// backup is when the backup was taken.
+	backup    span
 	processes map[string]*process
 }
 
@@ -35,7 +38,7 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	if sh.full {
 		sizes["north"], l.Workers, program = 3, []string{"worker1", "worker2"}, built.office
 	}
-	m := &machine{network: &network{}, processes: map[string]*process{}}
+	m := &machine{programs: built, network: &network{}, processes: map[string]*process{}}
 	add := func(name, command string, env ...string) {
 		m.processes[name] = &process{machine: m, name: name, dir: dir + "/" + name, program: program, command: command,
 			env: append(env, "CRANE="+l.Crane, "GOMAXPROCS=2")}

@@ -129,6 +129,8 @@ type record struct {
 	// Signer is the name that the operator's decisions must bear.
 	Signer    string
 	ClockSkew time.Duration
+	// Restored is set if the site was restored from a backup.
+	Restored *restoration
 }
 
 // recorder lets many goroutines add to a record.

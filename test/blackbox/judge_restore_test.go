@@ -1,0 +1,73 @@
+//go:build long && linux
+
+package blackbox
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// restoredJournals compares a restored site with the earlier one. That it has all that was saved before the backup
+// follows from the ordinary rules, since the record keeps those answers.
+func (j *judgement) restoredJournals() {
+	lostAny := false
+	for subject, end := range j.Endings {
+		earlier, shared := j.Restored.Earlier[subject], 0
+		for shared < min(len(earlier.Journal), len(end.Journal)) && bytes.Equal(earlier.Journal[shared].Hash, end.Journal[shared].Hash) {
+			shared++
+		}
+		if shared < len(end.Journal) {
+			e := end.Journal[shared].Entry
+			j.holds(e.Begin != nil && e.Epoch > earlier.Description.Epoch, "epochs rise through a restore", "%s: %v after epoch %d", subject, e, earlier.Description.Epoch)
+		}
+		lost := shared < len(earlier.Journal)
+		j.lateCursor(subject, lost)
+		lostAny = lostAny || lost
+	}
+	j.lateCursor(theFeed, lostAny)
+}
+
+func (j *judgement) lateCursor(name string, pastTheBackup bool) {
+	code := j.Restored.LateCursors[name]
+	j.holds(code == "wrong_cursor" && pastTheBackup || code == "" && !pastTheBackup, "a cursor past the backup is refused", "%s: %q", name, code)
+}
+
+// inherited reports whether a restored site has a commitment from the earlier one, or by an echo of it.
+func (r *record) inherited(h *history) bool {
+	return r.Restored != nil && (h.opening.EchoMs > 0 || h.opening.Epoch <= r.Restored.Earlier[h.subject].Description.Epoch)
+}
+
+// rejectedByRestore reports whether only the restored site rejected a step. Its commitments are then not listed.
+func (r *record) rejectedByRestore(subject string, step *pb.RejectedStep) bool {
+	return r.Restored != nil && !slices.ContainsFunc(r.Restored.Earlier[subject].Rejected, func(s *pb.RejectedStep) bool { return bytes.Equal(s.Hash, step.Hash) })
+}
+
+// restoredActions judges by the request behind each call, since a restored site may owe the same work under another id.
+func (j *judgement) restoredActions(histories map[string]*history) {
+	isNew, actedOn := map[string]bool{}, map[string]bool{}
+	for tag, q := range j.Requests {
+		if q.Order != nil {
+			isNew[q.body()] = j.attempts[tag][0].Start > j.Restored.At
+		}
+	}
+	for _, c := range j.Calls {
+		j.holds(c.At < j.Restored.At || isNew[c.Body], "a restored site starts only new work", "%+v", c)
+		isNew[c.Body] = false
+		if c.Acted {
+			actedOn[c.Body], actedOn[c.Key], actedOn[c.ID] = true, true, true
+		}
+	}
+	claims := countClaims(histories)
+	for id, h := range histories {
+		work := string(h.promise.Data)
+		if h.opening == nil { // Its step was rejected, so its request may have been sent again.
+			work = id
+		}
+		truthful := h.state == pb.CommitmentState_FULFILLED && (actedOn[work] || actedOn[h.key(id)]) || h.state == pb.CommitmentState_CANCELLED && !actedOn[work]
+		// A restored site decides again who has a key, and cancels the loser even if the earlier site ran that one.
+		lostAgain := h.settlement.GetBasis() == pb.Basis_UNSTARTED && claims[h.key(id)] > 1 && j.inherited(h) && h.settledIn > j.Restored.Earlier[h.subject].Description.Epoch
+		j.holds(truthful || lostAgain || !settled(h.state), "a restored site settles truthfully", "%s %+v", id, h)
+	}
+}
