@@ -75,7 +75,7 @@ func (s *system) unfinished() error {
 			if settled(c.State) {
 				continue
 			}
-			needsRuling := s.crane.isJammed(c.IdempotencyKey) || c.Reopened
+			needsRuling := s.crane.isJammed(c.IdempotencyKey) || s.Restored != nil && (c.Reopened || c.AwaitingKey)
 			if c.State == pb.CommitmentState_OPEN || !needsRuling || c.Promise.Deadline != nil && !c.Overdue {
 				return fmt.Errorf("unsettled: %v", c)
 			}

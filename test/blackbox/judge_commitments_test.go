@@ -17,8 +17,6 @@ type history struct {
 	opening    *pb.Entry
 	state      pb.CommitmentState
 	settlement *pb.Settlement
-	// settledIn is the epoch of that settlement.
-	settledIn uint64
 	// release is the entry of its newest release, unless that was handed back.
 	release          *pb.Entry
 	doubted, overdue bool
@@ -48,7 +46,7 @@ func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, r *record) boo
 		h.state, h.doubted = pb.CommitmentState_IN_DOUBT, true
 	case *pb.CommitmentChange_Settle:
 		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.state == pb.CommitmentState_IN_DOUBT)
-		h.state, h.settlement, h.settledIn = c.Settle.State, c.Settle, e.Epoch
+		h.state, h.settlement = c.Settle.State, c.Settle
 	case *pb.CommitmentChange_Overdue:
 		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Add(r.ClockSkew).Before(h.promise.Deadline.AsTime())
 		h.overdue = true
@@ -104,7 +102,10 @@ func (j *judgement) actions(histories map[string]*history) {
 			h.key(c.ID) == c.Key && string(h.promise.Data) == c.Body
 		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
 	}
-	claims := countClaims(histories)
+	claims := map[string]int{}
+	for id, h := range histories {
+		claims[h.key(id)]++
+	}
 	for id, h := range histories {
 		c, called := calls[id]
 		basis := h.settlement.GetBasis()
@@ -122,14 +123,6 @@ func (j *judgement) actions(histories map[string]*history) {
 	for _, id := range j.Ruled {
 		j.holds(histories[id] != nil && settled(histories[id].state), "an acknowledged ruling settles", "%s %+v", id, histories[id])
 	}
-}
-
-func countClaims(histories map[string]*history) map[string]int {
-	claims := map[string]int{}
-	for id, h := range histories {
-		claims[h.key(id)]++
-	}
-	return claims
 }
 
 func (j *judgement) listings(histories map[string]*history) {

@@ -59,15 +59,12 @@ func (j *judgement) restoredActions(histories map[string]*history) {
 			actedOn[c.Body], actedOn[c.Key], actedOn[c.ID] = true, true, true
 		}
 	}
-	claims := countClaims(histories)
 	for id, h := range histories {
 		work := string(h.promise.Data)
 		if h.opening == nil { // Its step was rejected, so its request may have been sent again.
 			work = id
 		}
 		truthful := h.state == pb.CommitmentState_FULFILLED && (actedOn[work] || actedOn[h.key(id)]) || h.state == pb.CommitmentState_CANCELLED && !actedOn[work]
-		// A restored site decides again who has a key, and cancels the loser even if the earlier site ran that one.
-		lostAgain := h.settlement.GetBasis() == pb.Basis_UNSTARTED && claims[h.key(id)] > 1 && j.inherited(h) && h.settledIn > j.Restored.Earlier[h.subject].Description.Epoch
-		j.holds(truthful || lostAgain || !settled(h.state), "a restored site settles truthfully", "%s %+v", id, h)
+		j.holds(truthful || !settled(h.state), "a restored site settles truthfully", "%s %+v", id, h)
 	}
 }
