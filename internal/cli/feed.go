@@ -119,6 +119,19 @@ func (f *feedPrinter) keep(cursor string) error {
 	if f.cursorFile == "" || cursor == f.kept {
 		return nil
 	}
+	if err := flushIfFile(f.out); err != nil {
+		return err
+	}
 	f.kept = cursor
 	return durable.Replace(f.cursorFile, ordinaryFile, durable.Bytes([]byte(cursor+"\n")))
+}
+
+// flushIfFile keeps a power cut from leaving the cursor ahead of the output.
+func flushIfFile(out io.Writer) error {
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file.Sync()
+		}
+	}
+	return nil
 }

@@ -92,18 +92,18 @@ func (r *remote) walk(ctx context.Context, head verify.Head, visit func(*tesselv
 }
 
 func (r *remote) verifyFile(path string) (verify.Head, error) {
-	in := r.in
+	in, name := r.in, "standard input"
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
 			return verify.Head{}, err
 		}
 		defer file.Close()
-		in = file
+		in, name = file, path
 	}
 	head, err := verify.File(in)
 	if err != nil {
-		return head, fmt.Errorf("%s: %w", path, err)
+		return head, fmt.Errorf("%s: %w", name, err)
 	}
 	return head, nil
 }

@@ -225,6 +225,52 @@ func TestACursorFromAnotherHistoryIsRefused(t *testing.T) {
 	})
 }
 
+func TestARestoredSiteFeedsItsBackupAndRefusesALaterCursor(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		subjects := []string{"s/log/a", "s/log/b", "s/log/c"}
+		c, early, late := s.Client(), newProjection(), newProjection()
+		save(t, c, "kept", subjects...)
+		require.NoError(t, early.catchUp(t, c))
+		save(t, c, "kept too", subjects...)
+		file := s.Backup()
+		save(t, c, "lost", subjects[0])
+		require.NoError(t, late.catchUp(t, c))
+
+		s.Restore(file)
+		c = s.Client()
+		for range 4 {
+			err := late.catchUp(t, c)
+			require.True(t, refusal.Is(err, refusal.WrongCursor), "%v", err)
+			save(t, c, "new", subjects...)
+		}
+		cutPower(s)
+		for _, p := range []*projection{early, newProjection()} {
+			require.NoError(t, p.catchUp(t, c))
+			require.Equal(t, journalsOf(t, c, subjects...), p.journals)
+		}
+	})
+}
+
+func TestAnotherSitesFeedIsForwardedWithItsOwnCursors(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		net := nodetest.NewNetwork(1)
+		east, west := nodetest.NewSite(t, net, "east", 3), nodetest.NewSite(t, net, "west", 3)
+		east.Adjust = func(cfg *node.Config) {
+			cfg.Others = map[string]node.OtherSite{"west": {Servers: west.Founders, Shards: nodetest.Shards}}
+		}
+		viaWest, viaEast, p := west.Found().Client(), east.Found().Client(), newProjection()
+		save(t, viaWest, "first", "west/log/a")
+		require.NoError(t, p.follow(t.Context(), viaEast, &tesselv1.FollowFeedRequest{Site: "west", UntilCaughtUp: true}))
+		require.NotEmpty(t, p.journals)
+		require.True(t, refusal.Is(p.catchUp(t, viaEast), refusal.WrongCursor))
+		save(t, viaWest, "second", "west/log/a")
+		cutPower(west)
+		require.NoError(t, p.catchUp(t, viaWest))
+		require.Equal(t, journalsOf(t, viaWest, "west/log/a"), p.journals)
+	})
+}
+
 func TestStalledFeedsHoldUpNoWriterAndAreLimited(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		const limit = 64
