@@ -67,13 +67,18 @@ type placed struct {
 	place int
 }
 
-// takeQueued takes a batch of calls that still have time.
+// takeQueued takes a batch of calls that still have time, the oldest first. If the oldest has
+// none the next has little, so it takes the newest instead, and leaves the rest to the sweep.
 func (c *Client) takeQueued(l *link) []placed {
-	calls, now := make([]placed, 0, min(l.queue.Len(), apiwire.BatchItems)), time.Now()
-	for size := 0; l.queue.Len() > 0 && len(calls) < apiwire.BatchItems && size < apiwire.BatchBytes; {
+	most, now := min(l.queue.Len(), apiwire.BatchItems), time.Now()
+	hasTime := func(k *call) bool { return k.deadline.Sub(now) > l.timeNeeded(c.ticks-k.queuedAt) }
+	calls := make([]placed, 0, most)
+	for size := 0; most > 0 && size < apiwire.BatchBytes; most-- {
 		prefetch.Ahead(l.queue.Items(), 2)
-		k := l.queue.Pop()
-		if k.deadline.Sub(now) <= l.timeNeeded(c.ticks-k.queuedAt) {
+		var k *call
+		if oldest := l.queue.First(); oldest.over || hasTime(oldest) {
+			k = l.queue.Pop()
+		} else if k = l.queue.PopNewest(); !hasTime(k) {
 			c.giveUp(k)
 		}
 		if !k.over {

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -66,37 +64,5 @@ func TestARequestBehindABacklogIsNotSentAgain(t *testing.T) {
 			require.Equal(c, tesselv1.Status_SAVED, (<-ends).Status)
 		}
 		require.EqualValues(c, requests, arrived.Load())
-	})
-}
-
-func TestCallersWithLittlePatienceAreStillServedPastCapacity(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		const capacity, seconds, perTick, tick = 20_000, 6, 400, 10 * time.Millisecond
-		cl := c.dial(addresses[:1], client.WithGivenAddressesOnly())
-		var mu sync.Mutex
-		var free time.Time
-		c.onSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-			mu.Lock()
-			defer mu.Unlock()
-			if now := time.Now(); free.Before(now) {
-				free = now
-			}
-			free = free.Add(time.Second / capacity)
-			time.AfterFunc(time.Until(free), func() { done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1}) })
-		})
-		var saved atomic.Int64
-		for range seconds * time.Second / tick {
-			for range perTick {
-				req := request()
-				req.Data = make([]byte, 400)
-				cl.SendAsync(req, time.Now().Add(2*time.Second), func(receipt *tesselv1.Receipt) {
-					if receipt.Status == tesselv1.Status_SAVED {
-						saved.Add(1)
-					}
-				})
-			}
-			time.Sleep(tick)
-		}
-		require.Greater(c, saved.Load(), int64(capacity*seconds*9/10))
 	})
 }

@@ -44,6 +44,14 @@ func (q *Queue[T]) Pop() T {
 	return item
 }
 
+// PopNewest removes the newest item, which must be there.
+func (q *Queue[T]) PopNewest() T {
+	last := len(q.items) - 1
+	item := q.items[last]
+	q.items = slices.Delete(q.items, last, last+1)
+	return item
+}
+
 // DeleteFunc removes the items for which leaves returns true, and keeps the order of the rest.
 func (q *Queue[T]) DeleteFunc(leaves func(T) bool) {
 	q.items = q.items[:q.head+len(slices.DeleteFunc(q.Items(), leaves))]

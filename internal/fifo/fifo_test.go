@@ -13,10 +13,14 @@ func TestAQueueActsLikeASlice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		queue, model := fifo.In(make([]int, 2)), []int{}
 		for item, pushes := range rapid.SliceOf(rapid.Bool()).Draw(t, "pushes") {
-			if pushes || len(model) == 0 {
+			switch {
+			case pushes || len(model) == 0:
 				queue.Push(item)
 				model = append(model, item)
-			} else {
+			case item%3 == 0:
+				require.Equal(t, model[len(model)-1], queue.PopNewest())
+				model = model[:len(model)-1]
+			default:
 				require.Equal(t, model[0], queue.First())
 				require.Equal(t, model[0], queue.Pop())
 				model = model[1:]
