@@ -18,16 +18,17 @@ import (
 
 // readJournal answers a reader of the tractor's own subject, waiting up to patience for something new.
 func (t *Tractor) readJournal(ctx context.Context, req *tesselv1.ReadJournalRequest, patience time.Duration) (*tesselv1.JournalPage, error) {
-	timeUp := time.After(patience)
+	timeUp, until := time.After(patience), time.Now().Add(patience)
 	for {
 		changed := t.ledger.changed.Next()
 		own := t.ledger.ownChain()
+		var atSite time.Duration
 		if !own.claims {
-			// Only the site can have news.
-			return t.readPage(ctx, req, own, patience)
+			// Only the site can have news. With no link the spool answers at once, and the wait is below.
+			atSite = max(time.Until(until), 0)
 		}
-		page, err := t.readPage(ctx, req, own, 0)
-		if err != nil || patience == 0 || req.FromHead || page.Withdrawn || page.Snapshot != nil || len(page.Entries)+len(page.Provisional) > 0 {
+		page, err := t.readPage(ctx, req, own, atSite)
+		if err != nil || !time.Now().Before(until) || req.FromHead || page.Withdrawn || page.Snapshot != nil || len(page.Entries)+len(page.Provisional) > 0 {
 			return page, err
 		}
 		select {

@@ -155,3 +155,22 @@ func TestProvisionalEntriesAreWithdrawnBeforeOthersTakeTheirPlaces(t *testing.T)
 		readers.Wait()
 	})
 }
+
+func TestAFollowerOfADockedTractorThatIsOfflineIsMadeToWait(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "a")
+		tr.dock()
+		tr.awaitAshore()
+		time.Sleep(time.Second)
+		tr.goOffline()
+		stream, err := tr.onBoard().API().FollowJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true, FromHead: true})
+		require.NoError(t, err)
+		began := time.Now()
+		for range 10 {
+			_, err := stream.Recv()
+			require.NoError(t, err)
+		}
+		require.Greater(t, time.Since(began), 5*time.Second, "on fake time")
+	})
+}
