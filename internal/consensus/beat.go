@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// maxBeatWait is the longest that a flush waits for other leaders' entries.
-const maxBeatWait = time.Millisecond
-
 // beat keeps the rounds of busy servers in step, so that one flush on each serves them all.
 //
 // A busy server numbers its rounds, and tells the number to those that it shares groups
@@ -36,10 +33,10 @@ func (b *beat) hear(from NodeID, number uint64) {
 	}
 }
 
-// begin starts the next round, and adds those who have spoken to a list of whom to tell.
-func (b *beat) begin(tell []NodeID) []NodeID {
+// begin starts the next round, whose flush waits so long at most, and adds those who have spoken to a list of whom to tell.
+func (b *beat) begin(patience time.Duration, tell []NodeID) []NodeID {
 	last := b.number
-	b.number, b.awaited, b.until = max(last+1, b.highest), b.awaited[:0], time.Now().Add(maxBeatWait)
+	b.number, b.awaited, b.until = max(last+1, b.highest), b.awaited[:0], time.Now().Add(patience)
 	for id, number := range b.heard {
 		if tell = append(tell, id); number >= last && number < b.number {
 			b.awaited = append(b.awaited, id)
@@ -59,10 +56,12 @@ func (b *beat) holds() bool {
 
 // announceRound follows the round's entries into the outbox.
 func (e *Engine) announceRound() {
-	tell := e.pacer.beat.begin(make([]NodeID, 0, 64))
+	patience := max(minGap, e.pacer.gap()/2)
+	e.pacer.timer.Reset(patience)
+	tell := e.pacer.beat.begin(patience, make([]NodeID, 0, 64))
 	for _, g := range e.ordered {
 		if g.leads() {
-			tell = append(tell, g.members.voters...)
+			tell = append(append(tell, g.members.voters...), g.members.witnesses...)
 		}
 	}
 	slices.Sort(tell)

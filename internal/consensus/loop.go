@@ -147,18 +147,21 @@ func (e *Engine) advance() {
 		g.serveChanges()
 		overlaps = overlaps || g.leads() && g.log.commit < g.log.lastIndex()
 	}
-	mayPull, pulled := e.pacer.open(flushed) && !e.logFull(), 0
+	mayPull, pulled, noted := e.pacer.open(flushed) && !e.logFull(), 0, false
 	for _, g := range e.ordered {
 		if mayPull && g.pull() {
 			pulled++
 		}
+		if mayPull && g.leading.noteWaits {
+			g.sendNotes()
+			noted = true
+		}
 		g.serveBarriers()
 		g.handleReady()
 	}
-	if pulled > 0 || mayPull && e.pacer.called() {
+	if pulled > 0 || noted || mayPull && e.pacer.called() {
 		if e.pacer.begin(e.store.wal.End(), pulled > 1 || pulled > 0 && overlaps); e.pacer.busy() {
 			e.announceRound()
-			e.pacer.timer.Reset(maxBeatWait)
 		}
 	}
 	e.flushWaiters = slices.DeleteFunc(e.flushWaiters, func(w flushWaiter) bool {

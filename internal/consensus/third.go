@@ -25,6 +25,8 @@ type copies struct {
 	witnesses map[NodeID]witnessRecord
 	// noted is the last index sent to the witnesses. due was that at the last tick, and overdue at the one before.
 	noted, due, overdue uint64
+	// noteWaits says that a note goes with the next round.
+	noteWaits bool
 	// thin says that thinCopies are enough for now.
 	thin bool
 }
@@ -71,7 +73,11 @@ func (g *Group) releaseAcks() {
 		}
 		return release
 	})
-	if len(l.heldAcks) > 0 && g.onQuorum() > max(secured, l.noted) {
+	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.noted) {
+		return
+	}
+	// On a busy site a witness is about to flush for the next round anyway.
+	if l.noteWaits = g.engine.pacer.busy(); !l.noteWaits {
 		g.sendNotes()
 	}
 }
@@ -173,7 +179,7 @@ func (g *Group) sendNotes() {
 	for m := range g.inForce {
 		witnesses = union(witnesses, m.witnesses)
 	}
-	g.leading.noted = g.onQuorum()
+	g.leading.noted, g.leading.noteWaits = g.onQuorum(), false
 	g.sendNote(witnesses...)
 }
 

@@ -9,14 +9,14 @@ import (
 
 const (
 	// A server has between these many credits out, each good for one upload.
-	minCredits = 4
+	minCredits = 2
 	maxCredits = 128
 	// tractorCredits is the most that one tractor has. The first in line get all
 	// they can use, so that a few finish fast and their new steps are live again.
 	tractorCredits = 4
 
 	// tolerance is how much longer than in calm times the slowest twentieth of commands may take.
-	tolerance = 6 * time.Millisecond
+	tolerance = 4 * time.Millisecond
 	slowShare = 20
 	// calmWeight is the number of reviews over which the calm latency is averaged.
 	calmWeight = 8

@@ -16,7 +16,7 @@ import (
 
 const (
 	// crewSize is how many tractors share a process.
-	crewSize = 200
+	crewSize = 100
 	// A backlog's waiting callers make a collection long, so fewer such tractors share one.
 	backlogCrewSize = 40
 )
