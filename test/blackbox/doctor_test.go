@@ -58,9 +58,10 @@ var doctorings = map[rule]func(forgery){
 		f.entry(box, func(e *pb.Entry) bool { return e.Request.GetRefusal().GetCode() == "wrong_position" }).Request.Refusal = nil
 	},
 
-	"a reader can resume":            func(f forgery) { f.Reads[0].Code = "wrong_cursor" },
-	"a reader sees no gap or repeat": func(f forgery) { f.page().After++ },
-	"what was read stays":            func(f forgery) { p := f.page(); f.Endings[p.Subject].Journal[p.After].Hash[0]++ },
+	"a reader can resume":               func(f forgery) { f.Reads[0].Code = "wrong_cursor" },
+	"a reader sees no gap or repeat":    func(f forgery) { f.page().After++ },
+	"a follower with nothing new waits": func(f forgery) { f.Reads = slices.Repeat([]read{{Stream: 1}}, 100) },
+	"what was read stays":               func(f forgery) { p := f.page(); f.Endings[p.Subject].Journal[p.After].Hash[0]++ },
 	"a read sees all that was saved before it": func(f forgery) {
 		a := f.saved()
 		f.Reads = append(f.Reads, read{span: span{a.End + 1, a.End + 2}, Subject: f.Requests[a.Tag].Subject, Head: a.Receipt.Position - 1, Fresh: true})

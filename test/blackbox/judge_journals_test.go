@@ -145,7 +145,19 @@ func (r *record) horizons() map[string]horizon {
 	return all
 }
 
+// idleStreams allows far more empty pages than the one a second that the docs give, but not a busy loop.
+func (j *judgement) idleStreams() {
+	empty := map[int64]float64{}
+	for _, r := range j.Reads {
+		if r.Stream != 0 && len(r.Links)+len(r.Provisional) == 0 {
+			empty[r.Stream]++
+			j.holds(empty[r.Stream] <= 20+20*(r.End-r.Start).Seconds(), "a follower with nothing new waits", "%v pages by %+v", empty[r.Stream], r)
+		}
+	}
+}
+
 func (j *judgement) reads() {
+	j.idleStreams()
 	for _, r := range j.Reads {
 		if !j.holds(r.Code == "", "a reader can resume", "%+v", r) {
 			continue
