@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
@@ -81,6 +82,8 @@ func (s *system) dial(p place, site string, config *tls.Config) *node {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+p.API, grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
+		// This sends no pings. It ends a connection whose bytes go unacknowledged, as when a machine has vanished.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 24 * time.Hour, Timeout: 10 * time.Second}),
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 5 * time.Second,
 			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 300 * time.Millisecond}}))
 	must(err)

@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,8 +12,8 @@ import (
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-// patience bounds every wait for progress. It is far above any time that the docs give.
-const patience = 2 * time.Minute
+// patience is far above any time that the docs give.
+var patience = flag.Duration("patience", 2*time.Minute, "bounds every wait for progress")
 
 // unwell is nil once every server is heard and every shard has three current copies.
 func (at *site) unwell() error {
@@ -68,7 +69,7 @@ func (s *system) awaitStart() {
 
 // await gives the last obstacle if there still is one when patience runs out, or once a process has failed.
 func (s *system) await(obstacle func() error) error {
-	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(*patience); ; time.Sleep(200 * time.Millisecond) {
 		s.mu.Lock()
 		exits := s.Exits
 		s.mu.Unlock()
