@@ -39,8 +39,8 @@ Still open: a caller's retry of a request from after the backup looks new. Nothi
 A fixed jump above the backup's epochs gives two restores of one backup the same epochs, and a random one leaves them unordered. The two
 share nothing but the wall clock, so the floor is the time in milliseconds. That stays below 2^53, for outside systems written in JavaScript.
 
-The same floor goes on each parcel as its era, since a restored sender uses its positions again. Without that, another site
-dropped the first new message as a repeat.
+The same floor goes on each parcel as its era, since a restored sender uses its positions again. Another site
+would otherwise drop new messages as repeats.
 
 ## Restoring to one server
 
@@ -48,7 +48,7 @@ Restoring on every server would need them to agree on the floor and the site's i
 group. The others start empty, which the restart rule already handles, and the planner spreads the shards. The price is that one disk must hold
 the whole site, and that copies run at 64 MiB/s.
 
-Testing it with survivors of the earlier site found two faults:
+Survivors of the earlier site brought out two faults, each of which now has a test:
 
 - Another site's guest kept the earlier site map for good, and its parcels were never answered. A guest that fails is now replaced.
 - An empty server took the first map that it was offered, even a survivor's. It now waits until each founder is heard or silent, and takes the latest
