@@ -33,13 +33,11 @@ var hugePages sync.Once
 
 // Tune asks for huge pages, and spaces collections out until ctx ends, unless GOGC
 // is set or the program has chosen a percentage. GOMEMLIMIT still bounds the heap.
-func Tune(ctx context.Context) {
-	hugePages.Do(askForHugePages)
-	TuneWithin(ctx, spacing, maxRoom)
-}
+func Tune(ctx context.Context) { TuneWithin(ctx, spacing, maxRoom) }
 
-// TuneWithin is Tune with room for another time's garbage, up to another size, and without huge pages.
+// TuneWithin is Tune with room for another time's garbage, up to another size.
 func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
+	hugePages.Do(askForHugePages)
 	if os.Getenv("GOGC") != "" || !owner.TryLock() {
 		return
 	}

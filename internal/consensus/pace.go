@@ -14,9 +14,6 @@ const (
 	minGap        = time.Millisecond
 	maxGap        = 4 * time.Millisecond
 	flushesPerGap = 2
-	// While rounds put under lightBytes in the log, nearly all their cost is fixed, and the gap may be wider.
-	lightBytes  = 32 << 10
-	maxLightGap = 8 * time.Millisecond
 	// pacedRounds is how long one crowded round marks the server as busy.
 	pacedRounds = 16
 	// maxHold is the longest that a round waits for the flush of the last one. That may be queued
@@ -37,8 +34,6 @@ type pacer struct {
 	began time.Time
 	// end is the end of the last round's records.
 	end wal.Position
-	// light says that the log grew by under lightBytes from the round before.
-	light bool
 	// gatherUntil is set while the work for the next round gathers.
 	gatherUntil time.Time
 	// flushTime is a moving average of how long a round takes to be flushed.
@@ -48,13 +43,7 @@ type pacer struct {
 	beat   beat
 }
 
-func (p *pacer) gap() time.Duration {
-	widest := maxGap
-	if p.light {
-		widest = maxLightGap
-	}
-	return min(max(flushesPerGap*p.flushTime, minGap), widest)
-}
+func (p *pacer) gap() time.Duration { return min(max(flushesPerGap*p.flushTime, minGap), maxGap) }
 
 func (p *pacer) busy() bool { return p.toPace > 0 }
 
@@ -67,7 +56,7 @@ func (p *pacer) begin(end wal.Position, crowded bool) {
 	if p.toPace = max(p.toPace-1, 0); crowded {
 		p.toPace = pacedRounds
 	}
-	p.began, p.end, p.light = time.Now(), end, end-p.end < lightBytes
+	p.began, p.end = time.Now(), end
 	p.closed.Store(true)
 }
 
@@ -81,7 +70,7 @@ func (p *pacer) open(flushed wal.Position) bool {
 	}
 	now := time.Now()
 	if p.gatherUntil.IsZero() {
-		p.flushTime += (min(now.Sub(p.began), maxLightGap) - p.flushTime) / 16
+		p.flushTime += (min(now.Sub(p.began), maxGap) - p.flushTime) / 16
 		next := p.began.Add(p.gap())
 		if now.Before(next) && p.busy() {
 			p.gatherUntil = next

@@ -10,7 +10,7 @@ import (
 
 // round plays one whose flush takes that long, and returns how soon after it began the next may.
 func (p *pacer) round(t *testing.T, flush time.Duration, overlaps bool) time.Duration {
-	end := p.end + lightBytes
+	end := p.end + 1
 	p.begin(end, overlaps)
 	time.Sleep(flush)
 	require.False(t, p.open(end-1), "the round is not flushed")
@@ -35,7 +35,5 @@ func TestOnlyABusyServerWaitsBetweenRounds(t *testing.T) {
 			p.round(t, maxGap*3/4, true)
 		}
 		require.Equal(t, maxGap, p.round(t, maxGap*3/4, true), "slow flushes widen the gap")
-		p.light = true
-		require.Greater(t, p.gap(), maxGap, "and more so between small rounds")
 	})
 }
