@@ -53,6 +53,7 @@ var limitSources = map[string]string{
 	"`queue_seconds`":                         "limits.QueueTime",
 	"A request id is remembered for at least": "limits.RequestMemory",
 	"HTTP body, or gRPC message":              "apiwire.RequestMessageBytes",
+	"A gRPC message from a server":            "apiwire.ReplyMessageBytes",
 	"JSON nesting":                            "apijson.MaxDepth",
 	"Requests in a batch":                     "apiwire.BatchItems",
 	"Wait for one `Send`":                     "gateway.sendTimeout",
