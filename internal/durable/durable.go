@@ -10,6 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // Content writes a file's bytes.
@@ -67,19 +71,7 @@ func Replace(path string, mode fs.FileMode, content Content) error {
 }
 
 // MakeDir makes a private folder, and those above it that are missing.
-func MakeDir(path string) error {
-	path = filepath.Clean(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := MakeDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil {
-		return err
-	}
-	return flushName(path)
-}
+func MakeDir(path string) error { return env.MakeDir(vfs.Default, path, 0o700) }
 
 func write(path string, mode fs.FileMode, content Content, name func(draft string) error) error {
 	draft, err := os.OpenFile(path+"."+rand.Text()[:8]+".partial", os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
@@ -95,13 +87,5 @@ func write(path string, mode fs.FileMode, content Content, name func(draft strin
 	if err != nil {
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
-	return flushName(path)
-}
-
-func flushName(path string) error {
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return env.SyncDir(vfs.Default, filepath.Dir(path))
 }
