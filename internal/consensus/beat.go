@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// fewestToAwait is how many peers make it worth holding a flush. With two, the wait costs more than the flushes that it saves.
+const fewestToAwait = 3
+
 // beat keeps the rounds of busy servers in step, so that one flush on each serves them all.
 //
 // A busy server numbers its rounds, and tells the number to those that it shares groups
@@ -65,9 +68,11 @@ func (e *Engine) announceRound() {
 		}
 	}
 	slices.Sort(tell)
-	for _, id := range slices.Compact(tell) {
-		if id != e.config.ID {
-			e.outbox.addBeat(id, e.pacer.beat.number)
-		}
+	tell = slices.DeleteFunc(slices.Compact(tell), func(id NodeID) bool { return id == e.config.ID })
+	for _, id := range tell {
+		e.outbox.addBeat(id, e.pacer.beat.number)
+	}
+	if len(tell) < fewestToAwait {
+		e.pacer.beat.awaited = nil
 	}
 }
