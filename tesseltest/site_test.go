@@ -26,7 +26,11 @@ var (
 		return nil
 	})
 	explode = tessel.Command(diaries, "explode", func(*tessel.Decision, []string, int) error { panic("boom") })
-	ring    *tessel.CommandType[int, tessel.None]
+	nudge   = tessel.Command(diaries, "nudge", func(d *tessel.Decision, _ []string, whom string) error {
+		ring.Tell(d, whom, 1)
+		return nil
+	})
+	ring *tessel.CommandType[int, tessel.None]
 )
 
 func init() {
@@ -83,6 +87,24 @@ func TestTimersFireOnTimeOrLateAfterAnOutage(t *testing.T) {
 		site.Outage(5 * time.Hour)
 		want := []string{`10:00 "" false`, `11:00 "hourly" false`, `12:00 "hourly" false`, `17:30 "hourly" true`}
 		require.Equal(t, want, tesseltest.State(site, diaries, diary))
+	})
+}
+
+func TestAnEntryNamesTheMessageOrTimerThatCausedIt(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		const sender = "test/diary/sender"
+		tesseltest.Send(site, nudge, sender, diary)
+		site.Advance(2 * time.Hour)
+		var causes []string
+		for _, entry := range site.Journal(diary) {
+			if c := entry.Cause; c != nil {
+				causes = append(causes, fmt.Sprintf("%s %q %d %q", c.Command, c.From, c.FromPosition, c.Timer))
+			}
+		}
+		sent := site.Journal(sender)
+		require.Len(t, sent, 1)
+		require.Nil(t, sent[0].Cause)
+		require.Equal(t, []string{`ring "test/diary/sender" 1 ""`, `ring "" 0 "hourly"`}, causes)
 	})
 }
 

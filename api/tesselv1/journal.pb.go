@@ -97,6 +97,8 @@ type Entry struct {
 	Takes uint64 `protobuf:"varint,11,opt,name=takes,proto3" json:"takes,omitempty"`
 	// Set on the last entry of an epoch that ends by a planned move.
 	HandOver *HandOver `protobuf:"bytes,12,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
+	// Set if the inbox item was a message or a timer.
+	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
 	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -214,6 +216,13 @@ func (x *Entry) GetTakes() uint64 {
 func (x *Entry) GetHandOver() *HandOver {
 	if x != nil {
 		return x.HandOver
+	}
+	return nil
+}
+
+func (x *Entry) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
 	}
 	return nil
 }
@@ -618,6 +627,77 @@ func (x *Handled) GetRefusal() *Refusal {
 	return nil
 }
 
+// Cause is the message or the timer whose command a step ran.
+type Cause struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// For a message: its sender, and the position of the entry that sent it.
+	From         string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	FromPosition uint64 `protobuf:"varint,3,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
+	// For a timer: its name.
+	Timer         string `protobuf:"bytes,4,opt,name=timer,proto3" json:"timer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cause) Reset() {
+	*x = Cause{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cause) ProtoMessage() {}
+
+func (x *Cause) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cause.ProtoReflect.Descriptor instead.
+func (*Cause) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Cause) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+func (x *Cause) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Cause) GetFromPosition() uint64 {
+	if x != nil {
+		return x.FromPosition
+	}
+	return 0
+}
+
+func (x *Cause) GetTimer() string {
+	if x != nil {
+		return x.Timer
+	}
+	return ""
+}
+
 // Message is a command for another subject.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,7 +710,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +722,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +735,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetTo() string {
@@ -693,7 +773,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +785,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +798,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Timer) GetName() string {
@@ -764,7 +844,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +856,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +869,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -831,7 +911,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xf5\x03\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\x9d\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -845,7 +925,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x06timers\x18\n" +
 	" \x03(\v2\x10.tessel.v1.TimerR\x06timers\x12\x14\n" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
-	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12\x17\n" +
+	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
+	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
@@ -872,7 +953,12 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12,\n" +
-	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"G\n" +
+	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"p\n" +
+	"\x05Cause\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\tR\acommand\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12#\n" +
+	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x14\n" +
+	"\x05timer\x18\x04 \x01(\tR\x05timer\"G\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -909,7 +995,7 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
@@ -919,34 +1005,36 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*Host)(nil),                  // 5: tessel.v1.Host
 	(*HandOver)(nil),              // 6: tessel.v1.HandOver
 	(*Handled)(nil),               // 7: tessel.v1.Handled
-	(*Message)(nil),               // 8: tessel.v1.Message
-	(*Timer)(nil),                 // 9: tessel.v1.Timer
-	(*Snapshot)(nil),              // 10: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 12: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 13: tessel.v1.RequestID
-	(*Refusal)(nil),               // 14: tessel.v1.Refusal
+	(*Cause)(nil),                 // 8: tessel.v1.Cause
+	(*Message)(nil),               // 9: tessel.v1.Message
+	(*Timer)(nil),                 // 10: tessel.v1.Timer
+	(*Snapshot)(nil),              // 11: tessel.v1.Snapshot
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 13: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 14: tessel.v1.RequestID
+	(*Refusal)(nil),               // 15: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	11, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	12, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
 	7,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
 	3,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	12, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
-	8,  // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
-	9,  // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
+	13, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	9,  // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
+	10, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
 	6,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
-	1,  // 8: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	5,  // 9: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 10: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	13, // 11: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	14, // 12: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	11, // 13: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
+	1,  // 9: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	5,  // 10: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 11: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	14, // 12: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	15, // 13: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	12, // 14: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -962,7 +1050,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,6 +100,8 @@ func TestMalformedCommands(t *testing.T) {
 			step(&entry{Begin: &tesselv1.Begin{}}),
 			r.step(other, &entry{Run: runA, Begin: &tesselv1.Begin{Host: hostOf(runB)}}),
 			step(&entry{Events: []*tesselv1.Event{{Type: "\xff"}}}),
+			step(&entry{Cause: &tesselv1.Cause{Command: "\xff"}}), step(&entry{Cause: &tesselv1.Cause{From: "\xff"}}),
+			step(&entry{Cause: &tesselv1.Cause{Timer: "\xff"}}),
 			step(&entry{Time: &timestamppb.Timestamp{Nanos: -1}}),
 			step(&entry{Messages: []*tesselv1.Message{{To: "nobody"}}}),
 			step(&entry{Timers: []*tesselv1.Timer{{Due: &timestamppb.Timestamp{Seconds: 1 << 62}}}}),

@@ -93,6 +93,9 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.HandOver != nil {
 		refused = cmp.Or(refused, checkPin(e.HandOver.To), checkReason(e.HandOver.Reason))
 	}
+	if e.Cause != nil {
+		refused = cmp.Or(refused, checkCause(e.Cause))
+	}
 	for _, event := range e.Events {
 		refused = cmp.Or(refused, checkName("an event's type", event.Type))
 	}
@@ -114,6 +117,10 @@ func checkHandled(h *tesselv1.Handled) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkName("a refusal's code", final.Code), checkReason(final.Reason))
 	}
 	return refused
+}
+
+func checkCause(c *tesselv1.Cause) *tesselv1.Refusal {
+	return cmp.Or(checkName("a command's name", c.Command), checkText("a message's sender", c.From, limits.SubjectBytes), checkName("a timer's name", c.Timer))
 }
 
 func checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {

@@ -70,3 +70,17 @@ func TestData(t *testing.T) {
 	require.Equal(t, "(2 bytes)", Data([]byte{0xff, 0}))
 	require.Equal(t, strings.Repeat("起", 53)+"... (300 bytes)", Data([]byte(strings.Repeat("起", 100))))
 }
+
+func TestFactsSayWhyAStepWasTaken(t *testing.T) {
+	timer := &tesselv1.Cause{Command: "remind", Timer: "due"}
+	refused := &tesselv1.Handled{Command: "remind", Refusal: &tesselv1.Refusal{Code: "closed", Reason: "no"}}
+	for want, entry := range map[string]*tesselv1.Entry{
+		"request lend":                                        {Takes: 2, Request: &tesselv1.Handled{Command: "lend"}},
+		"message from town/book/b #7: returned":               {Takes: 2, Cause: &tesselv1.Cause{Command: "returned", From: "town/book/b", FromPosition: 7}},
+		"timer due fired: remind":                             {Takes: 2, Cause: timer},
+		"timer due fired: remind; refused remind: closed: no": {Takes: 2, Cause: timer, Request: refused},
+		"took item 2 from the inbox":                          {Takes: 2},
+	} {
+		require.Equal(t, want, strings.Join(Facts(entry), "; "))
+	}
+}

@@ -83,11 +83,14 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 			facts = append(facts, Text(e.Begin.Takeover))
 		}
 	}
+	if e.Cause != nil {
+		facts = append(facts, cause(e.Cause))
+	}
 	if refused := e.Request.GetRefusal(); refused != nil {
 		facts = append(facts, because("refused "+Text(e.Request.Command), refused.Error()))
 	} else if e.Request != nil {
 		facts = append(facts, "request "+Text(e.Request.Command))
-	} else if e.Takes != 0 {
+	} else if e.Takes != 0 && e.Cause == nil {
 		facts = append(facts, fmt.Sprintf("took item %d from the inbox", e.Takes))
 	}
 	for _, event := range e.Events {
@@ -109,6 +112,13 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 		facts = append(facts, because(strings.TrimSuffix("handed over to "+Text(e.HandOver.To), " to "), e.HandOver.Reason))
 	}
 	return facts
+}
+
+func cause(c *tesselv1.Cause) string {
+	if c.From == "" {
+		return fmt.Sprintf("timer %s fired: %s", Text(c.Timer), Text(c.Command))
+	}
+	return fmt.Sprintf("message from %s #%d: %s", Text(c.From), c.FromPosition, Text(c.Command))
 }
 
 func timer(t *tesselv1.Timer) string {

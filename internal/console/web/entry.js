@@ -20,9 +20,14 @@ function change(c) {
 
 const refusal = ({ code, reason }) => [badge('refused', 'bad'), said(code), ': ', said(reason)];
 
-export function entryLines({ begin, epoch, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
+const causeLine = ({ command, from, from_position: position, timer }) => from
+  ? line('message', 'from ', subjectLink(from), ` #${position}: `, said(command))
+  : line('timer', said(timer), ' fired: ', said(command));
+
+export function entryLines({ begin, epoch, cause, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
   const lines = [
     begin && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
+    cause && causeLine(cause),
     request && line('request', said(request.command), ' ', request.refusal ? refusal(request.refusal) : payload(request) && [soft('→ '), payload(request)]),
     events.map(event => line('event', named(event.type, event))),
     commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),

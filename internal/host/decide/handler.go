@@ -37,7 +37,7 @@ func (d *Draft) record(r Request) *tesselv1.Handled {
 	return &step.handled
 }
 
-// command decides a message or a timer. Nobody waits for it, so only its refusal is recorded.
+// command decides a message or a timer. Nobody waits for it, so its reply is not recorded.
 func (d *Draft) command(in kind.Input) {
 	d.in = in
 	if refused := d.handle(); refused != nil {

@@ -29,7 +29,7 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	case *tesselv1.InboxItem_Request:
 		d.queued(item.Request, answeredAt)
 	case *tesselv1.InboxItem_Message:
-		d.command(kind.Input{Command: item.Message.Command, Data: item.Message.Data, From: item.Message.From})
+		d.delivered(item.Message)
 	case *tesselv1.InboxItem_Timer:
 		d.fired(item.Timer)
 	case *tesselv1.InboxItem_Overdue:
@@ -68,6 +68,11 @@ func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64) {
 	}
 }
 
+func (d *Draft) delivered(message *tesselv1.Delivery) {
+	d.step.Entry.Cause = &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
+	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From})
+}
+
 func (d *Draft) fired(fired *tesselv1.FiredTimer) {
 	set := d.view.timers[fired.Name]
 	if set == nil || set.SetAt != fired.SetAt {
@@ -76,6 +81,7 @@ func (d *Draft) fired(fired *tesselv1.FiredTimer) {
 	d.view.dropTimer(fired.Name)
 	d.echo(set.EchoMs)
 	timer := set.Timer
+	d.step.Entry.Cause = &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
 	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: d.now.Sub(timer.Due.AsTime()) > lateAfter})
 }
 
