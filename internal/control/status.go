@@ -52,7 +52,7 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 		}
 	}
 	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
-		status.Problems = append(status.Problems, fmt.Sprintf("shards %v: %s", troubled[trouble], trouble))
+		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
 	return status
 }

@@ -73,7 +73,15 @@ func (p *proof) allow(call string) *tesselv1.Refusal {
 		}
 		return refusal.New(refusal.Forbidden, "%.200q is not in this server's table of calls and roles (internal/gateway/access.go)", call)
 	}
-	return p.allowRole(needed, call)
+	return p.allowRole(needed, shortName(call))
+}
+
+// shortName drops the service from a gRPC method's name. An HTTP route stays whole.
+func shortName(call string) string {
+	if strings.HasPrefix(call, "/") {
+		return call[strings.LastIndexByte(call, '/')+1:]
+	}
+	return call
 }
 
 func (p *proof) allowRole(needed trust.Role, what string) *tesselv1.Refusal {

@@ -265,6 +265,9 @@ func TestClientHearsAtOnceWhatItsCredentialLacks(t *testing.T) {
 		_, sendErr := c.Send(t.Context(), &tesselv1.SendRequest{Subject: tractor, Command: "c"})
 		require.True(t, readErr == nil && test.read == "" || refusal.Is(readErr, test.read), "%v", readErr)
 		require.True(t, sendErr == nil && test.send == "" || refusal.Is(sendErr, test.send), "%v", sendErr)
+		if test.read == "" && test.send != "" {
+			require.ErrorContains(t, sendErr, "forbidden: Send needs the role send")
+		}
 		require.NoError(t, c.Close())
 	}
 	_, err := client.New([]string{g.address}, client.WithCredential(trusttest.File(t, g.authority.Certificate())))

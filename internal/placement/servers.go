@@ -73,14 +73,14 @@ func (p planner) blockers(id uint64, to tesselv1.ServerState) (blocks []string) 
 	if len(others) < Copies {
 		blocks = append(blocks, fmt.Sprintf("%d copies need %[1]d other active servers, and there are %d %v", Copies, len(others), others))
 	}
-	var leaderless []int
+	var leaderless []uint32
 	for i, group := range p.Groups {
 		if group.Keeps(id) && p.survey.Leaders[i] == nil {
-			leaderless = append(leaderless, i)
+			leaderless = append(leaderless, uint32(i))
 		}
 	}
 	if len(leaderless) > 0 {
-		blocks = append(blocks, fmt.Sprintf("the shards %v have no leader, so %s may hold their only current copy", leaderless, name))
+		blocks = append(blocks, fmt.Sprintf("there is no leader for %s, so %s may hold the only current copy", ShardList(leaderless), name))
 	}
 	return blocks
 }
