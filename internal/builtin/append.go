@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apijson"
 	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
@@ -83,7 +82,7 @@ func checkEvent(event *tesselv1.Event) error {
 	if event.Type == "" {
 		return errors.New("it has no type")
 	}
-	return errors.Join(checkName("type", event.Type), checkKnown(event))
+	return errors.Join(subject.CheckName("its type", event.Type), checkKnown(event))
 }
 
 func (l *logKind) checkCall(call *tesselv1.Call) error {
@@ -95,14 +94,10 @@ func (l *logKind) checkCall(call *tesselv1.Call) error {
 			return fmt.Errorf("deadline: %w", err)
 		}
 	}
-	return errors.Join(checkName("key", call.Key), checkKnown(call))
-}
-
-func checkName(what, name string) error {
-	if len(name) > limits.NameBytes {
-		return fmt.Errorf("its %s has %d bytes; the limit is %d", what, len(name), limits.NameBytes)
+	if call.Key == "" {
+		return checkKnown(call)
 	}
-	return subject.CheckText(what, name)
+	return errors.Join(subject.CheckName("its key", call.Key), checkKnown(call))
 }
 
 // checkKnown refuses a field from a newer API, which may be a condition that this code would ignore.

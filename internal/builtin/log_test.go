@@ -56,7 +56,7 @@ func TestBadAppendsAreRefused(t *testing.T) {
 		{"append", `{}`, "invalid", "no events"},
 		{"append", `{"events": [{"data": 1}]}`, "invalid", "events[0]: it has no type"},
 		{"append", `{"events": [{"type": "a\u0000"}]}`, "invalid", "control characters"},
-		{"append", `{"events": [{"type": "` + strings.Repeat("a", 256) + `"}]}`, "invalid", "the limit is 255"},
+		{"append", `{"events": [{"type": "` + strings.Repeat("a", 256) + `"}]}`, "invalid", "must have 1 to 255 bytes, not 256"},
 		{"append", `{"events": [{"type": "a"}], "expected": 1}`, "invalid", "unknown field"},
 		{"append", `{"commitments": [{"target": "http://elsewhere"}]}`, "invalid", "no target"},
 		{"append", `{"commitments": [{"target": "crane", "key": "a\nb"}]}`, "invalid", "control characters"},

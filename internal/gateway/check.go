@@ -42,10 +42,7 @@ func checkName(field, name string) *tesselv1.Refusal {
 	if name == "" {
 		return refusal.New(refusal.Invalid, "%s is required", field)
 	}
-	if len(name) > limits.NameBytes {
-		return refusal.New(refusal.Invalid, "%s has %d bytes; the limit is %d", field, len(name), limits.NameBytes)
-	}
-	if err := subject.CheckText(field, name); err != nil {
+	if err := subject.CheckName(field, name); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
 	return nil

@@ -64,7 +64,7 @@ func size(out *kind.Output) int {
 
 func (d *Draft) checkForm(out *kind.Output) (err error) {
 	for _, event := range out.Events {
-		err = cmp.Or(err, checkName("event type", event.GetType()))
+		err = cmp.Or(err, subject.CheckName("event type", event.GetType()))
 	}
 	for _, message := range out.Messages {
 		err = cmp.Or(err, checkMessage(message))
@@ -85,35 +85,28 @@ func checkMessage(message *tesselv1.Message) error {
 	if len(message.Data) > limits.RequestBytes {
 		return fmt.Errorf("a message has %d bytes; the limit is %d", len(message.Data), limits.RequestBytes)
 	}
-	return checkName("command", message.Command)
+	return subject.CheckName("command", message.Command)
 }
 
 func checkTimer(timer *tesselv1.Timer) error {
-	if err := checkName("timer name", timer.GetName()); err != nil || timer.Due == nil {
+	if err := subject.CheckName("timer name", timer.GetName()); err != nil || timer.Due == nil {
 		return err
 	}
-	return cmp.Or(timer.Due.CheckValid(), checkName("command", timer.Command))
+	return cmp.Or(timer.Due.CheckValid(), subject.CheckName("command", timer.Command))
 }
 
 func (d *Draft) checkOpen(open kind.Open) error {
 	if open.Promise == nil || open.ID == "" || d.view.owed[open.ID] != nil {
 		return errors.New("a commitment needs a promise and a new id")
 	}
-	err := checkName("action", open.Promise.Action)
+	err := subject.CheckName("action", open.Promise.Action)
 	if open.Promise.Key != "" {
-		err = cmp.Or(err, checkName("key", open.Promise.Key))
+		err = cmp.Or(err, subject.CheckName("key", open.Promise.Key))
 	}
 	if open.Promise.Deadline != nil {
 		err = cmp.Or(err, open.Promise.Deadline.CheckValid())
 	}
 	return err
-}
-
-func checkName(what, name string) error {
-	if name == "" || len(name) > limits.NameBytes {
-		return fmt.Errorf("%s has %d bytes; it must have 1 to %d", what, len(name), limits.NameBytes)
-	}
-	return subject.CheckText(what, name)
 }
 
 func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {

@@ -5,6 +5,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Request is a command whose result the journal remembers.
@@ -97,7 +98,7 @@ func (d *Draft) decide() (_ *tesselv1.Refusal, err error) {
 
 // final makes a refusal fit for the journal, where it stands for good.
 func final(refused *tesselv1.Refusal) *tesselv1.Refusal {
-	if err := checkName("refusal code", refused.Code); err != nil {
+	if err := subject.CheckName("refusal code", refused.Code); err != nil {
 		return refusal.New(refusal.HandlerFailed, "%v", err)
 	}
 	return &tesselv1.Refusal{Code: refused.Code, Reason: refusal.Clip(refused.Reason)}
