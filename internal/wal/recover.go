@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // recovery reads a log's segments in order.
@@ -28,7 +29,7 @@ func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, 
 	r := recovery{replay: replay, segments: &segments{
 		folder:   folder{config.FS, config.Dir},
 		fullSize: max(config.SegmentSize, minSegmentSize),
-		chores:   make(chan struct{}, 1),
+		chores:   wait.NewBell(),
 	}}
 	err := r.readAll()
 	if err == nil {

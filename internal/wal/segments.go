@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -42,7 +44,7 @@ type segments struct {
 	folder
 	fullSize     int64
 	lastSequence uint64
-	chores       chan struct{}
+	chores       wait.Bell
 
 	mu sync.Mutex
 	// used is in order of position. The last one is being written.
@@ -67,7 +69,7 @@ func (ss *segments) roomFor(b batch) *segment {
 		ss.used = append(ss.used, current)
 	}
 	if ss.next == nil && current.offset(b.end()) > current.size/2 {
-		ss.wake()
+		ss.chores.Ring()
 	}
 	return current
 }
@@ -77,14 +79,7 @@ func (ss *segments) trim(before Position) {
 	defer ss.mu.Unlock()
 	if before > ss.trimmed {
 		ss.trimmed = before
-		ss.wake()
-	}
-}
-
-func (ss *segments) wake() {
-	select {
-	case ss.chores <- struct{}{}:
-	default:
+		ss.chores.Ring()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
@@ -66,7 +67,7 @@ func damage(disk vfs.FS, d dice) (harmed string, err error) {
 		return harmed, garble(disk, harmed, d)
 	}
 	harmed = pick(d, harmed, harmed, harmed, storeDir, logDir)
-	return harmed + " deleted", errors.Join(disk.RemoveAll(harmed), flushDir(disk, path.Dir(harmed)))
+	return harmed + " deleted", errors.Join(disk.RemoveAll(harmed), env.SyncDir(disk, path.Dir(harmed)))
 }
 
 // someFile returns the name that it is given, unless that is a folder with something in it.
@@ -100,12 +101,4 @@ func garble(disk vfs.FS, name string, d dice) error {
 	}
 	_, err = file.WriteAt(data, 0)
 	return err
-}
-
-func flushDir(disk vfs.FS, name string) error {
-	dir, err := disk.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
