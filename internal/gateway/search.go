@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -75,8 +74,8 @@ func checkFilterText(field, text string) *tesselv1.Refusal {
 // spellOut puts a listing's filters as a shard takes them: a key in full, and overdue as a time.
 func (s *service) spellOut(req *tesselv1.ListCommitmentsRequest, site string) *tesselv1.ListCommitmentsRequest {
 	req = req.CloneVT()
-	if chosen := site + "/k/"; req.Key != "" && !strings.HasPrefix(req.Key, chosen) && !strings.HasPrefix(req.Key, site+"/c/") {
-		req.Key = chosen + req.Key
+	if req.Key != "" {
+		req.Key = subject.FullKey(site, req.Key)
 	}
 	if req.Overdue {
 		if now := s.clock.Now(); req.DueBefore == nil || now.Before(req.DueBefore.AsTime()) {

@@ -1,21 +1,20 @@
 package shard
 
 import (
-	"strings"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Fold returns a commitment as it stands after a valid change, which entry holds.
 // c is nil for a change that opens it, and is never modified.
-func Fold(c *tesselv1.Commitment, subject string, change *tesselv1.CommitmentChange, entry *tesselv1.Entry) *tesselv1.Commitment {
+func Fold(c *tesselv1.Commitment, owner string, change *tesselv1.CommitmentChange, entry *tesselv1.Entry) *tesselv1.Commitment {
 	if promise := change.GetOpen(); promise != nil {
 		return &tesselv1.Commitment{
-			Subject:        subject,
+			Subject:        owner,
 			Id:             change.Id,
 			State:          tesselv1.CommitmentState_OPEN,
 			Promise:        promise,
-			IdempotencyKey: idempotencyKey(subject, change.Id, promise.Key),
+			IdempotencyKey: subject.IdempotencyKey(owner, change.Id, promise.Key),
 			OpenedAt:       entry.Position,
 			AwaitingKey:    promise.Key != "",
 			EchoMs:         entry.EchoMs,
@@ -48,14 +47,6 @@ func Fold(c *tesselv1.Commitment, subject string, change *tesselv1.CommitmentCha
 		next.Contradiction = change.Contradict
 	}
 	return next
-}
-
-func idempotencyKey(subject, id, key string) string {
-	site, _, _ := strings.Cut(subject, "/")
-	if key != "" {
-		return site + "/k/" + key
-	}
-	return site + "/c/" + id
 }
 
 func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {

@@ -1,0 +1,26 @@
+package subject
+
+import "strings"
+
+// An idempotency key is a site's name, one of these marks, and the rest.
+const (
+	chosenKeyMark = "/k/"
+	ownKeyMark    = "/c/"
+)
+
+// IdempotencyKey is what an outside system sees of a commitment: the key that the application chose, or else the commitment's id.
+func IdempotencyKey(subject, commitment, chosen string) string {
+	site, _, _ := strings.Cut(subject, "/")
+	if chosen != "" {
+		return site + chosenKeyMark + chosen
+	}
+	return site + ownKeyMark + commitment
+}
+
+// FullKey returns a site's idempotency key as it is, and takes any other text for a key that the application chose.
+func FullKey(site, key string) string {
+	if strings.HasPrefix(key, site+chosenKeyMark) || strings.HasPrefix(key, site+ownKeyMark) {
+		return key
+	}
+	return site + chosenKeyMark + key
+}
