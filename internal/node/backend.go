@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/dispatch"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
@@ -19,10 +20,10 @@ import (
 type backend struct {
 	*dispatch.Dispatcher
 	*route.Router
-	node *Node
+	node *lifetime
 }
 
-func (n *Node) backend() backend { return backend{n.dispatcher, n.router, n} }
+func (n *lifetime) backend() backend { return backend{n.dispatcher, n.router, n} }
 
 func (b backend) Routes() *tesselv1.Routes { return b.node.roster.View().Routes }
 
@@ -60,7 +61,7 @@ func (b backend) CanHost(host, id string) bool {
 }
 
 // visitSite returns nil for a site that the config does not name.
-func (n *Node) visitSite(name string) *gateway.Site {
+func (n *lifetime) visitSite(name string) *gateway.Site {
 	guest := n.visits.to(name)
 	if guest == nil {
 		return nil
@@ -70,7 +71,7 @@ func (n *Node) visitSite(name string) *gateway.Site {
 
 // deliver takes parcels to the shard of their receiver or key. While that shard
 // is out of reach they stay in their outbox, and leave room for others.
-func (n *Node) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
+func (n *lifetime) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
 	via := n
 	if to, err := subject.Parse(parcels.GetTo()); err == nil && to.Site != n.cfg.Site {
 		via = n.visits.to(to.Site)
@@ -88,4 +89,23 @@ func (n *Node) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
 		done = via.untilClosed(done)
 	}
 	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}, done)
+}
+
+// Send and Command refuse at once what a shard has no room for.
+func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	if b.node.room.refusals.Load() != nil {
+		if refused := b.node.room.refusal(subject.Shard(req.Subject, b.node.cfg.Shards)); refused != nil {
+			done(refusal.Receipt(refused))
+			return
+		}
+	}
+	b.Dispatcher.Send(req, done)
+}
+
+func (b backend) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
+	refused := b.node.room.refusal(shard)
+	if refused == nil {
+		return b.Router.Command(ctx, shard, c)
+	}
+	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil
 }

@@ -62,7 +62,7 @@ func (g *groups) digested(digest *pb.Digest, lap uint64) {
 func (g *groups) rebuildWhenSpared(ctx context.Context) {
 	for wait.Sleep(ctx, rand.N(rebuildSpread)) {
 		if g.spared() {
-			g.node.fail(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
+			g.node.failed.Report(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
 			return
 		}
 	}

@@ -30,7 +30,7 @@ func storeIsDamaged(err error) bool {
 
 // openStore sets a damaged store aside and makes an empty one. The restart rule
 // then has its replicas catch up before they count.
-func (n *Node) openStore(files vfs.FS, data *folder.Folder) (*store.Store, error) {
+func (n *lifetime) openStore(files vfs.FS, data *folder.Folder) (*store.Store, error) {
 	if _, err := listSetAside(data); err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (n *Node) openStore(files vfs.FS, data *folder.Folder) (*store.Store, error
 	return n.tryStore(files, data)
 }
 
-func (n *Node) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, error) {
+func (n *lifetime) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, error) {
 	files, err := disk.GuardManifest(files, data.Path(storeFolder))
 	if err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (n *Node) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, error)
 		if store.Damaged(err) {
 			err = fmt.Errorf("%w: %w", errDamagedStore, err)
 		}
-		n.fail(err)
+		n.failed.Report(err)
 	}})
 	if err != nil {
 		// A store that did not open may have reported that as fatal too.

@@ -22,7 +22,7 @@ import (
 // groups is a process's replicas: of shards, and of the control group, which
 // goes by the number after the last shard's. A worker has none.
 type groups struct {
-	node    *Node
+	node    *lifetime
 	shards  *replica.Set
 	control atomic.Pointer[control.Replica]
 
@@ -62,7 +62,7 @@ func (g *groups) open() error {
 	n, cfg := g.node, &g.node.cfg
 	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := consensus.Open(consensus.Config{
-		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.fail,
+		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full,
 	})
 	if err != nil {

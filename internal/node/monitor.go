@@ -14,7 +14,7 @@ import (
 // rollCallTime keeps a frozen peer from delaying a scrape.
 const rollCallTime = 250 * time.Millisecond
 
-func (n *Node) metrics(requests *metrics.Requests) http.Handler {
+func (n *lifetime) metrics(requests *metrics.Requests) http.Handler {
 	return metrics.Handler(metrics.Server{
 		Name: n.cfg.Name, Requests: requests, Host: n.host.Stats, Query: n.groups.shards.Query,
 		Status: func(ctx context.Context) *tesselv1.SiteStatus {
@@ -27,7 +27,7 @@ func (n *Node) metrics(requests *metrics.Requests) http.Handler {
 
 // ready fails if a caller would be better served by another server. A shard
 // with no leader anywhere is no reason, or one outage would close every door.
-func (n *Node) ready() error {
+func (n *lifetime) ready() error {
 	view := n.roster.View()
 	if !slices.ContainsFunc(view.Routes.Leaders, func(leader int32) bool { return leader >= 0 }) {
 		return refusal.New(refusal.Unavailable, "this server hears no shard's leader")

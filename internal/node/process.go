@@ -28,7 +28,7 @@ const (
 type Process struct {
 	cfg Config
 	// life is nil between lifetimes.
-	life   atomic.Pointer[Node]
+	life   atomic.Pointer[lifetime]
 	tasks  *wait.Group
 	failed chan error
 	close  func() error
@@ -123,7 +123,7 @@ func restartMends(cause error) bool {
 }
 
 // end closes a failed lifetime, or says why no other can follow it.
-func (p *Process) end(life *Node, cause error, lasted time.Duration) error {
+func (p *Process) end(life *lifetime, cause error, lasted time.Duration) error {
 	if !restartMends(cause) {
 		return cause
 	}
@@ -141,7 +141,7 @@ func (p *Process) end(life *Node, cause error, lasted time.Duration) error {
 
 // givesUpStore keeps a damaged store that others may need: one bad read that every leader meets in turn must
 // not cost every server its store. But the others may be waiting for this server, which that store keeps from starting.
-func (p *Process) givesUpStore(life *Node, cause error, lasted time.Duration) bool {
+func (p *Process) givesUpStore(life *lifetime, cause error, lasted time.Duration) bool {
 	damaged := storeIsDamaged(cause)
 	if damaged && lasted < earlyLife && !life.groups.leads() {
 		p.falseStarts++

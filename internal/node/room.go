@@ -11,12 +11,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // watchDisk has the site told how this server's disk stands.
-func (n *Node) watchDisk(files *disk.FS) {
-	n.onStop(disk.Watch(disk.Config{
+func (n *lifetime) watchDisk(files *disk.FS) {
+	n.parts.AddStop(disk.Watch(disk.Config{
 		FS: files, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Log: n.cfg.Log,
 		Changed: func(health disk.Health) {
 			n.groups.health.Store(&health)
@@ -25,7 +24,7 @@ func (n *Node) watchDisk(files *disk.FS) {
 	}).Close)
 }
 
-func (n *Node) otherLags() (lags []time.Duration) {
+func (n *lifetime) otherLags() (lags []time.Duration) {
 	for name, member := range n.roster.View().Heard {
 		if name != n.cfg.Name && member.Class == tesselv1.HostClass_SERVER {
 			lags = append(lags, time.Duration(member.FlushLagMs)*time.Millisecond)
@@ -60,7 +59,7 @@ func (r *room) refusal(shard uint32) *tesselv1.Refusal {
 
 func (r *room) lacking(shard uint32) bool { return r.refusal(shard) != nil }
 
-func (n *Node) followRoom(ctx context.Context) {
+func (n *lifetime) followRoom(ctx context.Context) {
 	for {
 		// A new map is announced, so it changes the view too.
 		view, changed := n.roster.Watch()
@@ -79,7 +78,7 @@ func (n *Node) followRoom(ctx context.Context) {
 	}
 }
 
-func (n *Node) setRefusals(refusals map[uint32]*tesselv1.Refusal) {
+func (n *lifetime) setRefusals(refusals map[uint32]*tesselv1.Refusal) {
 	next := &refusals
 	if len(refusals) == 0 {
 		next = nil
@@ -91,22 +90,4 @@ func (n *Node) setRefusals(refusals map[uint32]*tesselv1.Refusal) {
 			}
 		}
 	}
-}
-
-func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	if b.node.room.refusals.Load() != nil {
-		if refused := b.node.room.refusal(subject.Shard(req.Subject, b.node.cfg.Shards)); refused != nil {
-			done(refusal.Receipt(refused))
-			return
-		}
-	}
-	b.Dispatcher.Send(req, done)
-}
-
-func (b backend) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
-	refused := b.node.room.refusal(shard)
-	if refused == nil {
-		return b.Router.Command(ctx, shard, c)
-	}
-	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}, nil
 }

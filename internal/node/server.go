@@ -13,27 +13,15 @@ import (
 	"github.com/tessel-freight/tessel/internal/metrics"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/relay"
+	"github.com/tessel-freight/tessel/internal/store"
 )
 
-func (n *Node) startServer() error {
+func (n *lifetime) startServer() error {
 	cfg := &n.cfg
-	files := disk.NewFS(cfg.Env.FS, cfg.DataDir)
-	n.onStop(files.Retire)
-	data, err := folder.Open(files, cfg.DataDir, cfg.Env.Machine, cfg.owner(), n.boot)
+	files, data, state, err := n.openDisk()
 	if err != nil {
 		return err
 	}
-	n.onClose(data.Close)
-	if err := data.CheckRestored(); err != nil {
-		return err
-	}
-	// Pebble spins for ever if it finds no room while it opens. The folder had some a moment ago.
-	stopWaiting := files.SetPatient()
-	state, err := n.openStore(files, data)
-	if stopWaiting(); err != nil {
-		return err
-	}
-	n.onClose(state.Close)
 	peers, err := n.listen("peers", cfg.PeerListen)
 	if err != nil {
 		return err
@@ -53,14 +41,41 @@ func (n *Node) startServer() error {
 	if err := n.visits.start(cfg); err != nil {
 		return err
 	}
-	n.onClose(n.visits.close)
+	n.parts.Add(n.visits.close)
 	n.groups.attach(files, data, state)
-	n.onClose(n.groups.close)
+	n.parts.Add(n.groups.close)
 	n.watchDisk(files)
 	tractors := relay.New(relay.Config{Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: cfg.Env.Clock})
-	n.onStop(tractors.Close)
+	n.parts.AddStop(tractors.Close)
 	n.run(n.groups)
-	n.onStop(files.SetPatient())
+	n.parts.AddStop(files.SetPatient())
+	return n.serveAPI(api, tractors)
+}
+
+func (n *lifetime) openDisk() (*disk.FS, *folder.Folder, *store.Store, error) {
+	cfg := &n.cfg
+	files := disk.NewFS(cfg.Env.FS, cfg.DataDir)
+	n.parts.AddStop(files.Retire)
+	data, err := folder.Open(files, cfg.DataDir, cfg.Env.Machine, cfg.owner(), n.boot)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	n.parts.Add(data.Close)
+	if err := data.CheckRestored(); err != nil {
+		return nil, nil, nil, err
+	}
+	// Pebble spins for ever if it finds no room while it opens. The folder had some a moment ago.
+	stopWaiting := files.SetPatient()
+	state, err := n.openStore(files, data)
+	if stopWaiting(); err != nil {
+		return nil, nil, nil, err
+	}
+	n.parts.Add(state.Close)
+	return files, data, state, nil
+}
+
+func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error) {
+	cfg := &n.cfg
 	requests := metrics.NewRequests()
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
@@ -70,16 +85,16 @@ func (n *Node) startServer() error {
 	if err != nil {
 		return err
 	}
-	n.onClose(n.gateway.Close)
+	n.parts.Add(n.gateway.Close)
 	return nil
 }
 
-func (n *Node) listen(purpose, address string) (net.Listener, error) {
+func (n *lifetime) listen(purpose, address string) (net.Listener, error) {
 	listener, err := n.cfg.Env.Net.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("listening for %s: %w", purpose, err)
 	}
-	n.onClose(func() error {
+	n.parts.Add(func() error {
 		// Its user has closed it already, unless the start failed.
 		if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
 			return err

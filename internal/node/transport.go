@@ -37,7 +37,7 @@ func (g *groups) guardAgainstTwins() {
 	g.twins = &twins.Guard{Mesh: n.mesh, Roster: n.roster, Clock: n.cfg.Env.Clock}
 	n.spawn(func(ctx context.Context) {
 		if err := g.twins.Run(ctx); err != nil {
-			n.fail(err)
+			n.failed.Report(err)
 		}
 	})
 }

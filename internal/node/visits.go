@@ -18,12 +18,12 @@ type visits struct {
 	configs map[string]Config
 
 	mu     sync.RWMutex
-	guests map[string]*Node // nil once closed
+	guests map[string]*lifetime // nil once closed
 	tasks  *wait.Group
 }
 
 func (v *visits) start(home *Config) error {
-	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*Node{}, wait.NewGroup()
+	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*lifetime{}, wait.NewGroup()
 	for site, other := range home.Others {
 		if site == home.Site {
 			continue // One list of sites may serve a whole cluster.
@@ -50,7 +50,7 @@ func (v *visits) start(home *Config) error {
 }
 
 // to returns the guest in a site, or nil if the site is not known.
-func (v *visits) to(site string) *Node {
+func (v *visits) to(site string) *lifetime {
 	v.mu.RLock()
 	guest := v.guests[site]
 	v.mu.RUnlock()
@@ -73,7 +73,7 @@ func (v *visits) to(site string) *Node {
 }
 
 // replaceOnFailure follows a site that was restored from a backup, whose map only a new guest takes.
-func (v *visits) replaceOnFailure(ctx context.Context, site string, guest *Node) {
+func (v *visits) replaceOnFailure(ctx context.Context, site string, guest *lifetime) {
 	select {
 	case <-ctx.Done():
 		return
@@ -110,7 +110,7 @@ func (v *visits) close() (err error) {
 }
 
 // untilClosed has a command's done get nil if the guest is replaced first, since its router then never answers.
-func (n *Node) untilClosed(done func(*pb.Result)) func(*pb.Result) {
+func (n *lifetime) untilClosed(done func(*pb.Result)) func(*pb.Result) {
 	first := context.AfterFunc(n.closed, func() { done(nil) })
 	return func(result *pb.Result) {
 		if first() {

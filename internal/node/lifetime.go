@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -36,8 +34,8 @@ const lease = 500 * time.Millisecond
 // lastCalls is how long a server that leaves waits for the calls that it has taken.
 const lastCalls = 300 * time.Millisecond
 
-// Node is one lifetime of a process.
-type Node struct {
+// lifetime is a node's parts, from one start to the next crash or restart.
+type lifetime struct {
 	cfg  Config
 	boot uint64
 
@@ -55,26 +53,18 @@ type Node struct {
 	rescuer    *rescue.Rescuer
 	room       room
 
-	failed chan error
+	failed wait.Failure
 	// closed ends when the lifetime has.
 	closed context.Context
-	// closers run in reverse.
-	closers []func() error
-	close   func() error
+	parts  wait.Closers
 }
 
 // begin starts a lifetime's parts, from a complete config.
-func begin(cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, boot: rand.Uint64() | 1, failed: make(chan error, 1)}
-	n.close = sync.OnceValue(func() (err error) {
-		for _, closer := range slices.Backward(n.closers) {
-			err = errors.Join(err, closer())
-		}
-		return err
-	})
+func begin(cfg Config) (*lifetime, error) {
+	n := &lifetime{cfg: cfg, boot: rand.Uint64() | 1, failed: wait.NewFailure()}
 	var end context.CancelFunc
 	n.closed, end = context.WithCancel(context.Background())
-	n.onStop(end)
+	n.parts.AddStop(end)
 	start := n.startWorker
 	if cfg.isServer() {
 		start = n.startServer
@@ -87,7 +77,7 @@ func begin(cfg Config) (*Node, error) {
 
 // Leave hands the process's subjects and shards to others, so that a Close
 // afterwards disturbs nothing. It gives up when ctx ends.
-func (n *Node) Leave(ctx context.Context) error {
+func (n *lifetime) Leave(ctx context.Context) error {
 	err := errors.Join(n.upkeep.Leave(ctx), n.visits.leave(ctx))
 	if n.gateway != nil {
 		ctx, cancel := context.WithTimeout(ctx, lastCalls)
@@ -98,32 +88,16 @@ func (n *Node) Leave(ctx context.Context) error {
 }
 
 // Close stops the process's parts at once. To the rest of the site it is a crash.
-func (n *Node) Close() error { return n.close() }
+func (n *lifetime) Close() error { return n.parts.Close() }
 
-func (n *Node) fail(err error) {
-	select {
-	case n.failed <- err:
-	default:
-	}
-}
-
-func (n *Node) onClose(closer func() error) { n.closers = append(n.closers, closer) }
-
-func (n *Node) onStop(stop func()) {
-	n.onClose(func() error {
-		stop()
-		return nil
-	})
-}
-
-// spawn runs a task until the node closes.
-func (n *Node) spawn(task func(context.Context)) {
+// spawn runs a task until the lifetime ends.
+func (n *lifetime) spawn(task func(context.Context)) {
 	tasks := wait.NewGroup()
 	tasks.Go(task)
-	n.onStop(tasks.Stop)
+	n.parts.AddStop(tasks.Stop)
 }
 
-func (n *Node) startWorker() error {
+func (n *lifetime) startWorker() error {
 	if err := n.assemble(nil, nil, &pb.Presence{Class: tesselv1.HostClass_WORKER, Guest: n.cfg.guest}); err != nil {
 		return err
 	}
@@ -132,18 +106,18 @@ func (n *Node) startWorker() error {
 }
 
 // run sets the assembled parts going.
-func (n *Node) run(replicas upkeep.Replicas) {
+func (n *lifetime) run(replicas upkeep.Replicas) {
 	n.upkeep = upkeep.Start(upkeep.Config{
 		Maps: n.maps, Roster: n.roster, Replicas: replicas, Host: n.host, Shards: n.router,
-		Clock: n.cfg.Env.Clock, Log: n.cfg.Log, Fatal: n.fail,
+		Clock: n.cfg.Env.Clock, Log: n.cfg.Log, Fatal: n.failed.Report,
 	})
-	n.onStop(n.upkeep.Close)
+	n.parts.AddStop(n.upkeep.Close)
 	n.spawn(n.followRoom)
 	n.mesh.Start()
 }
 
 // assemble makes the parts that servers and workers share.
-func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Presence) (err error) {
+func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *pb.Presence) (err error) {
 	cfg := &n.cfg
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
@@ -153,22 +127,22 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 		Name:    cfg.Name, Boot: n.boot, Listener: peers, Env: cfg.Env, Log: cfg.Log,
 		Keys: cfg.keys, Site: cfg.Site, OpenTo: roster.OpenChannels(),
 	})
-	n.onClose(n.mesh.Close)
+	n.parts.Add(n.mesh.Close)
 	n.roster = roster.New(roster.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
 	})
 	n.maps, err = sitemap.Start(sitemap.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
-		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.fail,
+		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
 	})
 	if err != nil {
 		return err
 	}
-	n.onStop(n.maps.Close)
+	n.parts.AddStop(n.maps.Close)
 	n.fleet = fleet.New(n.mesh, n.roster, cfg.Env.Clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
 	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Raft: n.groups.Raft})
-	n.onStop(n.rescuer.Close)
+	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	n.host = host.New(host.Config{
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
@@ -177,8 +151,8 @@ func (n *Node) assemble(peers net.Listener, data *folder.Folder, presence *pb.Pr
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: cfg.Env.Clock,
 	})
-	n.onStop(n.router.Close)
-	n.onStop(n.host.Close)
-	n.onStop(n.dispatcher.Close)
+	n.parts.AddStop(n.router.Close)
+	n.parts.AddStop(n.host.Close)
+	n.parts.AddStop(n.dispatcher.Close)
 	return nil
 }
