@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // Pebble takes any damage to its manifest for a torn tail, opens an older state,
@@ -103,11 +105,7 @@ func (d sealingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	manifest := &sealedFile{File: file, disk: d, seal: seal{Format: sealFormat}}
 	copy(manifest.seal.Name[:], d.PathBase(name))
 	// The seal must not outlast a crash that the manifest's name does not.
-	dir, err := d.OpenDir(d.dir)
-	if err == nil {
-		err = errors.Join(dir.Sync(), dir.Close())
-	}
-	if err != nil {
+	if err := env.SyncDir(d.FS, d.dir); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return manifest, nil
