@@ -44,15 +44,11 @@ func readCommand(cmd *cobra.Command, use func(context.Context, *backup.Reader) e
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = action(func(cmd *cobra.Command, args []string) error {
-		from := cmd.InOrStdin()
-		if args[0] != "-" {
-			file, err := os.Open(args[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			from = file
+		from, _, err := openInput(args[0], cmd.InOrStdin())
+		if err != nil {
+			return err
 		}
+		defer from.Close()
 		reader, err := backup.Open(cmd.Context(), from)
 		if err != nil {
 			return err

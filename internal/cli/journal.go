@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -92,15 +91,11 @@ func (r *remote) walk(ctx context.Context, head verify.Head, visit func(*tesselv
 }
 
 func (r *remote) verifyFile(path string) (verify.Head, error) {
-	in, name := r.in, "standard input"
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return verify.Head{}, err
-		}
-		defer file.Close()
-		in, name = file, path
+	in, name, err := openInput(path, r.in)
+	if err != nil {
+		return verify.Head{}, err
 	}
+	defer in.Close()
 	head, err := verify.File(in)
 	if err != nil {
 		return head, fmt.Errorf("%s: %w", name, err)
