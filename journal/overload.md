@@ -26,11 +26,36 @@ The traced runs all passed, so they did not settle the matter. Now the observer 
 has ended, and the simulator records it. Four runs passed. Two of their records were judged again without those refusals: one broke `answered`
 393 times, and the other still passed. The checker is unchanged, and a late result still counts as no acknowledgement.
 
-The client's own slowness with a million requests in flight was not cured. It walks all of them every 50 ms under its one lock, which is a
-suspect, but no profile was taken.
+## A site that saved nothing
 
-## Overload drains slowly
+In the long run the servers saved 20,000 to 50,000 steps/s while retries used the rest of their time, and a server's memory reached 1.8 GiB.
+It was worse than a slow drain. At e93689d, `tessel bench --local --server-cores 4 --rate 700000`, three times the capacity of that hour, saved 544 steps/s
+and took six minutes to end an 8 s run. All figures here are from a busy machine.
 
-In the long run the servers saved 20,000 to 50,000 steps/s while retries used the rest of their time, and 1.2% of the steps were given up
-after 30 s. A server's memory reached 1.8 GiB. Every waiting request is resent each second, and nothing tells callers to slow down until a
-limit on requests in flight is reached. Refusing by a request's age in the queue was not tried.
+There were three causes, and each hid the next.
+
+| Cause | Cure |
+| --- | --- |
+| A server read every stream as fast as it could, up to 262,144 requests, and the client sent again whatever had waited for 3 s. | With 16,384 in flight a server reads busy streams only as it answers. The client does not count the time in which earlier requests are answered, and takes a lane only when it sends. |
+| The client walked every waiting request each 50 ms, under its lock. Once a walk took that long, one batch of answers got in between two walks, so the backlog grew and the walks with it. | Walks of a link are 50 ms further apart for each 8,192 requests that it holds. So with a long backlog, a deadline of `SendAsync` is noticed late. |
+| Callers with a deadline of 1 s were served oldest first, so all that was sent had expired or was about to. | If the oldest cannot be answered in time, the newest goes first. |
+
+| Load | Result |
+| --- | --- |
+| `tessel bench`, 600,000/s offered for 4 s, at 3044591 | 250,000 and 285,000/s saved, where a closed loop saved 264,000 to 272,000. A server peaked at 960 and 891 MiB. The client refused the rest at once. |
+| The same, before the collector stopped giving room for plain bytes | 256,000/s and 1,084 MiB |
+| The simulator, 150,000/s for 12 s, callers and servers on 8 cores, without the third cure (b3e3545) | Nothing was saved from 12 s to 38 s, and 46% of the steps were given up. |
+| The same with it (ac2f04b) | 29,000 to 137,000/s throughout. Every step was saved by 26 s, every promise held, and a server peaked at 767 MiB. |
+| A scripted server of 20,000/s, offered twice that by callers who wait 2 s | 73% of its capacity was answered in time. Leaving out what had less time than the last answer took gave 77%, and a margin of a quarter on that gave 100%. |
+
+Refusing by age at the server was not built. A refusal costs a server a good part of what a step does, and the caller comes back; a stream that is not read costs nothing.
+
+Holding streams back must not let a slow handler or a lost shard keep everyone out. So a crowd of which under 1,024 are answered in 250 ms stops counting.
+The first form subtracted a number for it, which only fell when the load fell below it, so each stall would have raised the limit for good. Now those very requests stop counting.
+I blamed that flaw for the first run that still collapsed. A trace of the client's queues showed that it was the walk.
+
+Still open:
+
+- A slow subject that is sent 16,384 requests, and answers over 4,000 a second, slows the server's other busy streams to about its own pace.
+- In one overloaded run the client saw leaders change. The cause was not looked for; the disk was shared with other work.
+- The simulator's callers use a goroutine for each retry. On 4 cores shared with the servers they took three, and little was saved. That was not run again after the third cure.
