@@ -42,7 +42,10 @@ Runs in turn. The later commit also has the site's feed and other work on consen
 
 One caller had p50 1.7 ms before and 1.3 ms at ac2f04b. Single runs of 0.6 s of `go test ./test -bench`, at the same two commits, in µs of servers' CPU:
 `Stream` with 256 callers 110 and 101, `Unary` 218 and 230, `HotSubject` 41 and 41, `NewSubjects` 106 and 111, `ChosenIDs` 73 and 52.
-The first three had rates 16 to 29% lower at ac2f04b, which still held flushes.
+The first three had rates 16 to 29% lower at ac2f04b, which still held flushes. In two more pairs at 1a76430, only `Unary` was worse both times: 194 and 214 µs
+against 239 and 261. Three longer pairs then gave 256, 226 and 223 against 207, 222 and 208, so that was probably noise.
+
+A freeze at 120,000/s, which leaves two servers near their capacity, kept a subject away for 982 and 1,722 ms before, and 1,792 and 796 ms after.
 
 ## Tried and dropped
 
