@@ -17,8 +17,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
-// DefaultShards spreads leaders over a site of twenty servers, and still batches well on three.
-const DefaultShards = 24
+// DefaultShards is few, since each adds to the cost of a round. It divides evenly among three, four
+// or six servers, and on twenty the busiest has no more than with twice as many.
+const DefaultShards = 12
 
 // Member is a server, as its peers reach it.
 type Member struct{ Name, Address string }
