@@ -7,24 +7,42 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
+	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
+// census remembers which process has each socket.
+type census struct {
+	mu     sync.Mutex
+	taken  time.Time
+	owners map[string]string
+}
+
 // dialler names the process that has the other end of a connection. It asks the kernel, since every process dials the
 // same address and TLS hides what they say. A process that has gone has no name.
 func (m *machine) dialler(conn net.Conn) string {
-	inode := inodeOf(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
+	asked, inode := time.Now(), inodeOf(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
+	socket, c := fmt.Sprintf("socket:[%d]", inode), &m.census
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if inode == 0 || c.owners[socket] != "" || c.taken.After(asked) {
+		return c.owners[socket]
+	}
+	// A census is dear, so all who ask at about one time share it. One for each would starve two cores.
+	time.Sleep(time.Until(c.taken.Add(50 * time.Millisecond)))
+	c.taken, c.owners = time.Now(), map[string]string{}
 	for name, p := range m.processes {
 		if proc, err := procfs.NewProc(int(p.pid.Load())); err == nil {
-			if open, _ := proc.FileDescriptorTargets(); slices.Contains(open, fmt.Sprintf("socket:[%d]", inode)) {
-				return name
+			files, _ := proc.FileDescriptorTargets() // It may have just ended.
+			for _, file := range files {
+				c.owners[file] = name
 			}
 		}
 	}
-	return ""
+	return c.owners[socket]
 }
 
 // inodeOf looks one socket up as sock_diag(7) describes, and gives 0 if it has closed. Reading all of /proc/net/tcp

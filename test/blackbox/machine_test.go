@@ -24,6 +24,7 @@ type shape struct {
 type machine struct {
 	*system
 	programs
+	census  census
 	network *network
 	// backup is when the backup was taken.
 	backup    span
@@ -46,10 +47,10 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	}
 	for site, size := range sizes {
 		for i := range size {
-			name, proxy, behind := fmt.Sprint(site, i+1), at.listen(), at.free()
-			go m.network.serve(proxy, name, behind, m.dialler)
-			l.Sites[site] = append(l.Sites[site], place{name, at.free(), proxy.Addr().String()})
+			name, front, behind := fmt.Sprint(site, i+1), at.free(), at.free()
+			l.Sites[site] = append(l.Sites[site], place{name, at.free(), front})
 			add(name, "serve", "TESSEL_PEER_LISTEN="+behind)
+			m.processes[name].front, m.processes[name].behind = front, behind
 		}
 	}
 	for _, name := range l.Workers {

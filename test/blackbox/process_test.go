@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"sync/atomic"
@@ -16,7 +17,9 @@ type process struct {
 	*machine
 	name, dir        string
 	program, command string
-	env              []string
+	// front is where peers dial a server, and behind is where it listens for them.
+	front, behind string
+	env           []string
 
 	cmd     *exec.Cmd
 	pid     atomic.Int64
@@ -37,14 +40,27 @@ func (p *process) start() {
 	exited, stopped := make(chan struct{}), new(atomic.Bool)
 	p.cmd, p.exited, p.stopped = cmd, exited, stopped
 	p.pid.Store(int64(cmd.Process.Pid))
+	closeProxy := p.openProxy()
 	go func() {
 		defer close(exited)
 		err := cmd.Wait()
+		closeProxy()
 		p.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 		if !stopped.Load() || cmd.ProcessState.ExitCode() > 0 {
 			note(p.recorder, &p.Exits, fmt.Sprintf("%s at %v: %v", p.name, p.now(), err))
 		}
 	}()
+}
+
+// openProxy listens only while the server runs, since its peers take a refused connection as proof that it has ended.
+func (p *process) openProxy() (shut func()) {
+	if p.front == "" {
+		return func() {}
+	}
+	l, err := net.Listen("tcp", p.front)
+	must(err)
+	go p.network.serve(l, p.name, p.behind, p.dialler)
+	return func() { _ = l.Close() }
 }
 
 // signal ignores a process that has ended, which start has already noted.
