@@ -16,6 +16,9 @@ const witnessCount = 2
 //
 // A witness that is not well stays until another can take its place. Servers
 // lose power one by one, and the last must not be left without witnesses.
+//
+// One that is well moves to a rack with fewer of the group's servers, since the
+// loss of a rack that holds a replica and both witnesses stops the group.
 func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
 	var candidates []uint64
 	staying := 0
@@ -37,8 +40,11 @@ func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) boo
 		// witnesses, so that their notes share frames.
 		count, last := uint64(len(m.Servers)), slices.Max(voters)
 		cost := func(id uint64) []uint64 {
-			sharesRack := slices.ContainsFunc(slices.Concat(voters, chosen), func(other uint64) bool { return sameRack(m, id, other) })
-			return []uint64{one(!well(id)), one(!slices.Contains(current, id)), one(sharesRack), (id + count - last) % count}
+			var rackMates uint64
+			for _, other := range slices.Concat(voters, chosen) {
+				rackMates += one(sameRack(m, id, other))
+			}
+			return []uint64{one(!well(id)), rackMates, one(!slices.Contains(current, id)), (id + count - last) % count}
 		}
 		best := slices.MinFunc(candidates, func(x, y uint64) int { return slices.Compare(cost(x), cost(y)) })
 		chosen, candidates = append(chosen, best), slices.DeleteFunc(candidates, func(id uint64) bool { return id == best })

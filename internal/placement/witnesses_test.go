@@ -22,6 +22,8 @@ func TestWitnesses(t *testing.T) {
 		"none for two voters":            {servers: 5, voters: ids{1, 2}},
 		"the next two after the voters":  {servers: 7, voters: ids{6, 4, 5}, want: ids{1, 7}},
 		"other racks come first":         {servers: 7, voters: ids{1, 2, 3}, racks: "abcadde", want: ids{5, 7}},
+		"three racks hold two at most":   {servers: 6, voters: ids{1, 2, 3}, racks: "abcaab", want: ids{4, 6}},
+		"they leave a crowded rack":      {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, racks: "abcaab", want: ids{4, 6}},
 		"those that serve stay":          {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, want: ids{6, 7}},
 		"a sick one is replaced":         {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, sick: ids{4, 6}, want: ids{5, 7}},
 		"sick ones stay if no other can": {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{4, 5}, want: ids{4, 5}},
