@@ -1,0 +1,40 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+func TestASiteOnThreeRacksSavesWithoutAnyOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		racks := [][]string{{"s1", "s4", "s5"}, {"s2", "s6"}, {"s3", "s7"}}
+		labels := map[string]string{}
+		for i, rack := range racks {
+			for _, name := range rack {
+				labels[name] = fmt.Sprint("rack", i)
+			}
+		}
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 7)
+		s.Adjust = func(cfg *node.Config) { cfg.Rack = labels[cfg.Name] }
+		s.Found()
+		for _, rack := range racks {
+			time.Sleep(15 * time.Second) // for replicas and witnesses to come to rest
+			s.AwaitHealth()
+			s.Kill(rack...)
+			c := s.Client()
+			for i := range 8 * nodetest.Shards {
+				_, err := trySend(t, c, fmt.Sprint("s/log/", i), "saved", 10*time.Second)
+				require.NoError(t, err, "without %v", rack)
+			}
+			s.Start(rack...)
+		}
+	})
+}
