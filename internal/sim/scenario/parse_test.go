@@ -31,7 +31,9 @@ func TestTheShippedScenariosParse(t *testing.T) {
 	files, err := filepath.Glob("../../../scenarios/*.yaml")
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, len(files), 4)
-	for _, name := range files {
+	nested, err := filepath.Glob("../../../scenarios/*/*.yaml")
+	require.NoError(t, err)
+	for _, name := range append(files, nested...) {
 		file, err := os.ReadFile(name)
 		require.NoError(t, err)
 		_, err = scenario.Parse(file)
