@@ -169,6 +169,10 @@ var restoreDoctorings = map[rule]func(forgery){
 	"a cursor past the backup is refused": func(f forgery) {
 		f.Restored = &restoration{Earlier: f.Restored.Earlier, LateCursors: map[string]string{box: "invalid"}}
 	},
+	"a new request is no echo": func(f forgery) {
+		a := f.saved()
+		a.Start, f.Endings[f.Requests[a.Tag].Subject].Journal[a.Receipt.Position-1].Entry.EchoMs = 1000*time.Hour, 1
+	},
 	"a restored site starts only new work": func(f forgery) { f.Calls[0].At = 1000 * time.Hour },
 	"a restored site settles truthfully":   func(f forgery) { f.Calls = nil },
 }

@@ -102,27 +102,37 @@ func (j *judgement) actions(histories map[string]*history) {
 			h.key(c.ID) == c.Key && string(h.promise.Data) == c.Body
 		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
 	}
-	claims := map[string]int{}
-	for id, h := range histories {
-		claims[h.key(id)]++
-	}
+	claims := claimsOf(histories)
 	for id, h := range histories {
 		c, called := calls[id]
 		basis := h.settlement.GetBasis()
 		truthful := !settled(h.state) || c.Acted == (h.state == pb.CommitmentState_FULFILLED) && (basis != pb.Basis_UNSTARTED || !called)
 		j.holds(truthful, "a settlement is what the crane did", "%s %+v, and %+v", id, h, c)
-		wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
-		if basis == pb.Basis_UNSTARTED {
-			// One that was in doubt is never released again, even if its run then says that it did not start it.
-			wanted = h.doubted || slices.Contains(j.Cancels, id) || claims[h.key(id)] > 1
-		}
-		j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
+		j.givenUp(id, h, claims)
 		j.holds(basis != pb.Basis_RULING || h.settlement.By == j.Signer, "a ruling bears its maker's name", "%s %+v", id, h)
 		j.undoubted(id, h)
 	}
 	for _, id := range j.Ruled {
 		j.holds(histories[id] != nil && settled(histories[id].state), "an acknowledged ruling settles", "%s %+v", id, histories[id])
 	}
+}
+
+func claimsOf(histories map[string]*history) map[string]int {
+	claims := map[string]int{}
+	for id, h := range histories {
+		claims[h.key(id)]++
+	}
+	return claims
+}
+
+func (j *judgement) givenUp(id string, h *history, claims map[string]int) {
+	basis := h.settlement.GetBasis()
+	wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
+	if basis == pb.Basis_UNSTARTED {
+		// One that was in doubt is never released again, even if its run then says that it did not start it.
+		wanted = h.doubted || slices.Contains(j.Cancels, id) || claims[h.key(id)] > 1
+	}
+	j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
 }
 
 func (j *judgement) listings(histories map[string]*history) {

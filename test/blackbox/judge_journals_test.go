@@ -56,6 +56,13 @@ func (j *judgement) epochs(subject string, journal []*pb.JournalEntry) {
 }
 
 // steps replays a journal against what the callers sent.
+// onlyReacts reports whether an entry has no events but those of the application's handlers, which have their own rules.
+func onlyReacts(subject string, e *pb.Entry) bool {
+	return !slices.ContainsFunc(e.Events, func(event *pb.Event) bool {
+		return kindOf(subject) == "log" || !slices.Contains([]string{office.Heard, office.Rang, office.Settled, office.Overdue}, event.Type)
+	})
+}
+
 func (j *judgement) steps(subject string, journal []*pb.JournalEntry) {
 	var events, lastEvent uint64
 	taken := map[uint64]bool{}
@@ -64,7 +71,7 @@ func (j *judgement) steps(subject string, journal []*pb.JournalEntry) {
 		j.holds(e.Takes == 0 || !taken[e.Takes], "an inbox item is taken once", "%s: %v", subject, e)
 		taken[e.Takes] = true
 		q, known := j.Requests[tagOf(e)]
-		whole := len(eventsOf[json.RawMessage](e, office.Noted)) == 0 && len(opened(e)) == 0
+		whole := onlyReacts(subject, e) && len(opened(e)) == 0
 		if ran(e) {
 			whole = known && q.Subject == subject && q.isIn(e)
 		}

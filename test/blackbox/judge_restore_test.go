@@ -22,11 +22,20 @@ func (j *judgement) restoredJournals() {
 			e := end.Journal[shared].Entry
 			j.holds(e.Begin != nil && e.Epoch > earlier.Description.Epoch, "epochs rise through a restore", "%s: %v after epoch %d", subject, e, earlier.Description.Epoch)
 		}
+		j.neverMerged(subject, end)
 		lost := shared < len(earlier.Journal)
 		j.lateCursor(subject, lost)
 		lostAny = lostAny || lost
 	}
 	j.lateCursor(theFeed, lostAny)
+	for tag, entries := range j.handled {
+		j.holds(!j.isNew(tag) || entries[0].EchoMs == 0, "a new request is no echo", "%v", entries[0])
+	}
+}
+
+// isNew reports whether a request was first sent to the restored site.
+func (j *judgement) isNew(tag string) bool {
+	return len(j.attempts[tag]) > 0 && j.attempts[tag][0].Start > j.Restored.At
 }
 
 func (j *judgement) lateCursor(name string, pastTheBackup bool) {
@@ -49,7 +58,7 @@ func (j *judgement) restoredActions(histories map[string]*history) {
 	isNew, actedOn := map[string]bool{}, map[string]bool{}
 	for tag, q := range j.Requests {
 		if q.Order != nil {
-			isNew[q.body()] = j.attempts[tag][0].Start > j.Restored.At
+			isNew[q.body()] = j.isNew(tag)
 		}
 	}
 	for _, c := range j.Calls {
@@ -59,7 +68,11 @@ func (j *judgement) restoredActions(histories map[string]*history) {
 			actedOn[c.Body], actedOn[c.Key], actedOn[c.ID] = true, true, true
 		}
 	}
+	claims := claimsOf(histories)
 	for id, h := range histories {
+		if h.opening != nil && !j.inherited(h) {
+			j.givenUp(id, h, claims)
+		}
 		work := string(h.promise.Data)
 		if h.opening == nil { // Its step was rejected, so its request may have been sent again.
 			work = id

@@ -4,7 +4,9 @@ package blackbox
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"strings"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
@@ -33,13 +35,19 @@ func judge(r *record) *judgement { return judgeWith(r, ^parts(0)) }
 func judgeWith(r *record, chosen parts) *judgement {
 	j := &judgement{record: r, broken: map[rule][]string{}, applied: map[rule]parts{},
 		handled: map[string][]*pb.Entry{}, attempts: map[string][]attempt{}, horizons: r.horizons()}
+	// An entry that refuses a request without an id is known by the id that a receipt gave it.
+	given := map[string]string{}
 	for _, a := range r.Attempts {
 		j.attempts[a.Tag] = append(j.attempts[a.Tag], a)
+		if strings.HasPrefix(a.Tag, unnamed) && a.Receipt.RequestId != "" {
+			given[tagOfID(&pb.RequestID{Name: a.Receipt.RequestId, Sequence: a.Receipt.Sequence})] = a.Tag
+		}
 	}
 	for _, end := range r.Endings {
 		for _, link := range end.Journal {
 			if e := link.Entry; e.Request != nil {
-				j.handled[tagOf(e)] = append(j.handled[tagOf(e)], e)
+				tag := cmp.Or(given[tagOf(e)], tagOf(e))
+				j.handled[tag] = append(j.handled[tag], e)
 			}
 		}
 	}
@@ -78,7 +86,10 @@ func tagOf(e *pb.Entry) string {
 	if events := e.GetEvents(); len(events) > 0 && bytes.HasPrefix(events[0].Data, []byte(`["`+unnamed)) {
 		return string(bytes.Split(events[0].Data, []byte(`"`))[1])
 	}
-	id := e.GetRequest().GetId()
+	return tagOfID(e.GetRequest().GetId())
+}
+
+func tagOfID(id *pb.RequestID) string {
 	if id.GetSequence() > 0 {
 		return fmt.Sprint(id.Name, "-", id.Sequence)
 	}

@@ -20,9 +20,9 @@ func stepOf(e *pb.Entry) step { return step{e.GetRun(), e.GetPosition(), tagOf(e
 func (j *judgement) tractors() {
 	rejected := map[step]bool{}
 	for subject, end := range j.Endings {
+		j.neverMerged(subject, end)
 		for _, r := range end.Rejected {
 			rejected[stepOf(r.Entry)] = true
-			j.holds(!slices.Equal(j.at(subject, r.Entry.Position).GetHash(), r.Hash), "a rejected step is never merged", "%s: %v", subject, r)
 			j.holds(nameOf(subject) == rough || nameOf(subject) == forgetful, "cuts and docking reject nothing", "%s: %v", subject, r)
 		}
 	}
@@ -72,6 +72,12 @@ func (j *judgement) withdrawals() {
 		for _, l := range r.Provisional {
 			shown[r.Stream][l.Position] = l.Hash
 		}
+	}
+}
+
+func (j *judgement) neverMerged(subject string, end ending) {
+	for _, r := range end.Rejected {
+		j.holds(!slices.Equal(j.at(subject, r.Entry.Position).GetHash(), r.Hash), "a rejected step is never merged", "%s: %v", subject, r)
 	}
 }
 

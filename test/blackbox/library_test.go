@@ -39,7 +39,7 @@ func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
 		for range 1 + rng.IntN(30) {
 			c.name = pick(rng, "library", unnamed)
 			q := c.invent(n, subject)
-			if n++; c.name == unnamed { // Only its events can tie such a request to its entry, so nothing may refuse it.
+			if n++; c.name == unnamed { // A final receipt does not name the id, so only its events can tie such a request to its entry.
 				q.ID, q.Expected, q.QueueSeconds = "", nil, 0
 			}
 			s.noteRequest(q)
