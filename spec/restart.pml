@@ -125,6 +125,9 @@ inline askAWitness() {
 /* A leader makes do with three while two servers are late, which it may believe at any time. */
 #define secured(at) (!WITNESSES || BUG_NO_THIRD || copies(at) + witnessedAt(at) >= (FORGETFUL == 2 && !BUG_NO_FOURTH -> 4 : 3))
 
+/* Entries are told apart by their terms alone, so nothing may be left of a term's earlier leader. */
+#define knownTo(q) (replica[q].log[1] == term[r] || replica[q].log[2] == term[r] || replica[q].role == LEADER && term[q] == term[r])
+
 inline commit(at) {
 	for (i : 1 .. at) {
 		assert(saved[i] == 0 || saved[i] == me.log[i]);	/* a saved entry is never replaced */
@@ -139,7 +142,7 @@ end:	do
 	:: d_step { me.role != WAITING && me.role != LEADER && !me.recovering && elections < ELECTIONS ->
 		elections++; term[r]++; stepDown(me); me.role = CANDIDATE; me.voted = 1 }
 	:: d_step { me.role == CANDIDATE && me.granted ->
-		assert(!(led & flag(term[r])) || FORGETFUL == 2 && term[r] > savedIn);	/* one leader in a term, unless all who knew have forgotten */
+		assert(!(led & flag(term[r])) || FORGETFUL == 2 && term[r] > savedIn && !knownTo(0) && !knownTo(1) && !knownTo(2));	/* one leader in a term, unless all who knew have forgotten */
 		assert(term[r] < savedIn || holdsSaved(me));	/* a new leader has every saved entry */
 		led = led | flag(term[r]); me.role = LEADER; me.granted = 0 }
 	:: d_step { me.role == LEADER && me.length < ENTRIES -> me.length++; me.log[me.length] = term[r] }
