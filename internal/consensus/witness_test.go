@@ -232,18 +232,34 @@ func TestSavingNeedsAnyThreeOfTheFive(t *testing.T) {
 func TestOneLateServerCostsNoWaitAndTwoCostOne(t *testing.T) {
 	for _, stalled := range [][]NodeID{{}, {c}, {v}, {c, v}, {v, w}} {
 		simulate(t, witnessed, func(cl *cluster) {
+			var resumes []func()
 			for _, id := range stalled {
-				cl.node(id).stall("sync")
+				resumes = append(resumes, cl.node(id).stall("sync"))
 			}
-			start := time.Now()
-			for range 50 {
-				<-cl.node(a).propose(0, cl.nextValue(0)).done
+			timeOfWrites := func() time.Duration {
+				start := time.Now()
+				for range 50 {
+					r := cl.node(a).propose(0, cl.nextValue(0))
+					<-r.done
+					require.True(t, r.saved)
+				}
+				return time.Since(start)
 			}
-			limit := tickInterval
-			if len(stalled) > 1 {
-				limit *= 3
+			// A second pass shows that the leader goes back to wanting four copies.
+			for range 2 {
+				if len(stalled) > 1 {
+					require.InDelta(t, 2*tickInterval, timeOfWrites(), float64(tickInterval), "on fake time, %v", stalled)
+				}
+				require.Less(t, timeOfWrites(), tickInterval, "on fake time, %v", stalled)
+				for _, resume := range resumes {
+					resume()
+				}
+				cl.converge()
+				time.Sleep(3 * tickInterval)
+				for i, id := range stalled {
+					resumes[i] = cl.node(id).stall("sync")
+				}
 			}
-			require.Less(t, time.Since(start), limit, "on fake time")
 		})
 	}
 }

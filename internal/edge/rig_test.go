@@ -41,6 +41,8 @@ type yard struct {
 	ctx    context.Context
 	client *client.Client
 	crane  *crane
+	// restoredAt is in Unix milliseconds, and 0 unless the site was restored.
+	restoredAt uint64
 }
 
 func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...func(*yard)) {
@@ -297,8 +299,16 @@ func (tr *tractor) awaitState(id string, state tesselv1.CommitmentState) *tessel
 	return tr.commitment(id)
 }
 
-// firstRestoredEpoch is fake time's start in Unix milliseconds, which only a restore takes epochs past.
-const firstRestoredEpoch = 946_684_800_000
+// Restore notes the time, which the next epoch of every subject must be above.
+func (y *yard) Restore(file []byte) {
+	y.restoredAt = uint64(time.Now().UnixMilli())
+	y.Site.Restore(file)
+}
+
+// follows reports whether an epoch is the next one, or the first since the restore.
+func (y *yard) follows(last, epoch uint64) bool {
+	return epoch == last+1 || last < y.restoredAt && y.restoredAt < epoch
+}
 
 // journal reads the saved entries, and checks their chain and epochs.
 func (tr *tractor) journal() (entries []*tesselv1.Entry) {
@@ -315,7 +325,7 @@ func (tr *tractor) journal() (entries []*tesselv1.Entry) {
 			hash = chain.Next(hash, linked.Raw)
 			require.Equal(tr.T, hash[:], linked.Hash)
 			require.Equal(tr.T, last.Position+1, entry.Position)
-			require.True(tr.T, entry.Begin != nil && (entry.Epoch == last.Epoch+1 || last.Epoch < firstRestoredEpoch && entry.Epoch > firstRestoredEpoch) || entry.Epoch == last.Epoch && entry.Run == last.Run && last.HandOver == nil)
+			require.True(tr.T, entry.Begin != nil && tr.follows(last.Epoch, entry.Epoch) || entry.Epoch == last.Epoch && entry.Run == last.Run && last.HandOver == nil)
 			entries, last = append(entries, entry), entry
 		}
 	}
