@@ -13,8 +13,10 @@ The code was read against the promises, in a pass of its own after it was writte
 
 **Expiry.** The shard's clock alone was not enough, since it stood still between leaders and while a shard was idle. A new leader now adds
 the time since it applied the last batch. That batch was stamped earlier still, so the clock stays slower than real time, as leases need.
-After a power cut no server has timed the gap, and one clock cannot tell an outage from a jump. Wall clocks decided there at first, and a site that came back with its clocks an hour ahead
-expired a ten-minute request. Now that gap does not count. Hosts and tractors time what they have fetched by their uptime, for the same reason.
+After a power cut no server has timed the gap, and one clock cannot tell an outage from a jump. Wall clocks decide there, so a site that comes back with its clocks an hour ahead
+expires a ten-minute request. Leaving the gap out was tried. A request with 20 s to live then ran after a power cut of any length, with every clock right.
+An early expiry is a true refusal that needs a second fault, and a late action cannot be taken back, so the gap counts.
+Hosts and tractors time what they have fetched by their uptime.
 
 **Overload.** The first guess was that retries piled up lookups in the host. Counters showed at most 3,332 waiting on one server, about a
 second's worth, while hosts took in thousands of requests a second and callers heard of none. One pair of runs followed, with the race

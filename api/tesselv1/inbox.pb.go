@@ -336,7 +336,7 @@ type QueuedRequest struct {
 	Id      *RequestID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// Roughly when it expires, by the wall clock of the server that took it. The next two fields decide.
+	// Roughly when it expires, by the wall clock of the server that took it. The next two fields decide, except across a power cut.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	// It may wait for so long from queued_ms, which the shard sets by its own clock.
 	Seconds       uint32 `protobuf:"varint,5,opt,name=seconds,proto3" json:"seconds,omitempty"`

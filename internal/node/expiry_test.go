@@ -69,7 +69,24 @@ func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
 				s.AwaitHealth()
 			}
 		}},
-		"the clocks come back from a power cut ahead":  {time.Hour, powerCut(time.Hour)},
+		"the power is off": {time.Hour, func(s site) {
+			all := s.Servers()
+			s.Kill(all...)
+			time.Sleep(away)
+			s.Start(all...)
+			s.AwaitHealth()
+			time.Sleep(time.Second)
+			s.Kill("s1")
+			s.Start("s1")
+		}},
+		"the site is restored": {time.Hour, func(s site) {
+			file := s.Backup()
+			s.Kill(s.Servers()...)
+			time.Sleep(away)
+			s.Restore(file)
+		}},
+		// Nothing tells this from a longer power cut, so it costs a request that much of its time, but no more.
+		"the clocks come back from a power cut ahead":  {time.Hour, powerCut(9 * time.Minute)},
 		"the clocks come back from a power cut behind": {-time.Hour, powerCut(-time.Hour)},
 	} {
 		t.Run(name, func(t *testing.T) {

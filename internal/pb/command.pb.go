@@ -97,6 +97,9 @@ type Batch struct {
 	WallUnixMs int64 `protobuf:"varint,3,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
 	// Each is an encoded Command, so that a leader passes them on unread.
 	Commands [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Where the shard's clock stood when this leader began, if it has known no other
+	// since it started, and so cannot tell for how long that clock stood still.
+	OutageMs uint64 `protobuf:"varint,11,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// Asks each replica for a digest of this slice of its state, just after this batch.
 	Compare *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Never in a log: it is applied to a copy from a backup, before any replica runs.
@@ -161,6 +164,13 @@ func (x *Batch) GetCommands() [][]byte {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Batch) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
 }
 
 func (x *Batch) GetCompare() *Slice {
@@ -1422,16 +1432,17 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe6\x01\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1a\n" +
-	"\bcommands\x18\x04 \x03(\fR\bcommands\x12/\n" +
+	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1b\n" +
+	"\toutage_ms\x18\v \x01(\x04R\boutageMs\x12/\n" +
 	"\acompare\x18\n" +
 	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestoreJ\x04\b\v\x10\f\"v\n" +
+	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\"v\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +

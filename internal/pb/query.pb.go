@@ -1017,6 +1017,8 @@ type Inbox struct {
 	// In answer to ReadInbox: the latest epoch that has ended. A host that was
 	// ousted while it had nothing to write has no other way to find out.
 	EndedEpoch uint64 `protobuf:"varint,3,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
+	// The shard's clock at the last outage that no server timed; see Batch.
+	OutageMs uint64 `protobuf:"varint,4,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// If set, the requests expire by a clock that showed this when they were read.
 	ReadAtUnixMs  int64 `protobuf:"varint,5,opt,name=read_at_unix_ms,json=readAtUnixMs,proto3" json:"read_at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1070,6 +1072,13 @@ func (x *Inbox) GetMore() bool {
 func (x *Inbox) GetEndedEpoch() uint64 {
 	if x != nil {
 		return x.EndedEpoch
+	}
+	return 0
+}
+
+func (x *Inbox) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
 	}
 	return 0
 }
@@ -1615,13 +1624,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"renewed_ms\x18\x03 \x01(\x04R\trenewedMs\";\n" +
 	"\tReadInbox\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\x95\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xac\x01\n" +
 	"\x05Inbox\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vended_epoch\x18\x03 \x01(\x04R\n" +
-	"endedEpoch\x12%\n" +
-	"\x0fread_at_unix_ms\x18\x05 \x01(\x03R\freadAtUnixMsJ\x04\b\x04\x10\x05\"2\n" +
+	"endedEpoch\x12\x1b\n" +
+	"\toutage_ms\x18\x04 \x01(\x04R\boutageMs\x12%\n" +
+	"\x0fread_at_unix_ms\x18\x05 \x01(\x03R\freadAtUnixMs\"2\n" +
 	"\bListHeld\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"j\n" +

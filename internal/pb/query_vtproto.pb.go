@@ -585,6 +585,7 @@ func (m *Inbox) CloneVT() *Inbox {
 	r := new(Inbox)
 	r.More = m.More
 	r.EndedEpoch = m.EndedEpoch
+	r.OutageMs = m.OutageMs
 	r.ReadAtUnixMs = m.ReadAtUnixMs
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*tesselv1.InboxItem, len(rhs))
@@ -2216,6 +2217,11 @@ func (m *Inbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedEpoch))
 		i--
@@ -3428,6 +3434,9 @@ func (m *Inbox) SizeVT() (n int) {
 	}
 	if m.EndedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedEpoch))
+	}
+	if m.OutageMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
 	if m.ReadAtUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadAtUnixMs))
@@ -6237,6 +6246,25 @@ func (m *Inbox) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9945,6 +9973,25 @@ func (m *Inbox) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -18,11 +19,22 @@ func (t *tenure) clock(uptime time.Duration) uint64 {
 	return t.clockAtStart + uint64((uptime - t.uptimeAtStart).Milliseconds())
 }
 
+// takeOutage returns the tenure's outage to its first batch only.
+func (t *tenure) takeOutage() uint64 {
+	if t.logged {
+		return 0
+	}
+	t.logged = true
+	return t.outage
+}
+
 // stopwatch times how long ago a replica applied a reading of the shard's clock.
 // The reading was taken earlier, so a new leader may add that much to it.
 type stopwatch struct {
 	mu    sync.Mutex
 	since time.Time
+	// wasLed says that the shard has had a leader since this replica started.
+	wasLed atomic.Bool
 }
 
 func (w *stopwatch) restart() {
@@ -39,7 +51,7 @@ func (w *stopwatch) read() uint64 {
 }
 
 // withExpiries says, of each queued request that is on its way to a host, how much of its time is left.
-// An outage that no replica timed does not count, since only wall clocks could tell of it, and they may be wrong.
+// Wall clocks count only for one that sat through an outage, which nothing else can have timed.
 func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
 	page := cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox(), answer.GetStanding().GetInbox())
 	if len(page.GetItems()) == 0 {
@@ -53,7 +65,10 @@ func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
 			continue
 		}
 		waited := time.Duration(max(clock, request.QueuedMs)-request.QueuedMs) * time.Millisecond
-		request.Expires = timestamppb.New(now.Add(time.Duration(request.Seconds)*time.Second - waited))
+		expires := now.Add(time.Duration(request.Seconds)*time.Second - waited)
+		if request.QueuedMs > max(page.OutageMs, t.outage) || expires.Before(request.Expires.AsTime()) {
+			request.Expires = timestamppb.New(expires)
+		}
 	}
 	return answer
 }

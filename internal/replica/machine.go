@@ -22,6 +22,8 @@ func (m machine) Led(leadership consensus.Leadership) {
 	}
 	if leadership.Leader == m.Self {
 		m.elected.Ring()
+	} else if leadership.Leader != 0 {
+		m.watch.wasLed.Store(true)
 	}
 }
 

@@ -82,6 +82,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		Format:     batchFormat,
 		ClockMs:    t.clock(r.Clock.Uptime()),
 		WallUnixMs: r.Clock.Now().UnixMilli(),
+		OutageMs:   t.takeOutage(),
 		Commands:   p.commands,
 	}), p
 }

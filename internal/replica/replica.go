@@ -45,6 +45,9 @@ type tenure struct {
 	// real time, whatever the wall clocks do.
 	clockAtStart  uint64
 	uptimeAtStart time.Duration
+	// outage is for pb.Batch.OutageMs, and logged says that a batch has carried it.
+	outage uint64
+	logged bool
 
 	// These tell the leader's duties to look again.
 	dueChanged, outgoing wait.Bell
@@ -107,6 +110,10 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 		term: term, ended: make(chan struct{}),
 		clockAtStart: r.state.Clock() + r.watch.read(), uptimeAtStart: r.Clock.Uptime(),
 		dueChanged: wait.NewBell(), outgoing: wait.NewBell(),
+	}
+	if !r.watch.wasLed.Swap(true) && r.state.Clock() > 0 {
+		t.outage = r.state.Clock()
+		t.tick.Store(true)
 	}
 	r.tenure.Store(t)
 	r.ready.Ring()

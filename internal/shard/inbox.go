@@ -141,6 +141,9 @@ func (v *view) inbox(h *head, after uint64, room page) *pb.Inbox {
 	if h.InboxItems == 0 || after >= h.LastSequence {
 		return inbox
 	}
+	if outage, found := v.get(outageTable.key()); found {
+		inbox.OutageMs = decodeNumber(outage)
+	}
 	v.scan(inboxKey(h.subject, max(after, h.InboxFloor)+1), inboxTable.of(h.subject).end(), func(_, value []byte) bool {
 		if inbox.More = !room.fits(len(value)); !inbox.More {
 			inbox.Items = append(inbox.Items, decode[tesselv1.InboxItem](value))

@@ -12,6 +12,7 @@ type table byte
 
 const (
 	clockTable   table = 'T' // → the shard's clock
+	outageTable  table = 'O' // → that clock at the last outage that no server timed
 	restoreTable table = 'F' // → the latest Restoration
 
 	liveRunTable  table = 'L' // run → RunRow
@@ -53,7 +54,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
+	case clockTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
 		return false
 	default:
 		return true

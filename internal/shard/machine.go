@@ -97,6 +97,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", batch.Format, BatchFormat))
 	}
 	m.advanceClock(batch.GetClockMs())
+	if outage := batch.GetOutageMs(); outage > 0 {
+		m.put(outageTable.key(), encodeNumber(outage))
+	}
 	m.wallUnixMS = batch.GetWallUnixMs()
 	if batch.GetRestore() != nil {
 		m.restore(batch.Restore)

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -50,6 +51,10 @@ type meddler struct {
 	*fleet
 	cluster *reach.Cluster
 	joined  atomic.Int32
+
+	mu sync.Mutex
+	// blackouts are the times at which an ambush restarted a whole site.
+	blackouts []record.Time
 }
 
 // meddle starts at time 0, and returns when the day is over.
@@ -170,6 +175,11 @@ func (m *meddler) ambush(ctx context.Context, d dice, lasts time.Duration) {
 	if d.oneIn(3) {
 		m.cutOneWay(ctx, d, speaker, pick(d, all...), lasts)
 		return
+	}
+	if len(victims) == len(all) {
+		m.mu.Lock()
+		m.blackouts = append(m.blackouts, m.cluster.Now())
+		m.mu.Unlock()
 	}
 	for _, victim := range victims {
 		victim.reboot(pick(d, disks...))

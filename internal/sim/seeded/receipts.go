@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -16,8 +17,9 @@ import (
 const lastSteps = scenario.GiveUpAfter / 2
 
 // demandReceipts fails unless the caller of each of the last steps was told that
-// it is saved.
-func demandReceipts(job *runner.Job) error {
+// it is saved. The one other right answer is that a queued request expired, if a
+// server came back meanwhile, after which that may go by wall clocks, and one was far out.
+func demandReceipts(job *runner.Job, blackouts []record.Time) error {
 	manifest, err := job.Record.Manifest()
 	if err != nil {
 		return err
@@ -27,12 +29,16 @@ func demandReceipts(job *runner.Job) error {
 		return err
 	}
 	sinceStart := func(at record.Time) time.Duration { return time.Duration(at - manifest.Start) }
+	var ambushes []time.Duration
+	for _, at := range blackouts {
+		ambushes = append(ambushes, sinceStart(at))
+	}
 	unsaved := slices.DeleteFunc(sent, func(step record.Sent) bool {
 		if excusedOnBoard(job.Plan, manifest.Start, step, answers[step.Step]) {
 			return true
 		}
 		return sinceStart(step.Meant) < job.Plan.Duration-lastSteps || slices.ContainsFunc(answers[step.Step], func(a record.Answer) bool {
-			return a.Status == record.Saved
+			return a.Status == record.Saved || a.Code == string(refusal.Expired) && wallClocksMisled(job.Plan, ambushes, sinceStart(step.Meant), sinceStart(a.At))
 		})
 	})
 	if len(unsaved) == 0 {
@@ -61,4 +67,16 @@ func readCalls(evidence *record.Record) (sent []record.Sent, answers map[record.
 		})
 	}
 	return sent, answers, err
+}
+
+// wallClocksMisled is also given the restarts that are not in the plan.
+func wallClocksMisled(plan *scenario.Plan, restarts []time.Duration, from, to time.Duration) bool {
+	restart, jump := slices.ContainsFunc(restarts, func(at time.Duration) bool { return from <= at && at <= to }), false
+	for _, hit := range plan.Hits {
+		if hit.At <= to && from <= hit.Until {
+			restart = restart || hit.Fault.Verb == scenario.Kill
+			jump = jump || hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps
+		}
+	}
+	return restart && jump
 }

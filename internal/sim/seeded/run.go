@@ -46,7 +46,7 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	if err != nil {
 		return "", err
 	}
-	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job), unrecovered)
+	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job, m.blackouts), unrecovered)
 }
 
 func failureIn(result *check.Result) error {

@@ -1,0 +1,18 @@
+package seeded
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
+)
+
+func TestAnExpiryIsExcusedOnlyByAJumpAndARestartWhileItWaited(t *testing.T) {
+	const s = time.Second
+	jump := &scenario.Plan{Hits: []scenario.Hit{{At: s, Until: 3 * s, Fault: &scenario.Fault{Verb: scenario.Clock, By: -time.Minute}}}}
+	require.True(t, wallClocksMisled(jump, []time.Duration{5 * s}, 2*s, 6*s))
+	require.False(t, wallClocksMisled(jump, []time.Duration{s, 7 * s}, 2*s, 6*s))
+	require.False(t, wallClocksMisled(jump, []time.Duration{5 * s}, 4*s, 6*s))
+}
