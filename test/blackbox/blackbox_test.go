@@ -33,7 +33,7 @@ func cramped() bool { return runtime.NumCPU() < 4 }
 
 func defaultDuration() time.Duration {
 	if cramped() {
-		return 90 * time.Second
+		return 70 * time.Second
 	}
 	return 150 * time.Second
 }
