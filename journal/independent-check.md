@@ -55,3 +55,57 @@ unhandled, as the rules reported. Each process now has a group of its own.
 ## The README
 
 On a clean clone, the demo, `go test ./...` and each `curl` and `grpcurl` command did what the README says. `tessel dev` ran on other ports.
+
+## The wider check
+
+The first version had no timers, messages, workers, TLS, second site, Go client, feed, backup or cuts between servers. It now has all of
+them, and 58 rules in place of 39. Again the implementation was read only to explain a fault that was already recorded.
+
+Each run is two sites of three beside a site of five, on 5 to 11 shared cores unless it says otherwise, and on that moment's main. In 150 s each
+cluster gets 13,000 to 27,000 requests and 180 to 320 faults and moves. A restore has been part of every run from seed 3 on.
+
+| seed | how | found |
+| --- | --- | --- |
+| 1, 2, 8, 11 | 150 s | Nothing |
+| 3, 6 | 30 s, 40 s | Nothing |
+| 4 | 150 s, three times | Fault 6, and three mistakes in the check |
+| 5 | 100 s, `-ballast 1000` | One of those mistakes |
+| 7 | 150 s, `-ballast 300`, twice | Fault 6 by its new rule; nothing after the fix |
+| 10 | 150 s, `-ballast 1000` | Nothing |
+| 9 | 2 shared cores, twice | A costly proxy, and then fault 8 |
+| 1, 9 | 2 shared cores, the clusters in turn | Nothing |
+
+No run lost a saved step, repeated a request, action, message or timer, or gave a stale read or a gap in a feed. The mode for separate machines
+was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, about 50,000 requests, and no rule broken.
+
+### Faults in the system
+
+6. **A follower on a docked tractor that was offline got empty pages in a busy loop,** 67,765 on one stream. The spool answered at once, and
+   the gateway asked again. No rule objected: it showed as a run with 165,000 reads where others had 26,000. There is now a rule, which failed
+   on both clusters before the fix and passes since.
+7. **A restored site could cancel a commitment whose action had run.** Of two claims that waited for one key, it cancelled the loser, whichever
+   the earlier site had let run. This was found in the docs, which said so, and not in a run. The loser is now in doubt.
+8. **Starved of CPU, sites with TLS stayed down after the cause had gone.** On two cores that other work also used, both saved nothing from 65 s to
+   220 s, though the load and the cuts ended at 152 s. No answer was wrong. The likely cause is that a silent peer is redialled at a fixed gap,
+   however many handshakes with it are under way: an earlier run counted 200 to 800 dials a second. The check's own proxies shared those cores,
+   and that was not separated out. The check now runs its clusters in turn on a small machine, which avoids this and does not mend it.
+
+### Mistakes in the check
+
+- A cut must know who dialled, and every peer dials the same address. Reading `/proc/net/tcp` for each connection took 80 ms and stopped all
+  traffic. Asking for the one socket was quick, but listing every process's files for it still starved two cores. Lookups now share one listing.
+- A proxy that accepted connections for a dead server hid the refusal by which peers tell a crash from a silence. It now closes with its server.
+- The first rules for a restored site forgot that a backup holds rejected steps, and that a rejected request may have been sent again. Both
+  gave false alarms, in seeds 4 and 5.
+- One forgery changed nothing when the first settlement happened to be a ruling.
+
+### Where the promises are narrower than the requirements
+
+| Required | What holds |
+| --- | --- |
+| A request is queued or refused, never silently dropped. | It may also end as unknown. The sender of a message is not told of its refusal. |
+| No commitment vanishes. | One that is still provisional goes with its tractor's disk, and is then in no list. A restore or `server abandon` loses saved ones. |
+| An action runs at most once for each key. | Not for a key that was first claimed after a restored backup, or after `server abandon`. A chosen key is claimed in one site only. |
+| An acknowledged event is saved. | Until a restore or `server abandon`, each of which an operator must ask for. |
+| A fenced epoch's writes are never merged. | Its entries never are. What they report of a released action counts as evidence. |
+| A reader never sees an older prefix. | An offline tractor may give an older head to a reader that asks for provisional entries or gives a hash. After a restore, a reader without a hash can be led into the new history. |
