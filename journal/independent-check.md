@@ -73,7 +73,9 @@ cluster gets 13,000 to 27,000 requests and 180 to 320 faults and moves. A restor
 | 7 | 150 s, `-ballast 300`, twice | Fault 6 by its new rule; nothing after the fix |
 | 10 | 150 s, `-ballast 1000` | Nothing |
 | 9 | 2 shared cores, twice | A costly proxy, and then fault 8 |
-| 1, 9 | 2 shared cores, the clusters in turn | Nothing |
+| 1, 9 | 2 shared cores, the clusters in turn for 90 s | Nothing |
+| 1 | The same, for 70 s | Fault 9 |
+| 4, 5 | As before, with the check mended | Nothing |
 
 No run lost a saved step, repeated a request, action, message or timer, or gave a stale read or a gap in a feed. The mode for separate machines
 was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, about 50,000 requests, and no rule broken.
@@ -89,6 +91,9 @@ was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, a
    220 s, though the load and the cuts ended at 152 s. No answer was wrong. The likely cause is that a silent peer is redialled at a fixed gap,
    however many handshakes with it are under way: an earlier run counted 200 to 800 dials a second. The check's own proxies shared those cores,
    and that was not separated out. The check now runs its clusters in turn on a small machine, which avoids this and does not mend it.
+9. **After a restore, a tractor dropped requests that were queued in the backup.** It had run ten of them in the history that was lost. In the restored
+   site each left the inbox as `wrong_state`, "answered at" a position that the journal had not reached, and so never ran. The tractor's memory of
+   ids seems to outlive the restore. This is not mended, and the rule for queued requests accepts any entry, so it does not object.
 
 ### Mistakes in the check
 
