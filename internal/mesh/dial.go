@@ -40,8 +40,7 @@ func (m *Mesh) redial(p *peer) {
 	}
 	p.lastDial = m.awake
 	p.dials++
-	direct := route{to: p.Name, address: p.address}
-	m.goroutines.Go(func() { m.dialLink(direct) })
+	m.startDial(p, route{to: p.Name, address: p.address})
 
 	turn := p.dials
 	if p.Silent {
@@ -51,7 +50,13 @@ func (m *Mesh) redial(p *peer) {
 		return
 	}
 	if relayed, ok := m.relayRoute(p.Name, turn); ok {
-		m.goroutines.Go(func() { m.dialLink(relayed) })
+		m.startDial(p, relayed)
+	}
+}
+
+func (m *Mesh) startDial(p *peer, r route) {
+	if m.canShakeHands(p, r) {
+		m.goroutines.Go(func() { m.dialLink(r) })
 	}
 }
 
@@ -87,6 +92,10 @@ func (m *Mesh) connect(ctx context.Context, r route, why purpose, finish func(ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := m.cfg.Env.Net.Dial(ctx, r.address)
+	if err == nil && why == forLink && !m.spendHandshake(r) {
+		conn.Close()
+		return nil, errDeclined
+	}
 	if err == nil {
 		conn, err = m.secure(ctx, conn)
 	}

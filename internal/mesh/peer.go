@@ -34,6 +34,7 @@ type peer struct {
 
 	lastDial time.Duration // by Mesh.awake
 	dials    int
+	pace     pace
 }
 
 // troubled reports whether a new link would be better than what there is.
@@ -110,7 +111,7 @@ func (m *Mesh) update(l *link, change func(*peer)) {
 func (m *Mesh) peerNamed(name string) *peer {
 	p := m.peers[name]
 	if p == nil {
-		p = &peer{Peer: Peer{Name: name, Silence: m.awake, Silent: m.awake >= SilenceLimit}, lastDial: -slowDialGap}
+		p = &peer{Peer: Peer{Name: name, Silence: m.awake, Silent: m.awake >= SilenceLimit}, lastDial: -slowDialGap, pace: newPace()}
 		m.peers[name] = p
 	}
 	return p
