@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -23,20 +22,10 @@ import (
 
 var (
 	seed     = flag.Uint64("seed", 1, "chooses the load and the faults; the timing is the machine's")
-	duration = flag.Duration("duration", defaultDuration(), "how long the load and the faults last")
+	duration = flag.Duration("duration", 150*time.Second, "how long the load and the faults last")
 	ballast  = flag.Int("ballast", 0, "adds this many unrecorded steps of 4 KiB a second, so that logs are trimmed and shards copied")
 	keep     = flag.String("keep", "", "a folder in which to keep the logs, the disks and the record")
 )
-
-// cramped says that the clusters must take turns. Together they need about 3 cores, and with fewer they are mostly down.
-func cramped() bool { return runtime.NumCPU() < 4 }
-
-func defaultDuration() time.Duration {
-	if cramped() {
-		return 70 * time.Second
-	}
-	return 150 * time.Second
-}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	bin := t.TempDir()
@@ -45,9 +34,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	built := programs{filepath.Join(bin, "tessel"), filepath.Join(bin, "office")}
 	for _, sh := range []shape{{"two sites of three", 3, true}, {"a site of five", 5, false}} {
 		t.Run(sh.name, func(t *testing.T) {
-			if !cramped() {
-				t.Parallel()
-			}
+			t.Parallel()
 			m, seeds := startMachine(t, built, folder(t, sh.name), sh), rand.New(rand.NewPCG(*seed, uint64(sh.servers)))
 			first := m.phase(m.dir+"/record.json", func() {
 				play(seeds, *duration, slices.Concat(m.load(), m.harms(), []actor{m.takeBackup}))
