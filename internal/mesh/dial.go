@@ -92,9 +92,8 @@ func (m *Mesh) connect(ctx context.Context, r route, why purpose, finish func(ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := m.cfg.Env.Net.Dial(ctx, r.address)
-	if err == nil && why == forLink && !m.spendHandshake(r) {
-		conn.Close()
-		return nil, errDeclined
+	if err == nil && why == forLink {
+		defer time.AfterFunc(slowHandshake, func() { m.countSlowHandshake(r) }).Stop()
 	}
 	if err == nil {
 		conn, err = m.secure(ctx, conn)
