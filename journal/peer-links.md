@@ -58,6 +58,22 @@ With three servers on fake time and 50 seeds, the relayed link was up 64 to 114 
 64 to 166 ms after a one-way cut: well before anyone is silent. The cost is that frames in flight are lost at
 each change of route, which the generation reports.
 
+## Handshakes that kept a site down
+
+The black-box check ran both its clusters on two cores that other work also used. No answer was wrong, but the two sites with TLS saved
+nothing for 70 s after the load and the faults had ended. Their logs showed links coming up and falling silent. A starved link looks
+troubled, each troubled link was redialled every 30 or 100 ms, and each dial that connected cost both ends a handshake. An earlier run
+had counted 200 to 800 dials a second over 11 servers.
+
+| Option | Result |
+| --- | --- |
+| Run the clusters in turn on a small machine | It passed, and only hid the fault. Undone. |
+| Back off all dials | Not built: dials into a cut cost nothing, and must stay frequent for a healed link to be back in 100 ms. |
+| Six handshakes for a peer and then two a second, counting each dial that connects | The same seed passed on two cores, which nothing else used, with 292 and 192 faults made against 110. But a process that was refused for a second then took over 500 ms to link, which a test forbids. |
+| The same, counting only handshakes that take over 20 ms | Kept. A peer that never answers gets 26 in 10 s, against 108. |
+
+No profile of the failing run was taken, so the cause is inferred.
+
 ## A mistake
 
 At first a silent worker was forgotten at once. If one of its frames was still in a handler, frames from its next
