@@ -31,13 +31,17 @@ func (m *Mesh) detect() {
 
 func (m *Mesh) advance(elapsed time.Duration) {
 	counted := min(elapsed, longestTick)
-	for _, name := range m.advancePeers(elapsed, counted) {
-		m.log.Warn("a peer fell silent", "peer", name)
+	for _, p := range m.advancePeers(elapsed, counted) {
+		if p.met {
+			m.log.Warn("a peer fell silent", "peer", p.Name)
+		} else {
+			m.log.Warn("a peer has not been heard yet", "peer", p.Name, "address", p.address)
+		}
 	}
 }
 
-// advancePeers returns the peers that were heard until now.
-func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []string) {
+// advancePeers returns copies of the peers that it has marked as silent.
+func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.awake += counted
@@ -45,7 +49,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []string) {
 		p.listen(counted)
 		if !p.Silent && p.Silence >= SilenceLimit {
 			m.markSilent(p)
-			fallen = append(fallen, p.Name)
+			fallen = append(fallen, *p)
 		}
 		if p.link != nil {
 			p.link.keepAlive(elapsed)

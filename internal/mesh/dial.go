@@ -68,11 +68,23 @@ func (m *Mesh) dialLink(r route) {
 		return err
 	})
 	m.report(err)
-	if run != nil {
+	switch {
+	case run != nil:
 		run()
-	} else if r.via == "" && errors.Is(err, syscall.ECONNREFUSED) && m.markDead(r) {
+	case r.via != "":
+	case errors.Is(err, syscall.ECONNREFUSED) && m.markDead(r):
 		m.log.Warn("a peer's process has ended", "peer", r.to)
+	case errors.Is(err, errNoHello) && m.ctx.Err() == nil && !m.hasMet(r.to):
+		m.warn("an address takes connections, but does not answer as a peer", "peer", r.to, "address", r.address,
+			"hint", "is it the API's address, and not the peer port? If not, that server's log may say why")
 	}
+}
+
+func (m *Mesh) hasMet(name string) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	p := m.peers[name]
+	return p != nil && p.met
 }
 
 // markDead takes a refused dial as proof that a peer whose link broke is dead.

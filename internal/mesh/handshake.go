@@ -21,6 +21,9 @@ var (
 	errRefused  = errors.New("refused")
 	// errDeclined is routine: the connection is not needed, or not yet.
 	errDeclined = errors.New("declined")
+	// errNoHello says that whatever took a connection did not answer as a peer of any version would.
+	errNoHello = errors.New("no hello")
+	errVersion = errors.New("the versions differ")
 )
 
 // purpose is what a connection is for.
@@ -97,7 +100,7 @@ func readMessage(conn net.Conn, message any) error {
 	case f.kind != kindHandshake:
 		return fmt.Errorf("%w: the other end is not a Tessel peer", errProtocol)
 	case f.channel != protocolVersion:
-		return fmt.Errorf("%w: the other end speaks version %d, and this process version %d", errProtocol, f.channel, protocolVersion)
+		return fmt.Errorf("%w: %w: the other end speaks version %d, and this process version %d", errProtocol, errVersion, f.channel, protocolVersion)
 	}
 	if err := json.Unmarshal(f.body, message); err != nil {
 		return fmt.Errorf("%w: %w", errProtocol, err)
@@ -134,8 +137,10 @@ func (m *Mesh) greet(conn net.Conn, want string, request hello) (hello, error) {
 	if err := writeMessage(conn, m.introduce(request)); err != nil {
 		return h, err
 	}
-	if err := readMessage(conn, &h); err != nil {
+	if err := readMessage(conn, &h); errors.Is(err, errVersion) {
 		return h, err
+	} else if err != nil {
+		return h, fmt.Errorf("%w: %w", errNoHello, err)
 	}
 	if err := m.checkHello(conn, &h); err != nil {
 		return h, err
