@@ -55,7 +55,7 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 		batch.Requests[i], batch.Tags[i] = k.req, k.tag
 	}
 	if l.queue.Len() > 0 {
-		signal(l.ready)
+		l.ready.Ring()
 	}
 	return batch, busy && l.queue.Len() == 0
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ type Client struct {
 	running sync.WaitGroup
 	lanes   lane.Pool
 	// rescheduled tells the watcher that the next retry is sooner than it thought.
-	rescheduled chan struct{}
+	rescheduled wait.Bell
 
 	// arrivals holds the calls that are not yet dispatched, the newest first.
 	arrivals                atomic.Pointer[call]
@@ -66,7 +67,7 @@ type Client struct {
 func New(addresses []string, options ...Option) (*Client, error) {
 	c := &Client{
 		settings:    settings{maxInFlight: defaultMaxInFlight},
-		rescheduled: make(chan struct{}, 1),
+		rescheduled: wait.NewBell(),
 		leaders:     map[string][]*link{},
 		changed:     make(chan struct{}),
 	}
@@ -148,11 +149,4 @@ func (c *Client) unlock() {
 // closedRefusal is final, since waiting will not reopen the client.
 func closedRefusal() *tesselv1.Refusal {
 	return &tesselv1.Refusal{Code: string(refusal.Unavailable), Reason: "the client is closed"}
-}
-
-func signal(ready chan<- struct{}) {
-	select {
-	case ready <- struct{}{}:
-	default:
-	}
 }

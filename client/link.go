@@ -30,7 +30,7 @@ type link struct {
 	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
 	heard atomic.Bool
 	// ready wakes the writer.
-	ready chan struct{}
+	ready wait.Bell
 
 	// routes is nil until the server has spoken.
 	routes *tesselv1.Routes
@@ -59,7 +59,7 @@ func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
 // keepLinked connects to a server again and again, until ctx ends.
 func (c *Client) keepLinked(ctx context.Context, s *server) {
 	for failures := 0; ; failures++ {
-		l := &link{server: s, ready: make(chan struct{}, 1), sent: fifo.WindowFrom[call](1), withdrawn: map[uint64]*call{}}
+		l := &link{server: s, ready: wait.NewBell(), sent: fifo.WindowFrom[call](1), withdrawn: map[uint64]*call{}}
 		l.ctx, l.end = context.WithCancelCause(ctx)
 		l.end(c.runLink(l))
 

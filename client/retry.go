@@ -46,7 +46,7 @@ func (c *Client) retryLater(k *call, wait time.Duration) {
 	}
 	heap.Push(&c.retries, k)
 	if c.retries[0] == k {
-		signal(c.rescheduled)
+		c.rescheduled.Ring()
 	}
 }
 

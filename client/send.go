@@ -167,7 +167,7 @@ func (c *Client) dispatch(k *call) {
 	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	if k.link.queue.Push(k); k.link.queue.Len() == 1 {
-		signal(k.link.ready)
+		k.link.ready.Ring()
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // A follower lets this much gather, for this long. Nobody waits for its
@@ -23,7 +25,7 @@ type applyJob struct {
 // applier feeds one group's machine, on a goroutine of its own.
 type applier struct {
 	group  *Group
-	wakeup chan struct{}
+	wakeup wait.Bell
 
 	mu    sync.Mutex
 	queue []applyJob
@@ -37,7 +39,7 @@ type applier struct {
 }
 
 func newApplier(g *Group, mark Mark) *applier {
-	return &applier{group: g, wakeup: make(chan struct{}, 1), turn: make(semaphore, 1), mark: mark}
+	return &applier{group: g, wakeup: wait.NewBell(), turn: make(semaphore, 1), mark: mark}
 }
 
 func (a *applier) enqueue(request *pb.Message, waiters []proposal) {
@@ -64,7 +66,7 @@ func (a *applier) poll() {
 func (a *applier) announce() {
 	if a.unannounced > 0 {
 		a.unannounced = 0
-		signal(a.wakeup)
+		a.wakeup.Ring()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tessel-freight/tessel/internal/wait"
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
@@ -35,7 +36,7 @@ type Engine struct {
 	failure sync.Once
 	close   func() error
 
-	wakeup chan struct{}
+	wakeup wait.Bell
 	pacer  pacer
 	// flushTurn and importTurns bound the slow work that machines do at once.
 	flushTurn, importTurns semaphore
@@ -83,7 +84,7 @@ func Open(config Config) (*Engine, error) {
 	e := &Engine{
 		config:      config,
 		stopped:     make(chan struct{}),
-		wakeup:      make(chan struct{}, 1),
+		wakeup:      wait.NewBell(),
 		flushTurn:   make(semaphore, 1),
 		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
 		importTurns: make(semaphore, maxImports),
@@ -187,7 +188,7 @@ func (e *Engine) fail(err error) {
 	})
 }
 
-func (e *Engine) wake() { signal(e.wakeup) }
+func (e *Engine) wake() { e.wakeup.Ring() }
 
 // post has the loop run f, unless it stops first.
 func (e *Engine) post(f func()) {
@@ -218,14 +219,6 @@ func (e *Engine) await(result <-chan error) error {
 		return err
 	default:
 		return ErrClosed
-	}
-}
-
-// signal leaves a token in a channel with room for one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
 

@@ -7,12 +7,13 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // outbox gathers one stream's receipts into batches. Putting one never blocks.
 type outbox struct {
 	// ready wakes the writer.
-	ready chan struct{}
+	ready wait.Bell
 	conn  *conn
 
 	mu       sync.Mutex
@@ -31,7 +32,7 @@ type sizedBatch struct {
 }
 
 func newOutbox(c *conn) *outbox {
-	o := &outbox{ready: make(chan struct{}, 1), conn: c}
+	o := &outbox{ready: wait.NewBell(), conn: c}
 	o.drained.L = &o.mu
 	return o
 }
@@ -88,7 +89,7 @@ func (o *outbox) openBatch() *sizedBatch {
 	}
 	batch := new(sizedBatch)
 	o.batches = append(o.batches, batch)
-	o.wake()
+	o.ready.Ring()
 	return batch
 }
 
@@ -111,7 +112,7 @@ func (o *outbox) take() (*tesselv1.ReceiptBatch, error) {
 	o.account()
 	o.drained.Signal()
 	if len(o.batches) > 0 || over {
-		o.wake()
+		o.ready.Ring()
 	}
 	return &batch.ReceiptBatch, nil
 }
@@ -121,7 +122,7 @@ func (o *outbox) finish() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.finished = true
-	o.wake()
+	o.ready.Ring()
 }
 
 // fail drops every receipt, now and later.
@@ -136,13 +137,6 @@ func (o *outbox) failLocked(err error) {
 		o.err, o.batches, o.bytes = err, nil, 0
 		o.account()
 		o.drained.Signal()
-		o.wake()
-	}
-}
-
-func (o *outbox) wake() {
-	select {
-	case o.ready <- struct{}{}:
-	default:
+		o.ready.Ring()
 	}
 }

@@ -62,7 +62,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer) {
 		}
 	}
 	if len(m.changed) > 0 {
-		wake(m.news)
+		m.news.Ring()
 	}
 	return fallen
 }
@@ -86,7 +86,7 @@ func (m *Mesh) markSilent(p *peer) {
 	p.Silent = true
 	m.dropLink(p)
 	m.noteChange(p)
-	wake(m.news)
+	m.news.Ring()
 }
 
 // listen accounts for one tick. Bytes from a peer that does not hear us do not

@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // link is one connection to a peer, after the handshake.
@@ -52,7 +54,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	m.dropLink(p)
 	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
-	l.out.ready = make(chan struct{}, 1)
+	l.out.ready = wait.NewBell()
 	l.out.setStatus(m.status) // it may have changed during the handshake
 	if !p.met || p.Boot != h.Boot {
 		p.Boot, p.Status = h.Boot, h.Status
@@ -61,7 +63,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	p.link, p.serial, p.drained, p.met = l, serial, drained, true
 	p.Rank, p.Silent, p.Silence = h.rank, false, 0
 	m.raiseGeneration(p)
-	wake(m.news)
+	m.news.Ring()
 	return func() {
 		defer close(drained)
 		m.runLink(l, earlier)
@@ -74,7 +76,7 @@ func (m *Mesh) dropLink(p *peer) {
 		p.link.end()
 		p.link = nil
 		m.raiseGeneration(p)
-		wake(m.news)
+		m.news.Ring()
 	}
 }
 
@@ -142,10 +144,10 @@ func (m *Mesh) deliver(l *link, f frame) error {
 				m.noteChange(p)
 			}
 		})
-		wake(m.news)
+		m.news.Ring()
 	case kindLoss:
 		m.update(l, m.raiseGeneration)
-		wake(m.news)
+		m.news.Ring()
 	default:
 		return fmt.Errorf("%w: unknown kind of frame %d", errProtocol, f.kind)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ type Mesh struct {
 	ctx        context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
-	news       chan struct{} // wakes the goroutine that calls the watchers
+	news       wait.Bell // wakes the goroutine that calls the watchers
 	warnings   warnings
 
 	mu         sync.RWMutex
@@ -79,7 +80,7 @@ type Mesh struct {
 
 // New returns a mesh that does nothing until Start.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, log: cfg.Log, door: cfg.Keys.NewDoor(), news: make(chan struct{}, 1), peers: map[string]*peer{}}
+	m := &Mesh{cfg: cfg, log: cfg.Log, door: cfg.Keys.NewDoor(), news: wait.NewBell(), peers: map[string]*peer{}}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // outbox holds what is waiting to be written to one link.
 type outbox struct {
-	ready     chan struct{}
+	ready     wait.Bell
 	wrote     atomic.Bool // since the last tick
 	hasUrgent atomic.Bool
 	queued    atomic.Int64
@@ -53,7 +54,7 @@ func (o *outbox) push(ch Channel, body []byte) bool {
 	o.queued.Add(cost(f))
 	o.frames = append(o.frames, f)
 	if waiting == 0 {
-		wake(o.ready)
+		o.ready.Ring()
 	}
 	return fits
 }
@@ -72,7 +73,7 @@ func (o *outbox) writeNow(ch Channel, body []byte) bool {
 	}
 	if o.wrote.Store(true); written < len(o.scratch) {
 		o.begun, o.idle = o.scratch[written:], nil
-		wake(o.ready)
+		o.ready.Ring()
 	}
 	return true
 }
@@ -88,7 +89,7 @@ func (o *outbox) setUrgent(slot **frame, f frame) {
 	defer o.mu.Unlock()
 	*slot = &f
 	o.hasUrgent.Store(true)
-	wake(o.ready)
+	o.ready.Ring()
 }
 
 // drain writes frames until ctx ends or a write fails. Whatever gathers during

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // grudging takes a random part of what is written at once.
@@ -21,7 +23,7 @@ func (c grudging) WriteNow(data []byte) int {
 
 func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
 	near, far := net.Pipe()
-	out := outbox{ready: make(chan struct{}, 1)}
+	out := outbox{ready: wait.NewBell()}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -38,14 +38,6 @@ func (m *Mesh) tellWatchers() {
 	}
 }
 
-// wake signals on a channel with room for one, without blocking.
-func wake(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // warnings remembers what was logged lately, since a refused peer keeps dialling.
 type warnings struct {
 	mu    sync.Mutex

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // bounds are the sizes that decide when a store writes. Tests make them small.
@@ -25,7 +27,7 @@ type memory struct {
 	bound int64
 	held  atomic.Int64
 	// crowded wakes a checkpointer.
-	crowded chan struct{}
+	crowded wait.Bell
 
 	mu sync.Mutex
 	// freed is closed when memory is next freed. It is nil unless someone waits.
@@ -38,10 +40,7 @@ func (m *memory) shardBound() int64 { return m.bound / 4 }
 // take counts more memory for a shard, whose active table then has that size.
 func (m *memory) take(more, size int64) {
 	if m.held.Add(more) > m.bound || size > m.shardBound() {
-		select {
-		case m.crowded <- struct{}{}:
-		default:
-		}
+		m.crowded.Ring()
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/store/recent"
 	"github.com/tessel-freight/tessel/internal/store/tape"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // ErrClosed is the error of a store that was closed, or of a shard that was dropped.
@@ -98,7 +99,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	s := &Store{
 		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
 		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile},
-		memory: memory{bound: b.recent, crowded: make(chan struct{}, 1)},
+		memory: memory{bound: b.recent, crowded: wait.NewBell()},
 	}
 	s.ended, s.end = context.WithCancelCause(context.Background())
 	options := s.options()
