@@ -81,7 +81,7 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 		if l.conn != nil {
 			_ = l.conn.Close() // It fails only if closed twice.
 		}
-		if !wait.Sleep(ctx, jitter(doubling(firstReconnect, failures, longReconnect))) {
+		if !wait.Sleep(ctx, jitter(wait.Backoff{First: firstReconnect, Last: longReconnect}.After(failures+1))) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -27,21 +28,17 @@ func blamesServer(refused *tesselv1.Refusal) bool {
 
 // backOff starts short, whatever the refusal says, since most end with a failover. Only overload is taken at its word.
 func backOff(attempts int, refused *tesselv1.Refusal) time.Duration {
-	span := doubling(firstBackOff, attempts-1, max(longBackOff, refused.RetryAfter()))
+	span := wait.Backoff{First: firstBackOff, Last: max(longBackOff, refused.RetryAfter())}.After(attempts)
 	if refused.Code == string(refusal.Overloaded) {
 		return refused.RetryAfter() + jitter(span)
 	}
 	return jitter(span)
 }
 
-func doubling(first time.Duration, times int, limit time.Duration) time.Duration {
-	return min(first<<min(max(times, 0), 16), limit)
-}
-
 func jitter(span time.Duration) time.Duration { return span/2 + rand.N(span/2) }
 
-func (c *Client) retryLater(k *call, wait time.Duration) {
-	if k.retryAt = time.Now().Add(wait); k.retryAt.After(k.deadline) {
+func (c *Client) retryLater(k *call, pause time.Duration) {
+	if k.retryAt = time.Now().Add(pause); k.retryAt.After(k.deadline) {
 		k.retryAt = k.deadline
 	}
 	heap.Push(&c.retries, k)
@@ -53,8 +50,8 @@ func (c *Client) retryLater(k *call, wait time.Duration) {
 // retryDue starts the retries that are due, and sets next for the first of the rest.
 func (c *Client) retryDue(now time.Time, next *time.Timer) {
 	for len(c.retries) > 0 {
-		if wait := c.retries[0].retryAt.Sub(now); wait > 0 {
-			next.Reset(wait)
+		if left := c.retries[0].retryAt.Sub(now); left > 0 {
+			next.Reset(left)
 			return
 		}
 		c.resume(heap.Pop(&c.retries).(*call), now)

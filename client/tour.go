@@ -89,7 +89,7 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 
 // patience grows with each attempt, so that a call that is slow everywhere gets through.
 func (t *tour) patience(first time.Duration) time.Duration {
-	return doubling(first, t.to.attempts-1, longPatience)
+	return wait.Backoff{First: first, Last: longPatience}.After(t.to.attempts)
 }
 
 // within ends the stay if wait takes too long.

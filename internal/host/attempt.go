@@ -63,7 +63,7 @@ func (a *incarnation) awaitLease(at *attempt) bool {
 		}
 		if tries > 0 {
 			// Answers take longer than the lease lasts.
-			await(h.ctx, time.After(reloadBackoff.after(tries)))
+			await(h.ctx, time.After(reloadBackoff.After(tries)))
 		}
 		from = a.uptime()
 		results := make(chan *pb.Result, 1)

@@ -1,6 +1,10 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/wait"
+)
 
 // Requests past these weights are refused as overloaded. A request weighs its
 // data plus requestWeight, from its arrival until its answer.
@@ -46,16 +50,8 @@ const (
 // maxFailures is how many loads or steps may fail in a row before a subject rests.
 const maxFailures = 8
 
-// backoff doubles from first to last.
-type backoff struct{ first, last time.Duration }
-
-// after returns the wait after some number of failures, counting from 1.
-func (b backoff) after(failures int) time.Duration {
-	return min(b.first<<min(failures-1, 20), b.last)
-}
-
 var (
-	reloadBackoff = backoff{2 * time.Millisecond, time.Second}
+	reloadBackoff = wait.Backoff{First: 2 * time.Millisecond, Last: time.Second}
 	// actionBackoff spaces the releases of an action that was not sent, and the checks of one in doubt.
-	actionBackoff = backoff{250 * time.Millisecond, 30 * time.Second}
+	actionBackoff = wait.Backoff{First: 250 * time.Millisecond, Last: 30 * time.Second}
 )

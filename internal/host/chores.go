@@ -72,7 +72,7 @@ func (a *incarnation) delay(id string) int {
 		a.retries = map[string]retry{}
 	}
 	failures := a.retries[id].failures + 1
-	a.retries[id] = retry{failures, a.uptime() + actionBackoff.after(failures)}
+	a.retries[id] = retry{failures, a.uptime() + actionBackoff.After(failures)}
 	a.delayed(id)
 	return failures
 }

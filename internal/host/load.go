@@ -138,7 +138,7 @@ func (a *incarnation) install(l *load, held bool) {
 func (a *incarnation) fail(why *tesselv1.Refusal) {
 	a.discard()
 	if a.failures++; a.failures > 1 {
-		a.loadAt = a.uptime() + reloadBackoff.after(a.failures-1)
+		a.loadAt = a.uptime() + reloadBackoff.After(a.failures-1)
 	}
 	if a.failures >= maxFailures {
 		a.halt(refusal.New(refusal.Unavailable, "%s cannot save a step: %v", a.id, why))

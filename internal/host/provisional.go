@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // Provisional is a Cluster that accepts a step once it is on the host's own
@@ -21,7 +22,7 @@ type Provisional interface {
 }
 
 // keptReleaseBackoff spaces the tries of an action whose release is kept.
-var keptReleaseBackoff = backoff{100 * time.Millisecond, time.Second}
+var keptReleaseBackoff = wait.Backoff{First: 100 * time.Millisecond, Last: time.Second}
 
 // Resume makes a subject look again for commitments to release.
 func (h *Host) Resume(subject string) {
@@ -43,7 +44,7 @@ func (h *Host) EndRun(subject string) (next uint64) {
 // awaitStart is awaitLease for a provisional cluster.
 func (a *incarnation) awaitStart(at *attempt) bool {
 	if at.tries > 0 {
-		await(at.wanted, time.After(keptReleaseBackoff.after(at.tries)))
+		await(at.wanted, time.After(keptReleaseBackoff.After(at.tries)))
 	}
 	return a.table.host.provisional.AwaitStart(at.wanted, at.commitment.Release)
 }

@@ -3,6 +3,7 @@ package wait
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +29,11 @@ func TestFailureKeepsTheFirstError(t *testing.T) {
 	failure.Report(errors.New("second"))
 	require.EqualError(t, <-failure, "first")
 	require.Empty(t, failure)
+}
+
+func TestBackoffDoublesUpToItsLastPause(t *testing.T) {
+	b := Backoff{First: 3 * time.Second, Last: 13 * time.Second}
+	for failures, seconds := range map[int]time.Duration{0: 3, 1: 3, 2: 6, 3: 12, 4: 13, 64: 13, 1 << 30: 13} {
+		require.Equal(t, seconds*time.Second, b.After(failures), "after %d", failures)
+	}
 }
