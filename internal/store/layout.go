@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -145,11 +146,7 @@ func (s *Store) makeFolders() error {
 	if err != nil {
 		return err
 	}
-	dir, err := fs.OpenDir(s.config.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return env.SyncDir(fs, s.config.Dir)
 }
 
 // checkIdentity refuses a database that another version or site wrote, and labels a new one.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -75,13 +76,7 @@ func (f Folder) check(id ID, end int64) error {
 	return nil
 }
 
-func (f Folder) sync() error {
-	dir, err := f.FS.OpenDir(f.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f Folder) sync() error { return env.SyncDir(f.FS, f.Dir) }
 
 // Tape may be read by many while one Writer extends it.
 type Tape struct {
