@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
@@ -33,7 +34,7 @@ func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
 		return nil, nil
 	}
 	if m.comparison.due.Load() != nil {
-		return pb.Encode(&pb.Batch{Format: batchFormat, Compare: m.comparison.due.Swap(nil)}), nil
+		return pb.Encode(&pb.Batch{Format: shard.BatchFormat, Compare: m.comparison.due.Swap(nil)}), nil
 	}
 	if data, p := m.nextBatch(t); p != nil {
 		return data, p
@@ -48,8 +49,8 @@ func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error 
 		if err := batches[i].UnmarshalVTUnsafe(entry.Data); err != nil {
 			return fmt.Errorf("shard %d, entry %d: %w", m.shard, entry.Index, err)
 		}
-		if format := batches[i].Format; format != batchFormat {
-			return fmt.Errorf("shard %d, entry %d has format %d; this version reads %d", m.shard, entry.Index, format, batchFormat)
+		if format := batches[i].Format; format == 0 || format > shard.BatchFormat {
+			return fmt.Errorf("shard %d, entry %d has format %d; this version reads 1 to %d", m.shard, entry.Index, format, shard.BatchFormat)
 		}
 		m.commands.Add(uint64(len(batches[i].Commands)))
 	}

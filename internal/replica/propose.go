@@ -2,11 +2,10 @@ package replica
 
 import (
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
-	// batchFormat is the version of pb.Batch in the log.
-	batchFormat = 1
 	// batchBytes ends a batch, once it holds one command.
 	batchBytes = 512 << 10
 	// maxQueuedBytes bounds the commands that wait for a batch. Senders repeat what is turned down.
@@ -79,7 +78,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		return nil, nil
 	}
 	return pb.Encode(&pb.Batch{
-		Format:     batchFormat,
+		Format:     shard.BatchFormat,
 		ClockMs:    t.clock(r.Clock.Uptime()),
 		WallUnixMs: r.Clock.Now().UnixMilli(),
 		OutageMs:   t.takeOutage(),
