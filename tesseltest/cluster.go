@@ -150,8 +150,8 @@ func (c *cluster) apply(command *pb.Command) *pb.Result {
 	for _, subject := range applied.Stirred {
 		c.host.Wake(subject)
 	}
-	if len(applied.Results) == 0 || len(applied.Results[0]) == 0 || applied.Results[0][0] == nil {
-		return &pb.Result{}
+	if len(applied.Results) == 0 || len(applied.Results[0]) == 0 {
+		return pb.Accepted
 	}
 	return applied.Results[0][0]
 }

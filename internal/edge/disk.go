@@ -187,8 +187,6 @@ func (l *ledger) keepFlushing(ctx context.Context) error {
 	}
 }
 
-var accepted = new(pb.Result)
-
 func (l *ledger) flush() error {
 	frames, checkpoint := l.takeUnflushed()
 	for _, f := range frames {
@@ -202,7 +200,7 @@ func (l *ledger) flush() error {
 		l.uploadDue.Ring()
 		l.changed.Fire()
 		for _, then := range f.then {
-			then(accepted)
+			then(pb.Accepted)
 		}
 	}
 	if checkpoint == nil {

@@ -89,7 +89,7 @@ func (u *uploader) send() error {
 		if onCredit || len(b.Entries)+len(b.Reports) > 0 || b.Snapshot != nil {
 			u.session.Upload(b.Upload, onCredit, landed)
 		} else {
-			landed(accepted)
+			landed(pb.Accepted)
 		}
 	}
 	u.session.WantCredit(u.next+liveBytes < end)

@@ -17,9 +17,7 @@ import (
 // instant is a cluster that accepts everything at once, and shows every subject as image.
 type instant struct{ image *pb.Image }
 
-var accepted = &pb.Result{}
-
-func (instant) Submit(_ uint32, _ *pb.Command, done func(*pb.Result)) { done(accepted) }
+func (instant) Submit(_ uint32, _ *pb.Command, done func(*pb.Result)) { done(pb.Accepted) }
 
 func (c instant) Query(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
 	return &pb.Answer{Answer: &pb.Answer_Image{Image: c.image}}, nil

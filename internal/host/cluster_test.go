@@ -83,13 +83,7 @@ func (s *site) apply(commands ...*pb.Command) []*pb.Result {
 	applied, err := s.shard.Apply([]*pb.Batch{batch}, store.Mark{Index: s.index, Term: 1})
 	assert.NoError(s.t, err)
 	s.wake(applied.Stirred)
-	results := make([]*pb.Result, len(commands))
-	for i := range results {
-		if results[i] = applied.Results[0][i]; results[i] == nil {
-			results[i] = &pb.Result{}
-		}
-	}
-	return results
+	return applied.Results[0]
 }
 
 func (s *site) wake(subjects []string) {

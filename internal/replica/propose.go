@@ -25,15 +25,9 @@ func (p *proposal) Abandon() {
 	}
 }
 
-var accepted = new(pb.Result)
-
 func (p *proposal) finish(results []*pb.Result) {
 	for i, done := range p.done {
-		if results[i] == nil {
-			done(accepted)
-		} else {
-			done(results[i])
-		}
+		done(results[i])
 	}
 }
 

@@ -196,7 +196,7 @@ func TestARebootPutsTheEarlierRunsReleasesInDoubt(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c"), plain("d"), st.Release("d")))
 	r.refused(refusal.WrongState, r.begin(job, secondBoot, st.HandBack("c")))
-	require.Nil(t, r.ok(r.begin(job, secondBoot, st.Doubt("c"))), "the earlier run is known to have stopped")
+	require.Same(t, pb.Accepted, r.ok(r.begin(job, secondBoot, st.Doubt("c"))), "the earlier run is known to have stopped")
 	require.Equal(t, inDoubt, r.commitment("d").State)
 	r.ok(r.change(job, st.Doubt("d")))
 	r.ok(r.take(job))

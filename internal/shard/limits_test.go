@@ -58,7 +58,7 @@ func TestWhatASubjectMayHaveWaiting(t *testing.T) {
 			r.refused(refusal.Overloaded, more(1))
 			r.ok(r.handOver(""))
 			r.ok(r.begin(job, firstBoot))
-			require.Equal(t, c.unknowable, r.do(more(1)) == nil)
+			require.Equal(t, c.unknowable, r.do(more(1)) == pb.Accepted)
 		})
 	}
 }

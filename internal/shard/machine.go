@@ -7,6 +7,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,7 +26,7 @@ const maxCommandBytes = limits.SnapshotBytes + 64<<10
 
 // Applied is what some batches did.
 type Applied struct {
-	// Results is indexed by batch and command. A nil result means plain ACCEPTED.
+	// Results is indexed by batch and command. None is nil.
 	Results [][]*pb.Result
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
@@ -109,7 +110,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	commands := batch.GetCommands()
 	for i, command := range commands {
 		prefetch.Bytes(commands[min(i+2, len(commands)-1)])
-		results[i] = m.applyCommand(command)
+		results[i] = cmp.Or(m.applyCommand(command), pb.Accepted)
 		m.heads.endCommand()
 	}
 	m.fireDue(m.wallUnixMS)
@@ -119,6 +120,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	return results
 }
 
+// applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.
 func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 	if refused := checkSize("the command", len(encoded), maxCommandBytes); refused != nil {
 		return refuse(refused)

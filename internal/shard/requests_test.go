@@ -168,7 +168,7 @@ func TestAPlainStepReadsNothing(t *testing.T) {
 	r.ok(r.handle(job, id(1), "x", 0))
 	step := r.handle(job, id(2), "x", 0)
 	r.tables.reads, r.tables.writes = 0, 0
-	require.Nil(t, r.ok(step))
+	require.Same(t, pb.Accepted, r.ok(step))
 	require.Zero(t, r.tables.reads)
 	require.Equal(t, 2, r.tables.writes, "the entry and the lane")
 }

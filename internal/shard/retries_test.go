@@ -26,7 +26,7 @@ func cancelling(failure string) *st.Change {
 // now applies a command in a batch that bears the rig's wall clock.
 func (r *rig) now(command *pb.Command) {
 	r.Helper()
-	require.Nil(r, r.apply(st.Batch(r.clock, r.wall, command))[0])
+	require.Same(r, pb.Accepted, r.apply(st.Batch(r.clock, r.wall, command))[0])
 }
 
 func TestAFailedHandlerIsCalledForUntilItSucceeds(t *testing.T) {

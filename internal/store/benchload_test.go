@@ -125,7 +125,7 @@ func (l *load) encode(message interface {
 
 func (l *load) apply(shard int, batch *pb.Batch) {
 	applied, err := l.shards[shard].Apply([]*pb.Batch{batch}, Mark{Index: l.steps})
-	if err != nil || slices.ContainsFunc(applied.Results[0], func(r *pb.Result) bool { return r != nil }) {
+	if err != nil || slices.ContainsFunc(applied.Results[0], func(r *pb.Result) bool { return r != pb.Accepted }) {
 		l.Fatalf("not every command was accepted: %v, %v", applied.Results, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -42,7 +43,7 @@ func TestTheLargestSnapshotCanBeCopied(t *testing.T) {
 	source.record(w, 1, 1)
 	data := make([]byte, limits.SnapshotBytes)
 	snapshot := &tesselv1.Snapshot{Position: 1, Hash: w.hash[:], Data: data, Checksum: chain.Checksum(data)}
-	require.Nil(t, source.Do(st.Batch(0, 0, st.Snapshot(job, snapshot)), false))
+	require.Same(t, pb.Accepted, source.Do(st.Batch(0, 0, st.Snapshot(job, snapshot)), false))
 	mark, content := source.export()
 	require.NoError(t, target.Import(mark, bytes.NewReader(content)))
 	require.Len(t, target.Query(st.Load(job)).GetImage().Snapshot.Data, len(data))

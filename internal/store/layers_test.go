@@ -118,7 +118,7 @@ func TestScansDoNotSlowWithTraffic(t *testing.T) {
 	r, w := open(t, vfs.NewMem()), newWriter(job)
 	r.record(w, 1, 1)
 	send := func(to int) {
-		require.Nil(t, r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Messages: []*tesselv1.Message{{To: fmt.Sprint("site/job/", to)}}})), false))
+		require.Same(t, pb.Accepted, r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Messages: []*tesselv1.Message{{To: fmt.Sprint("site/job/", to)}}})), false))
 	}
 	deliver := func() {
 		fronts, err := r.Outgoing(nil, 1)

@@ -176,6 +176,6 @@ func (w *writer) write(entry *tesselv1.Entry) *pb.Command {
 
 func (r *rig) record(w *writer, entries, size int) {
 	for range entries {
-		require.Nil(r, r.Do(st.Batch(0, 0, w.step(bytes.Repeat([]byte("x"), size), nil)), false))
+		require.Same(r, pb.Accepted, r.Do(st.Batch(0, 0, w.step(bytes.Repeat([]byte("x"), size), nil)), false))
 	}
 }
