@@ -87,10 +87,8 @@ type Tractor struct {
 	// forwards holds a token for each request that is on its way to the site.
 	forwards chan struct{}
 
-	failed chan error
-	// closers run in reverse.
-	closers []func() error
-	close   func() error
+	failed wait.Failure
+	parts  wait.Closers
 }
 
 // Start starts a tractor from its disk. It does not wait for the network.
@@ -100,16 +98,10 @@ func Start(cfg Config) (*Tractor, error) {
 		return nil, err
 	}
 	t := &Tractor{
-		cfg: cfg, tasks: wait.NewGroup(), failed: make(chan error, 1), forwards: make(chan struct{}, maxForwards),
+		cfg: cfg, tasks: wait.NewGroup(), failed: wait.NewFailure(), forwards: make(chan struct{}, maxForwards),
 		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds())},
 		routes: &tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}},
 	}
-	t.close = sync.OnceValue(func() (err error) {
-		for _, closer := range slices.Backward(t.closers) {
-			err = errors.Join(err, closer())
-		}
-		return err
-	})
 	if err := t.start(id.Site); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
@@ -126,23 +118,22 @@ func (t *Tractor) start(site string) (err error) {
 	if t.data, err = folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, owner, t.self.Boot); err != nil {
 		return err
 	}
-	t.closers = append(t.closers, t.data.Close)
-	if t.ledger, err = openLedger(cfg, t.self, t.data, t.fail); err != nil {
+	t.parts.Add(t.data.Close)
+	if t.ledger, err = openLedger(cfg, t.self, t.data, t.failed.Report); err != nil {
 		return err
 	}
-	t.closers = append(t.closers, t.ledger.close)
+	t.parts.Add(t.ledger.close)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring,
 	})
 	t.host = host.New(host.Config{
-		Self: t.self, Shards: 1, Kinds: cfg.Kinds, Cluster: onBoard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: t.self, Shards: 1, Kinds: cfg.Kinds, Cluster: localShard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
-	t.closers = append(t.closers, func() error {
+	t.parts.AddStop(func() {
 		t.tasks.Stop()
 		t.uplink.Close()
 		t.host.Close()
-		return nil
 	})
 	t.tasks.Go(t.sync)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })
@@ -161,7 +152,7 @@ func (t *Tractor) serve(site string) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	t.closers = append(t.closers, api.Close)
+	t.parts.Add(api.Close)
 	return nil
 }
 
@@ -175,7 +166,7 @@ func (t *Tractor) sync(ctx context.Context) {
 		var both sync.WaitGroup
 		both.Go(func() { st.run(ctx, session) })
 		if err := (&uploader{Tractor: t, session: session}).run(ctx); err != nil {
-			t.fail(err)
+			t.failed.Report(err)
 			<-ctx.Done()
 		}
 		both.Wait()
@@ -187,18 +178,11 @@ func (t *Tractor) sync(ctx context.Context) {
 // endRun gives up the run of a chain that was lost.
 func (t *Tractor) endRun() { t.ledger.setRun(t.host.EndRun(t.cfg.Subject)) }
 
-func (t *Tractor) fail(err error) {
-	select {
-	case t.failed <- err:
-	default:
-	}
-}
-
 // Failed delivers the error after which the tractor cannot go on, such as a lost disk.
 func (t *Tractor) Failed() <-chan error { return t.failed }
 
 // Close stops the tractor as a crash would. It keeps its subject.
-func (t *Tractor) Close() error { return t.close() }
+func (t *Tractor) Close() error { return t.parts.Close() }
 
 // Status is how a tractor stands, as far as it knows.
 type Status struct {

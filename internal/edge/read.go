@@ -107,28 +107,38 @@ func (c *ownChain) steps(from uint64, visit func(*pb.SpooledStep) bool) error {
 		return errNotOnBoard
 	}
 	for offset := c.marks[i].offset; from <= c.flushed; {
-		frames, err := c.spool.Read(offset, 2*markBytes)
-		if errors.Is(err, spool.ErrTrimmed) || err == nil && len(frames) == 0 {
-			return errNotOnBoard
-		} else if err != nil {
+		records, next, err := c.recordsAt(offset)
+		if err != nil {
 			return err
 		}
-		for _, frame := range frames {
-			var spooled pb.Spooled
-			if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil {
-				return err
-			}
-			for _, record := range spooled.Records {
-				if step := record.GetStep(); step.GetPosition() == from && from <= c.flushed {
-					if from++; !visit(step) {
-						return nil
-					}
+		for _, record := range records {
+			if step := record.GetStep(); step.GetPosition() == from && from <= c.flushed {
+				if from++; !visit(step) {
+					return nil
 				}
 			}
-			offset = frame.End
 		}
+		offset = next
 	}
 	return nil
+}
+
+// recordsAt returns the records of a few frames, and the offset after them.
+func (c *ownChain) recordsAt(offset uint64) (_ []*pb.SpoolRecord, next uint64, err error) {
+	frames, err := c.spool.Read(offset, 2*markBytes)
+	if errors.Is(err, spool.ErrTrimmed) || err == nil && len(frames) == 0 {
+		return nil, 0, errNotOnBoard
+	} else if err != nil {
+		return nil, 0, err
+	}
+	// Decoding adds to the records that the message has already.
+	var spooled pb.Spooled
+	for _, frame := range frames {
+		if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil {
+			return nil, 0, err
+		}
+	}
+	return spooled.Records, frames[len(frames)-1].End, nil
 }
 
 func hashOf(step *pb.SpooledStep) []byte {

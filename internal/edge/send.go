@@ -64,7 +64,7 @@ func (t *Tractor) Await(ctx context.Context, receipt *tesselv1.Receipt) (*tessel
 		return nil, ctx.Err()
 	}
 	ask := &tesselv1.ReadJournalRequest{Subject: t.cfg.Subject, After: receipt.Position - 1, Limit: 1}
-	answer, err := onBoard{l, t.uplink}.askSite(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
+	answer, err := localShard{l, t.uplink}.askSite(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
 	if err != nil && !refusal.Is(err, refusal.WrongCursor) {
 		return nil, err
 	}

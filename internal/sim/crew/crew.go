@@ -67,7 +67,7 @@ type Crew struct {
 	part     *record.Writer
 	// callers ends with Finish, and watchers with Close.
 	callers, watchers *wait.Group
-	failed            chan error
+	failed            wait.Failure
 	booted            record.Time
 
 	counts load.Counts
@@ -81,7 +81,7 @@ func now() record.Time { return record.TimeOf(time.Now()) }
 
 // Start starts the tractors from their disks.
 func Start(cfg Config) (c *Crew, err error) {
-	c = &Crew{Config: cfg, tractors: map[uint32]*tractor{}, callers: wait.NewGroup(), watchers: wait.NewGroup(), failed: make(chan error, 1)}
+	c = &Crew{Config: cfg, tractors: map[uint32]*tractor{}, callers: wait.NewGroup(), watchers: wait.NewGroup(), failed: wait.NewFailure()}
 	role := record.Live
 	if cfg.Mortal {
 		role = record.Mortal
@@ -109,16 +109,9 @@ func (c *Crew) chore(do func(context.Context) error) {
 		if err := do(ctx); err == nil {
 			c.chores.Add(-1)
 		} else if ctx.Err() == nil {
-			c.fail(err)
+			c.failed.Report(err)
 		}
 	})
-}
-
-func (c *Crew) fail(err error) {
-	select {
-	case c.failed <- err:
-	default:
-	}
 }
 
 // Failed delivers the error after which the crew cannot go on.

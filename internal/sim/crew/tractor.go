@@ -46,7 +46,7 @@ func (c *Crew) startTractor(seat Seat) (t *tractor, err error) {
 	c.watchers.Go(func(ctx context.Context) {
 		select {
 		case err := <-t.host.Failed():
-			c.fail(fmt.Errorf("%s: %w", cfg.Name, err))
+			c.failed.Report(fmt.Errorf("%s: %w", cfg.Name, err))
 		case <-ctx.Done():
 		}
 	})

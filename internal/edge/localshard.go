@@ -16,20 +16,20 @@ import (
 // retryPause spaces the attempts of what must wait for the site.
 const retryPause = 100 * time.Millisecond
 
-// onBoard is the cluster as a tractor's host sees it: a host.Provisional.
-type onBoard struct {
+// localShard is the cluster as a tractor's host sees it: a host.Provisional.
+type localShard struct {
 	*ledger
 	uplink *uplink.Client
 }
 
 // Submit accepts a command once it is flushed to the spool.
-func (b onBoard) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
-	b.mu.Lock()
-	record, denied := b.admit(c)
+func (s localShard) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
+	s.mu.Lock()
+	record, denied := s.admit(c)
 	if denied == nil {
-		b.write(record, done)
+		s.write(record, done)
 	}
-	b.mu.Unlock()
+	s.mu.Unlock()
 	if denied != nil {
 		done(denied)
 	}
@@ -103,29 +103,29 @@ func repeat(known *pb.Outcome, digest uint64) *tesselv1.Receipt {
 }
 
 // Query answers from the tractor's own copy. Only a restore that passes over the newest snapshot needs the site.
-func (b onBoard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
+func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
 	var older *tesselv1.Snapshot
 	if q.GetLoad().GetSnapshotBefore() != 0 {
-		answer, err := b.askSite(ctx, q)
+		answer, err := s.askSite(ctx, q)
 		if err != nil {
 			return nil, err
 		}
 		older = answer.GetImage().GetSnapshot()
 	}
 	for {
-		answer, err := b.answerHost(q, older)
+		answer, err := s.answerHost(q, older)
 		if answer != nil || err != nil {
 			return answer, err
 		}
-		if answer, err = b.askSite(ctx, q); err != nil || len(answer.GetJournal().GetEntries()) > 0 {
+		if answer, err = s.askSite(ctx, q); err != nil || len(answer.GetJournal().GetEntries()) > 0 {
 			return answer, err
 		}
 		wait.Sleep(ctx, retryPause)
 	}
 }
 
-func (b onBoard) askSite(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	for session := b.uplink.Await(ctx); session != nil; session = b.uplink.Await(ctx) {
+func (s localShard) askSite(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	for session := s.uplink.Await(ctx); session != nil; session = s.uplink.Await(ctx) {
 		if answer, err := session.Query(ctx, q); err == nil || !refusal.From(err).Retryable() {
 			return answer, err
 		}
@@ -181,18 +181,18 @@ func (l *ledger) tailAfter(position uint64) (entries []*tesselv1.JournalEntry) {
 }
 
 // MayRelease implements host.Provisional.
-func (b onBoard) MayRelease() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	may := b.inTouch() && b.mayStart()
-	b.releaseWanted = b.releaseWanted || !may
+func (s localShard) MayRelease() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	may := s.inTouch() && s.mayStart()
+	s.releaseWanted = s.releaseWanted || !may
 	return may
 }
 
 // AwaitStart implements host.Provisional.
-func (b onBoard) AwaitStart(ctx context.Context, release *tesselv1.Release) bool {
-	return b.await(ctx, func() bool {
-		return b.mayStart() && release.Run == b.run && release.Position > b.begunAt && release.Position <= b.saved
+func (s localShard) AwaitStart(ctx context.Context, release *tesselv1.Release) bool {
+	return s.await(ctx, func() bool {
+		return s.mayStart() && release.Run == s.run && release.Position > s.begunAt && release.Position <= s.saved
 	})
 }
 

@@ -3,25 +3,14 @@ package edge
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/spool"
 	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
-	checkpointFile   = "checkpoint"
-	checkpointFormat = 1
-	// A checkpoint is due once the spool has grown or synced by this much, and by the size of the last one.
-	checkpointBytes = 1 << 20
 	// frameBytes ends a frame, since an upload is made of whole frames.
 	frameBytes = uplink.CreditBytes
 	// markBytes is about how much of the spool is read in vain to find an entry.
@@ -69,86 +58,6 @@ func (s *span) add(record *pb.SpoolRecord) {
 
 // mark says at which offset a frame starts, and with which entry.
 type mark struct{ position, offset uint64 }
-
-func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal func(error)) (*ledger, error) {
-	l := &ledger{
-		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
-		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(),
-	}
-	if err := l.recoverOrSalvage(); err != nil {
-		return nil, err
-	}
-	if l.mirror != nil && l.mirror.Holder() != 0 {
-		image, _ := l.mirror.Export()
-		if err := l.begin(image.Authority.Holder); err != nil {
-			return nil, errors.Join(err, l.spool.Close())
-		}
-	}
-	if err := l.flush(); err != nil {
-		return nil, errors.Join(err, l.spool.Close())
-	}
-	l.tasks.Go(func(ctx context.Context) {
-		if err := l.keepFlushing(ctx); err != nil {
-			fatal(fmt.Errorf("writing the spool: %w", err))
-		}
-	})
-	return l, nil
-}
-
-func (l *ledger) recover() (err error) {
-	checkpoint := new(pb.Checkpoint)
-	switch err := l.data.Load(checkpointFile, checkpoint); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return err
-	case checkpoint.Format != checkpointFormat:
-		return fmt.Errorf("%s has format %d, and this version reads format %d", l.data.Path(checkpointFile), checkpoint.Format, checkpointFormat)
-	default:
-		if err := l.restore(checkpoint); err != nil {
-			return err
-		}
-	}
-	l.spool, err = spool.Open(l.Env.FS, l.DataDir, l.synced, checkpoint.Offset, func(f spool.Frame) error {
-		// What is kept must not pin the whole segment, so this copies.
-		var spooled pb.Spooled
-		if err := spooled.UnmarshalVT(f.Data); err != nil {
-			return fmt.Errorf("%w: %w", spool.ErrDamaged, err)
-		}
-		var s span
-		for _, record := range spooled.Records {
-			if s.add(record); f.Offset >= checkpoint.Offset {
-				if err := l.replay(record); err != nil {
-					return err
-				}
-			}
-		}
-		l.noteFlushed(s, f.Offset)
-		return nil
-	})
-	if err == nil {
-		_, l.end = l.spool.Span()
-		l.flushed, l.noted = l.saved+l.backlogSteps(), l.synced
-	}
-	return err
-}
-
-func (l *ledger) restore(c *pb.Checkpoint) error {
-	for _, encoded := range c.Requests {
-		remembered := new(pb.Remembered)
-		if err := remembered.UnmarshalVT(encoded); err != nil {
-			return fmt.Errorf("%s: %w: %w", checkpointFile, folder.ErrDamaged, err)
-		}
-		l.requests.add(remembered, l.Env.Clock.Uptime())
-	}
-	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
-	if l.mirror != nil {
-		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
-	}
-	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
-	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
-	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
-	return nil
-}
 
 // write queues a record for the spool. then, which may be nil, is told once it is flushed.
 func (l *ledger) write(record *pb.SpoolRecord, then func(*pb.Result)) {
@@ -236,30 +145,6 @@ func (l *ledger) takeUnflushed() (frames []*frame, checkpoint *pb.Checkpoint) {
 	return frames, checkpoint
 }
 
-func (l *ledger) checkpointDue() bool {
-	return max(l.end-l.checkpointEnd, l.synced-l.checkpointSynced) >= max(checkpointBytes, l.checkpointSize)
-}
-
-func (l *ledger) checkpoint() *pb.Checkpoint {
-	c := &pb.Checkpoint{
-		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
-		Base: new(pb.Base), Requests: l.requests.list(l.Env.Clock.Uptime()), Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
-	}
-	if l.mirror == nil {
-		return c
-	}
-	image, stock := l.mirror.Export()
-	// A copy sheds the settled commitments.
-	l.mirror = shard.NewMirror(l.Subject, image)
-	l.mirror.Stock(stock)
-	image.Snapshot = l.snapshot
-	for _, raw := range l.tail {
-		image.Tail = append(image.Tail, &tesselv1.JournalEntry{Raw: raw})
-	}
-	c.Base.Image, c.Stock, stock.ReadAtUnixMs = image, stock, l.inboxTime()
-	return c
-}
-
 func (l *ledger) noteFlushed(s span, offset uint64) {
 	if s.resets {
 		l.marks = nil
@@ -270,10 +155,4 @@ func (l *ledger) noteFlushed(s span, offset uint64) {
 	if last := len(l.marks) - 1; s.first != 0 && (last < 0 || offset-l.marks[last].offset >= markBytes) {
 		l.marks = append(l.marks, mark{s.first, offset})
 	}
-}
-
-func (l *ledger) close() error {
-	l.tasks.Stop()
-	l.setOnline(false)
-	return l.spool.Close()
 }

@@ -1,0 +1,60 @@
+package edge
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	checkpointFile   = "checkpoint"
+	checkpointFormat = 1
+	// A checkpoint is due once the spool has grown or synced by this much, and by the size of the last one.
+	checkpointBytes = 1 << 20
+)
+
+func (l *ledger) checkpointDue() bool {
+	return max(l.end-l.checkpointEnd, l.synced-l.checkpointSynced) >= max(checkpointBytes, l.checkpointSize)
+}
+
+func (l *ledger) checkpoint() *pb.Checkpoint {
+	c := &pb.Checkpoint{
+		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
+		Base: new(pb.Base), Requests: l.requests.list(l.Env.Clock.Uptime()), Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+	}
+	if l.mirror == nil {
+		return c
+	}
+	image, stock := l.mirror.Export()
+	// A copy sheds the settled commitments.
+	l.mirror = shard.NewMirror(l.Subject, image)
+	l.mirror.Stock(stock)
+	image.Snapshot = l.snapshot
+	for _, raw := range l.tail {
+		image.Tail = append(image.Tail, &tesselv1.JournalEntry{Raw: raw})
+	}
+	c.Base.Image, c.Stock, stock.ReadAtUnixMs = image, stock, l.inboxTime()
+	return c
+}
+
+func (l *ledger) restore(c *pb.Checkpoint) error {
+	for _, encoded := range c.Requests {
+		remembered := new(pb.Remembered)
+		if err := remembered.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("%s: %w: %w", checkpointFile, folder.ErrDamaged, err)
+		}
+		l.requests.add(remembered, l.Env.Clock.Uptime())
+	}
+	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
+	if l.mirror != nil {
+		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
+	}
+	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
+	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
+	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
+	return nil
+}

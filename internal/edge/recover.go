@@ -1,0 +1,82 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/spool"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal func(error)) (*ledger, error) {
+	l := &ledger{
+		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
+		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(),
+	}
+	if err := l.recoverOrSalvage(); err != nil {
+		return nil, err
+	}
+	if l.mirror != nil && l.mirror.Holder() != 0 {
+		image, _ := l.mirror.Export()
+		if err := l.begin(image.Authority.Holder); err != nil {
+			return nil, errors.Join(err, l.spool.Close())
+		}
+	}
+	if err := l.flush(); err != nil {
+		return nil, errors.Join(err, l.spool.Close())
+	}
+	l.tasks.Go(func(ctx context.Context) {
+		if err := l.keepFlushing(ctx); err != nil {
+			fatal(fmt.Errorf("writing the spool: %w", err))
+		}
+	})
+	return l, nil
+}
+
+func (l *ledger) recover() (err error) {
+	checkpoint := new(pb.Checkpoint)
+	switch err := l.data.Load(checkpointFile, checkpoint); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case checkpoint.Format != checkpointFormat:
+		return fmt.Errorf("%s has format %d, and this version reads format %d", l.data.Path(checkpointFile), checkpoint.Format, checkpointFormat)
+	default:
+		if err := l.restore(checkpoint); err != nil {
+			return err
+		}
+	}
+	l.spool, err = spool.Open(l.Env.FS, l.DataDir, l.synced, checkpoint.Offset, func(f spool.Frame) error {
+		// What is kept must not pin the whole segment, so this copies.
+		var spooled pb.Spooled
+		if err := spooled.UnmarshalVT(f.Data); err != nil {
+			return fmt.Errorf("%w: %w", spool.ErrDamaged, err)
+		}
+		var s span
+		for _, record := range spooled.Records {
+			if s.add(record); f.Offset >= checkpoint.Offset {
+				if err := l.replay(record); err != nil {
+					return err
+				}
+			}
+		}
+		l.noteFlushed(s, f.Offset)
+		return nil
+	})
+	if err == nil {
+		_, l.end = l.spool.Span()
+		l.flushed, l.noted = l.saved+l.backlogSteps(), l.synced
+	}
+	return err
+}
+
+func (l *ledger) close() error {
+	l.tasks.Stop()
+	l.setOnline(false)
+	return l.spool.Close()
+}
