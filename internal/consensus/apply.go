@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -18,7 +18,7 @@ const (
 )
 
 type applyJob struct {
-	request *pb.Message
+	request *raftpb.Message
 	waiters []proposal
 }
 
@@ -42,14 +42,14 @@ func newApplier(g *Group, mark Mark) *applier {
 	return &applier{group: g, wakeup: wait.NewBell(), turn: make(semaphore, 1), mark: mark}
 }
 
-func (a *applier) enqueue(request *pb.Message, waiters []proposal) {
+func (a *applier) enqueue(request *raftpb.Message, waiters []proposal) {
 	a.mu.Lock()
 	a.queue = append(a.queue, applyJob{request, waiters})
 	a.mu.Unlock()
 	awaited := a.group.leads() || len(waiters) > 0
 	for _, e := range request.GetEntries() {
 		a.unannounced += 1 + len(e.GetData())
-		awaited = awaited || e.GetType() != pb.EntryNormal
+		awaited = awaited || e.GetType() != raftpb.EntryNormal
 	}
 	if awaited || a.unannounced >= lazyApplyBytes {
 		a.announce()
@@ -137,7 +137,7 @@ func (b *applyBatch) add(job applyJob) {
 			b.through.Index, b.through.Term = e.GetIndex(), e.GetTerm()
 		}
 		switch {
-		case e.GetType() == pb.EntryConfChangeV2:
+		case e.GetType() == raftpb.EntryConfChangeV2:
 			m, _ := membersIn(e.GetData()) // checked when it entered the log
 			b.changes = append(b.changes, m)
 			if fresh {
@@ -172,11 +172,11 @@ func (a *applier) install(mark Mark, state io.Reader) error {
 }
 
 // leap applies entries whether or not they are committed, and makes a far later mark durable with them.
-func (a *applier) leap(entries []*pb.Entry, to Mark) error {
+func (a *applier) leap(entries []*raftpb.Entry, to Mark) error {
 	g := a.group
 	return a.turn.with(g.ctx, func() error {
 		batch := applyBatch{through: a.mark}
-		batch.add(applyJob{request: &pb.Message{Entries: entries}})
+		batch.add(applyJob{request: &raftpb.Message{Entries: entries}})
 		if err := g.machine.Apply(batch.entries, to); err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -178,7 +178,7 @@ func (g *Group) serveChange(c *change) error {
 	next.index = g.log.lastIndex() + 1
 	if steps := g.members.stepsTo(next); len(steps) > 0 {
 		g.leading.changeIndex = next.index
-		must(g.raft().ProposeConfChange(&pb.ConfChangeV2{Changes: steps, Context: next.appendTo(nil)}))
+		must(g.raft().ProposeConfChange(&raftpb.ConfChangeV2{Changes: steps, Context: next.appendTo(nil)}))
 	} else {
 		c.doneAt = next.index
 		must(g.raft().Propose(nil))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // change repeats a membership call on whoever leads group 0, until it succeeds.
@@ -182,8 +182,8 @@ func TestRemovedVoterGetsNoVotes(t *testing.T) {
 		cl.start(d)
 		cl.replace(c, d)
 		cl.converge()
-		cl.node(b).engine.Receive(c, raftFrame(&pb.Message{
-			Type: pb.MsgVote.Enum(), From: new(uint64(c)), To: new(uint64(b)), Context: []byte("CampaignTransfer"),
+		cl.node(b).engine.Receive(c, raftFrame(&raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: new(uint64(c)), To: new(uint64(b)), Context: []byte("CampaignTransfer"),
 			Term: new(uint64(9)), LogTerm: new(uint64(2)), Index: new(uint64(100)), Commit: new(origin.index),
 		}))
 		time.Sleep(tickInterval)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A replica that is behind the trimmed log gets a copy of the leader's machine:
@@ -161,8 +161,8 @@ func (g *Group) takeCopy(from NodeID, term uint64, s *chunkStream) error {
 		return err
 	}
 	g.post(func() {
-		g.step(&pb.Message{
-			Type: pb.MsgSnap.Enum(), From: new(uint64(from)), To: new(uint64(g.self)), Term: new(term),
+		g.step(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(uint64(from)), To: new(uint64(g.self)), Term: new(term),
 			Snapshot: snapshotAt(point{mark.Term, mark.Index}, m),
 		})
 		g.handleReady()
@@ -174,7 +174,7 @@ func (g *Group) takeCopy(from NodeID, term uint64, s *chunkStream) error {
 }
 
 // adoptCopy moves the log up to a copy that the machine already holds.
-func (g *Group) adoptCopy(snapshot *pb.Snapshot) {
+func (g *Group) adoptCopy(snapshot *raftpb.Snapshot) {
 	m, err := parseMembers(snapshot.GetData())
 	must(err)
 	at := point{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Raft's random timeout is only the backstop. As soon as a group has no
@@ -84,7 +84,7 @@ func (g *Group) planElection(previous Leadership) {
 	}
 }
 
-func (g *Group) hearLeader(m *pb.Message) {
+func (g *Group) hearLeader(m *raftpb.Message) {
 	if m.GetTerm() >= g.log.term {
 		g.election.heardAt = g.engine.now
 	}
@@ -149,9 +149,9 @@ func (g *Group) quorumAlive() bool {
 	return alive >= g.members.quorum()
 }
 
-func (g *Group) onVoteRequest(m *pb.Message) {
+func (g *Group) onVoteRequest(m *raftpb.Message) {
 	g.checkLeader() // the candidate may have noticed a moment before our next poll
-	if m.GetType() != pb.MsgPreVote || g.leadership.Leader != 0 || m.GetTerm() <= g.log.term {
+	if m.GetType() != raftpb.MsgPreVote || g.leadership.Leader != 0 || m.GetTerm() <= g.log.term {
 		return
 	}
 	theirs, ours, order := point{m.GetLogTerm(), m.GetIndex()}, g.log.end(), g.preference()
@@ -167,8 +167,8 @@ func (g *Group) onVoteRequest(m *pb.Message) {
 }
 
 // onVoteResponse reports whether Raft should see the response.
-func (g *Group) onVoteResponse(m *pb.Message) bool {
-	if m.GetType() == pb.MsgPreVoteResp {
+func (g *Group) onVoteResponse(m *raftpb.Message) bool {
+	if m.GetType() == raftpb.MsgPreVoteResp {
 		return m.GetReject() || g.engine.now >= g.election.yieldUntil
 	}
 	if m.GetReject() && m.GetTerm() == g.log.term {

@@ -234,3 +234,7 @@ func (s semaphore) with(ctx context.Context, f func() error) error {
 		return ErrClosed
 	}
 }
+
+// FlushWait is how long the flush under way has taken, leaving out time when
+// the process was frozen. It never waits.
+func (e *Engine) FlushWait() time.Duration { return time.Duration(e.flushWait.Load()) }

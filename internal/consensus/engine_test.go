@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestLeadersStartSpreadOutAndStay(t *testing.T) {
@@ -205,7 +205,7 @@ func TestBarrier(t *testing.T) {
 
 		heartbeats, results := 0, make(chan error)
 		cl.only(func(to NodeID, m message) bool {
-			if to == b && m.raft.GetType() == pb.MsgHeartbeat {
+			if to == b && m.raft.GetType() == raftpb.MsgHeartbeat {
 				heartbeats++
 			}
 			return true
@@ -281,7 +281,7 @@ func TestFailureIsFatalOnce(t *testing.T) {
 	}
 }
 
-func raftFrame(m *pb.Message) []byte {
+func raftFrame(m *raftpb.Message) []byte {
 	o := outbox{frames: map[NodeID]*outFrame{}}
 	o.addRaft(0, kindRaft, m, true)
 	return o.frames[NodeID(m.GetTo())].data
@@ -298,14 +298,14 @@ func TestBadInputIsRefused(t *testing.T) {
 		}
 		require.ErrorContains(t, cl.add(n, 1, nil, state{Mark: Mark{5, 2, []byte{9}}}), "unknown membership version 9")
 
-		valid := func(kind pb.MessageType) *pb.Message {
-			return &pb.Message{Type: kind.Enum(), From: new(uint64(b)), To: new(uint64(a)), Term: new(uint64(9))}
+		valid := func(kind raftpb.MessageType) *raftpb.Message {
+			return &raftpb.Message{Type: kind.Enum(), From: new(uint64(b)), To: new(uint64(a)), Term: new(uint64(9))}
 		}
-		whole, gap, misaddressed := raftFrame(valid(pb.MsgHeartbeat)), valid(pb.MsgApp), valid(pb.MsgHeartbeat)
-		gap.Entries, misaddressed.To = []*pb.Entry{{Index: new(uint64(7))}}, new(uint64(c))
+		whole, gap, misaddressed := raftFrame(valid(raftpb.MsgHeartbeat)), valid(raftpb.MsgApp), valid(raftpb.MsgHeartbeat)
+		gap.Entries, misaddressed.To = []*raftpb.Entry{{Index: new(uint64(7))}}, new(uint64(c))
 		for _, frame := range [][]byte{
 			nil, whole[:len(whole)-1], slices.Concat([]byte{wireVersion + 1}, whole[1:]),
-			raftFrame(valid(pb.MsgSnap)), raftFrame(gap), raftFrame(misaddressed),
+			raftFrame(valid(raftpb.MsgSnap)), raftFrame(gap), raftFrame(misaddressed),
 		} {
 			cl.node(a).engine.Receive(b, frame)
 		}

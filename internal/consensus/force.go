@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Forced recovery takes one replica's whole log as committed, and starts again
@@ -174,7 +174,7 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 // leap moves the machine past the end of the log, in one step so that a crash
 // leaves all of it or none. The log then follows, as it does after a copy.
 func (g *Group) leap(s *survey, loss Loss) error {
-	var tail []*pb.Entry
+	var tail []*raftpb.Entry
 	var mark Mark
 	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
 	err := g.call(func() (err error) {
@@ -206,7 +206,7 @@ func (g *Group) leap(s *survey, loss Loss) error {
 			g.adoptCopy(snapshot)
 			return nil
 		}
-		g.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(g.self)), To: new(uint64(g.self)), Term: new(mark.Term), Snapshot: snapshot})
+		g.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(g.self)), To: new(uint64(g.self)), Term: new(mark.Term), Snapshot: snapshot})
 		g.forgetLeader()
 		return nil
 	})

@@ -4,16 +4,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
 // A message that is accepted is from its sender, and means the same when it is encoded again.
 func FuzzFrame(f *testing.F) {
-	app := appendRaft(nil, &pb.Message{
-		Type: pb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(3)),
-		Entries: []*pb.Entry{{Index: new(uint64(1)), Data: []byte("entry")}},
+	app := appendRaft(nil, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(3)),
+		Entries: []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("entry")}},
 	})
 	f.Add(appendBytes(appendNumbers(nil, wireVersion, 7, kindRaft), app))
 	f.Add(appendBytes(appendNumbers(nil, wireVersion, 7, kindAsk), (&report{nonce: 1, term: 2}).encode()))

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -83,7 +83,7 @@ type peer struct {
 	nonce      uint64
 	recovering bool
 	// notice is an append without entries, which is held back until noticeAt.
-	notice   *pb.Message
+	notice   *raftpb.Message
 	noticeAt time.Duration
 	// copying says that a copy is on its way there, and copyFrom where its log will resume.
 	copying  bool
@@ -234,7 +234,7 @@ func (g *Group) poll(tick bool) {
 		g.pollHandover(tick)
 	}
 	if g.leads() {
-		g.pollCopies(tick)
+		g.pollServers(tick)
 	}
 	if tick && g.survey != nil {
 		g.pollSurvey()

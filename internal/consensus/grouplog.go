@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/wal"
 )
@@ -53,7 +53,7 @@ type groupLog struct {
 	// changes are the membership entries among the slots.
 	changes []members
 	// cached holds the newest entries. Older ones are read from the disk.
-	cached []*pb.Entry
+	cached []*raftpb.Entry
 }
 
 func (l *groupLog) lastIndex() uint64 { return l.base.index + uint64(len(l.slots)) }
@@ -91,7 +91,7 @@ func (l *groupLog) lastBefore(at wal.Position) uint64 {
 }
 
 // put records an entry, in place of any at or after its index.
-func (l *groupLog) put(e *pb.Entry, ref wal.Ref) error {
+func (l *groupLog) put(e *raftpb.Entry, ref wal.Ref) error {
 	index := e.GetIndex()
 	if replaced := int(l.lastIndex() + 1 - index); replaced > 0 {
 		l.slots = l.slots[:len(l.slots)-replaced]
@@ -99,7 +99,7 @@ func (l *groupLog) put(e *pb.Entry, ref wal.Ref) error {
 		l.changes = slices.DeleteFunc(l.changes, func(m members) bool { return m.index >= index })
 	}
 	l.slots = append(l.slots, slot{ref, e.GetTerm(), l.totalAt(index-1) + uint64(ref.Size)})
-	if e.GetType() != pb.EntryConfChangeV2 {
+	if e.GetType() != raftpb.EntryConfChangeV2 {
 		return nil
 	}
 	m, err := membersIn(e.GetData())

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 type leading struct {
 	// waiters is in order of index.
 	waiters  []proposal
-	heldAcks []*pb.Message
-	copies
+	heldAcks []*raftpb.Message
+	flushes
 	// changeIndex is the last membership entry proposed.
 	changeIndex uint64
 
@@ -38,7 +38,7 @@ type proposal struct {
 }
 
 // takeWaiters returns the waiters of entries that are about to be applied.
-func (l *leading) takeWaiters(entries []*pb.Entry) []proposal {
+func (l *leading) takeWaiters(entries []*raftpb.Entry) []proposal {
 	last, n := entries[len(entries)-1].GetIndex(), 0
 	for n < len(l.waiters) && l.waiters[n].index <= last {
 		n++
@@ -77,7 +77,7 @@ func (g *Group) pull() bool {
 		return false
 	}
 	last, size := g.log.lastIndex(), g.log.bytesAfter(g.applied.index)
-	var entries []*pb.Entry
+	var entries []*raftpb.Entry
 	for last-g.log.commit < maxUncommittedEntries && size < maxUnappliedBytes {
 		g.notified.Store(false)
 		data, waiter := g.machine.NextProposal(g.leadership.Term)
@@ -93,7 +93,7 @@ func (g *Group) pull() bool {
 			continue
 		}
 		last, size = last+1, size+uint64(len(data))
-		entries = append(entries, &pb.Entry{Data: data})
+		entries = append(entries, &raftpb.Entry{Data: data})
 		if waiter != nil {
 			g.leading.waiters = append(g.leading.waiters, proposal{last, waiter})
 		}
@@ -102,7 +102,7 @@ func (g *Group) pull() bool {
 		return false
 	}
 	// Raft drops a proposal only in cases that writable rules out.
-	must(g.raft().Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(g.self)), Entries: entries}))
+	must(g.raft().Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.self)), Entries: entries}))
 	return true
 }
 
@@ -166,7 +166,7 @@ func (g *Group) escapeStall() {
 		_ = g.raft().Propose(nil) // gives followers something to flush; dropped only during a transfer
 		return
 	}
-	var best *pb.Message
+	var best *raftpb.Message
 	for _, ack := range g.leading.heldAcks {
 		from := NodeID(ack.GetFrom())
 		if ack.GetIndex() > max(best.GetIndex(), g.flushed.index) && g.members.isVoter(from) && !g.peer(from).recovering && !g.engine.silent(from) {
@@ -175,6 +175,6 @@ func (g *Group) escapeStall() {
 	}
 	if best != nil {
 		g.logger.Warn("handing leadership over because a flush has stalled", "to", best.GetFrom())
-		g.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: best.To, To: best.From, Term: best.Term})
+		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: best.To, To: best.From, Term: best.Term})
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -97,41 +97,41 @@ func parseMembers(data []byte) (members, error) {
 // membersIn reads a membership entry. Each holds the whole membership, so a
 // replica ends up right whatever it started from.
 func membersIn(entry []byte) (members, error) {
-	var change pb.ConfChangeV2
+	var change raftpb.ConfChangeV2
 	if err := proto.Unmarshal(entry, &change); err != nil {
 		return members{}, err
 	}
 	return parseMembers(change.GetContext())
 }
 
-func (m members) confState() *pb.ConfState {
-	state := &pb.ConfState{}
+func (m members) confState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
 	for _, id := range m.voters {
 		state.Voters = append(state.Voters, uint64(id))
 	}
 	for _, id := range m.learners {
 		state.Learners = append(state.Learners, uint64(id))
 	}
-	return pb.EnsureConfState(state)
+	return raftpb.EnsureConfState(state)
 }
 
 // stepsTo lists the changes that lead to another membership. New voters come
 // first, so that there always is one.
-func (m members) stepsTo(next members) []*pb.ConfChangeSingle {
-	var steps []*pb.ConfChangeSingle
-	add := func(kind pb.ConfChangeType, nodes []NodeID, done func(NodeID) bool) {
+func (m members) stepsTo(next members) []*raftpb.ConfChangeSingle {
+	var steps []*raftpb.ConfChangeSingle
+	add := func(kind raftpb.ConfChangeType, nodes []NodeID, done func(NodeID) bool) {
 		for _, id := range nodes {
 			if !done(id) {
-				steps = append(steps, &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
+				steps = append(steps, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
 			}
 		}
 	}
-	add(pb.ConfChangeAddNode, next.voters, m.isVoter)
-	add(pb.ConfChangeAddLearnerNode, next.learners, func(id NodeID) bool { return slices.Contains(m.learners, id) })
-	add(pb.ConfChangeRemoveNode, m.all(), next.has)
+	add(raftpb.ConfChangeAddNode, next.voters, m.isVoter)
+	add(raftpb.ConfChangeAddLearnerNode, next.learners, func(id NodeID) bool { return slices.Contains(m.learners, id) })
+	add(raftpb.ConfChangeRemoveNode, m.all(), next.has)
 	if len(steps) == 0 && !slices.Equal(m.witnesses, next.witnesses) {
 		// Raft knows nothing of witnesses, but needs a step. One with no node does nothing.
-		steps = append(steps, &pb.ConfChangeSingle{Type: pb.ConfChangeUpdateNode.Enum()})
+		steps = append(steps, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeUpdateNode.Enum()})
 	}
 	return steps
 }

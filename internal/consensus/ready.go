@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/wal"
 )
@@ -17,7 +17,7 @@ type write struct {
 	at wal.Position
 	// end is where the group's log ended when it was made.
 	end      point
-	messages []*pb.Message
+	messages []*raftpb.Message
 }
 
 // handleReady does everything that Raft asks for.
@@ -40,25 +40,25 @@ func (g *Group) handleReady() {
 	g.stepped, g.published.stale = false, true
 }
 
-func (g *Group) dispatch(messages []*pb.Message) {
-	var voteRequests []*pb.Message
+func (g *Group) dispatch(messages []*raftpb.Message) {
+	var voteRequests []*raftpb.Message
 	for _, m := range messages {
 		switch m.GetType() {
-		case pb.MsgStorageAppend:
+		case raftpb.MsgStorageAppend:
 			g.save(m)
-		case pb.MsgStorageApply:
+		case raftpb.MsgStorageApply:
 			g.applier.enqueue(m, g.leading.takeWaiters(m.GetEntries()))
-		case pb.MsgSnap:
+		case raftpb.MsgSnap:
 			g.startCopy(NodeID(m.GetTo()), m.GetTerm())
-		case pb.MsgVote:
+		case raftpb.MsgVote:
 			// Restart rule: a candidate flushes before it asks for votes. Or it could
 			// forget its term, and a voter that also forgot would not learn of it.
 			m.Commit = new(g.members.index) // see outlived
 			voteRequests = append(voteRequests, m)
-		case pb.MsgPreVote:
+		case raftpb.MsgPreVote:
 			m.Commit = new(g.members.index)
 			g.send(m)
-		case pb.MsgApp:
+		case raftpb.MsgApp:
 			g.sendAppend(m)
 		default:
 			g.send(m)
@@ -69,7 +69,7 @@ func (g *Group) dispatch(messages []*pb.Message) {
 	}
 }
 
-func (g *Group) save(m *pb.Message) {
+func (g *Group) save(m *raftpb.Message) {
 	store, l := g.engine.store, g.log
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		g.adoptCopy(snapshot)
@@ -89,7 +89,7 @@ func (g *Group) save(m *pb.Message) {
 	}
 }
 
-func (g *Group) afterFlush(messages []*pb.Message) {
+func (g *Group) afterFlush(messages []*raftpb.Message) {
 	g.unflushed = append(g.unflushed, write{g.log.written, g.log.end(), messages})
 }
 
@@ -114,9 +114,9 @@ func (g *Group) releaseFlushed(flushed wal.Position) {
 }
 
 // step ignores errors, which only say that a message came from a former member.
-func (g *Group) step(m *pb.Message) { _ = g.raft().Step(m) }
+func (g *Group) step(m *raftpb.Message) { _ = g.raft().Step(m) }
 
-func (g *Group) send(m *pb.Message) {
+func (g *Group) send(m *raftpb.Message) {
 	kind := uint64(kindRaft)
 	if g.restart.recovering {
 		kind = kindRaftRecovering
@@ -126,7 +126,7 @@ func (g *Group) send(m *pb.Message) {
 
 // sendAppend holds back mere news of a commit for a whole poll. Under load the
 // next entries bring it sooner, and the notice and its reply are saved.
-func (g *Group) sendAppend(m *pb.Message) {
+func (g *Group) sendAppend(m *raftpb.Message) {
 	p := g.peer(NodeID(m.GetTo()))
 	if len(m.GetEntries()) > 0 {
 		p.notice = nil
@@ -150,11 +150,11 @@ func (g *Group) sendNotices() {
 
 // urgent is false for news of a commit and for the reply to it. No write waits
 // for those, so they ride with the next frame.
-func (g *Group) urgent(m *pb.Message) bool {
+func (g *Group) urgent(m *raftpb.Message) bool {
 	switch {
-	case m.GetType() == pb.MsgApp:
+	case m.GetType() == raftpb.MsgApp:
 		return len(m.GetEntries()) > 0
-	case m.GetType() == pb.MsgAppResp && !m.GetReject():
+	case m.GetType() == raftpb.MsgAppResp && !m.GetReject():
 		previous := g.acknowledged
 		g.acknowledged = point{m.GetTerm(), m.GetIndex()}
 		return g.acknowledged != previous
@@ -174,7 +174,7 @@ func (g *Group) noteLeadership() {
 	}
 	if g.leads() {
 		g.logger.Debug("leading", "term", g.leadership.Term)
-		g.leading.copies = copies{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
+		g.leading.flushes = flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
 		g.notified.Store(true)
 	}
 	g.planElection(previous)
@@ -209,7 +209,7 @@ func (g *Group) switchMembers(next members) {
 		return
 	}
 	for _, step := range g.members.stepsTo(next) {
-		g.raft().ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{step}})
+		g.raft().ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{step}})
 	}
 	g.setMembers(next)
 	g.releaseAcks()
@@ -223,5 +223,5 @@ func (g *Group) setMembers(m members) {
 
 // raiseTerm moves to a later term without voting or campaigning in it.
 func (g *Group) raiseTerm(term uint64) {
-	g.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
+	g.step(&raftpb.Message{Type: raftpb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
 }

@@ -2,7 +2,7 @@ package consensus
 
 import (
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -50,26 +50,26 @@ func (g *Group) receiveFromReplica(m message) {
 }
 
 // admit decides whether Raft sees a peer's message now.
-func (g *Group) admit(m *pb.Message) bool {
+func (g *Group) admit(m *raftpb.Message) bool {
 	switch m.GetType() {
-	case pb.MsgApp:
+	case raftpb.MsgApp:
 		g.hearLeader(m)
 		return len(m.GetEntries()) == 0 || !g.backlogged() && g.hasRoomFor(m)
-	case pb.MsgHeartbeat:
+	case raftpb.MsgHeartbeat:
 		g.hearLeader(m)
 		g.distrustHeartbeat(m)
-	case pb.MsgAppResp:
+	case raftpb.MsgAppResp:
 		return !g.holdAck(m) && !g.futileRejection(m)
-	case pb.MsgHeartbeatResp:
+	case raftpb.MsgHeartbeatResp:
 		return !g.probedJustNow(m)
-	case pb.MsgVote, pb.MsgPreVote:
+	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if g.belowFloor(m) || g.outlived(m) {
 			return false
 		}
 		g.onVoteRequest(m)
-	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		return g.onVoteResponse(m)
-	case pb.MsgTimeoutNow:
+	case raftpb.MsgTimeoutNow:
 		return g.mayCampaign()
 	default:
 	}
@@ -81,7 +81,7 @@ func (g *Group) backlogged() bool {
 }
 
 // progress returns the leader's record of a message's sender, if the message is of its term.
-func (g *Group) progress(m *pb.Message) (record tracker.Progress, ok bool) {
+func (g *Group) progress(m *raftpb.Message) (record tracker.Progress, ok bool) {
 	if g.leads() && m.GetTerm() == g.leadership.Term {
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			if id == m.GetFrom() {
@@ -95,7 +95,7 @@ func (g *Group) progress(m *pb.Message) (record tracker.Progress, ok bool) {
 // futileRejection reports whether a follower rejects what the leader has on
 // record for it. Raft would answer by sending the same entries again, as fast
 // as the network allows, until the follower raises the term.
-func (g *Group) futileRejection(m *pb.Message) bool {
+func (g *Group) futileRejection(m *raftpb.Message) bool {
 	if !m.GetReject() {
 		return false
 	}
@@ -105,7 +105,7 @@ func (g *Group) futileRejection(m *pb.Message) bool {
 
 // probedJustNow limits how often a follower that takes no entries is sent them
 // again. Raft does so after each heartbeat, and every Barrier makes one.
-func (g *Group) probedJustNow(m *pb.Message) bool {
+func (g *Group) probedJustNow(m *raftpb.Message) bool {
 	if record, ok := g.progress(m); !ok || record.State != tracker.StateProbe {
 		return false
 	}

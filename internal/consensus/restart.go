@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The restart rule. A replica cannot tell whether its disk is an old copy, so
@@ -239,20 +239,20 @@ func (g *Group) checkFloor() {
 	}
 }
 
-func (g *Group) belowFloor(request *pb.Message) bool {
+func (g *Group) belowFloor(request *raftpb.Message) bool {
 	return point{request.GetLogTerm(), request.GetIndex()}.before(g.floor())
 }
 
 // outlived reports whether a candidate was removed and does not know it yet.
 // A vote request's Commit, which Raft leaves unused, holds the index of its membership.
-func (g *Group) outlived(request *pb.Message) bool {
+func (g *Group) outlived(request *raftpb.Message) bool {
 	return request.GetCommit() < g.view.index && !g.view.has(NodeID(request.GetFrom()))
 }
 
 // distrustHeartbeat limits a heartbeat's commit index, which rests on the
 // leader's record of what this replica held before it restarted. Only a log
 // that ends in the leader's own term is known to match the leader's.
-func (g *Group) distrustHeartbeat(m *pb.Message) {
+func (g *Group) distrustHeartbeat(m *raftpb.Message) {
 	end := g.log.end()
 	if m.GetTerm() == g.log.term {
 		g.watchGain(g.restart.recovering || m.GetCommit() > end.index)
@@ -276,4 +276,13 @@ func (g *Group) watchGain(lacking bool) {
 		r.gainedAt = now
 		g.raiseTerm(g.log.term + 1)
 	}
+}
+
+// floor is how far a recovering replica's log may have gone.
+func (g *Group) floor() point {
+	floor := g.restart.floor()
+	if g.restart.recovering && floor.before(g.log.lost) {
+		return g.log.lost
+	}
+	return floor
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Throughout, history fails a test in which a term has two leaders or an index
@@ -83,24 +83,24 @@ func TestForgetfulVoterDoesNotVoteTwiceInATerm(t *testing.T) {
 	simulate(t, options{}, func(cl *cluster) {
 		old := cl.backup(b)
 		cl.cut(c, a)
-		cl.only(func(_ NodeID, m message) bool { return m.from != c || m.raft.GetType() != pb.MsgApp })
+		cl.only(func(_ NodeID, m message) bool { return m.from != c || m.raft.GetType() != raftpb.MsgApp })
 		cl.node(c).engine.post(func() { // as if a had handed over
-			cl.node(c).group(0).step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(a)), Term: new(uint64(2))})
+			cl.node(c).group(0).step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(a)), Term: new(uint64(2))})
 		})
 		cl.await("b to elect c", func() bool { return cl.status(c).Leader == c })
 		cl.only(reportsOnly)
 		cl.restartFrom(b, old)
 		cl.await("the answers", func() bool { return cl.status(b).WaitingFor == nil })
 
-		var responses []*pb.Message
+		var responses []*raftpb.Message
 		cl.only(func(_ NodeID, m message) bool {
-			if m.raft.GetType() == pb.MsgVoteResp {
+			if m.raft.GetType() == raftpb.MsgVoteResp {
 				responses = append(responses, m.raft)
 			}
 			return false
 		})
-		cl.node(b).engine.Receive(a, raftFrame(&pb.Message{
-			Type: pb.MsgVote.Enum(), From: new(uint64(a)), To: new(uint64(b)),
+		cl.node(b).engine.Receive(a, raftFrame(&raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: new(uint64(a)), To: new(uint64(b)),
 			Term: new(uint64(3)), LogTerm: new(uint64(3)), Index: new(uint64(100)),
 		}))
 		time.Sleep(pollInterval)

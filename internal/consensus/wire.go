@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A frame is a version and then messages, each a group, a kind and a sized body.
@@ -38,7 +38,7 @@ type message struct {
 	from   NodeID
 	group  GroupID
 	kind   uint64
-	raft   *pb.Message
+	raft   *raftpb.Message
 	report *report
 	beat   uint64
 }
@@ -139,7 +139,7 @@ func (o *outbox) begin(to NodeID, group GroupID, kind uint64, size int) *outFram
 	return f
 }
 
-func (o *outbox) addRaft(group GroupID, kind uint64, m *pb.Message, urgent bool) {
+func (o *outbox) addRaft(group GroupID, kind uint64, m *raftpb.Message, urgent bool) {
 	f := o.begin(NodeID(m.GetTo()), group, kind, raftSize(m))
 	f.data, f.urgent = appendRaft(f.data, m), f.urgent || urgent
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // v and w are the usual witnesses.
@@ -303,7 +303,7 @@ func TestSealIsAnsweredOnlyOnceFlushed(t *testing.T) {
 		simulate(t, witnessed, func(cl *cluster) {
 			time.Sleep(2 * tickInterval)
 			cl.crash(a, b)
-			cl.only(func(_ NodeID, m message) bool { return m.raft.GetType() != pb.MsgPreVote })
+			cl.only(func(_ NodeID, m message) bool { return m.raft.GetType() != raftpb.MsgPreVote })
 			resume := cl.node(stalled).stall("sync")
 			cl.start(b)
 			cl.requireStuck(b, a)

@@ -6,14 +6,14 @@ import (
 	"log/slog"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // raftStorage is how Raft reads a group's log.
 type raftStorage struct{ *Group }
 
-func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.log.term), Vote: new(s.log.vote), Commit: new(s.log.commit)}, s.members.confState(), nil
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.log.term), Vote: new(s.log.vote), Commit: new(s.log.commit)}, s.members.confState(), nil
 }
 
 func (s raftStorage) FirstIndex() (uint64, error) { return s.log.base.index + 1, nil }
@@ -30,11 +30,11 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 	return s.log.termAt(index), nil
 }
 
-func (s raftStorage) Entries(from, to, maxSize uint64) ([]*pb.Entry, error) {
+func (s raftStorage) Entries(from, to, maxSize uint64) ([]*raftpb.Entry, error) {
 	if from <= s.log.base.index {
 		return nil, raft.ErrCompacted
 	}
-	var entries []*pb.Entry
+	var entries []*raftpb.Entry
 	before := s.log.totalAt(from - 1)
 	for index := from; index < to && (index == from || s.log.totalAt(index)-before <= maxSize); index++ {
 		e, err := s.engine.store.entry(s.log, index)
@@ -45,12 +45,14 @@ func (s raftStorage) Entries(from, to, maxSize uint64) ([]*pb.Entry, error) {
 }
 
 // Snapshot only prompts a copy, which carries its own, later mark.
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return snapshotAt(s.applied, s.members), nil }
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return snapshotAt(s.applied, s.members), nil
+}
 
-func snapshotAt(at point, m members) *pb.Snapshot {
-	return &pb.Snapshot{
+func snapshotAt(at point, m members) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
 		Data:     m.appendTo(nil),
-		Metadata: &pb.SnapshotMetadata{Index: new(at.index), Term: new(at.term), ConfState: m.confState()},
+		Metadata: &raftpb.SnapshotMetadata{Index: new(at.index), Term: new(at.term), ConfState: m.confState()},
 	}
 }
 

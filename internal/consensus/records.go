@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/wal"
 )
@@ -136,9 +136,9 @@ func (s *store) replay(ref wal.Ref, record []byte) error {
 	return d.err
 }
 
-func (d *decoder) entry() (previousTerm, commit uint64, e *pb.Entry) {
+func (d *decoder) entry() (previousTerm, commit uint64, e *raftpb.Entry) {
 	previousTerm, commit = d.number(), d.number()
-	e = &pb.Entry{Term: new(d.number()), Index: new(d.number()), Type: pb.EntryType(d.number()).Enum()}
+	e = &raftpb.Entry{Term: new(d.number()), Index: new(d.number()), Type: raftpb.EntryType(d.number()).Enum()}
 	e.Data = d.rest
 	return previousTerm, commit, e
 }
@@ -168,12 +168,12 @@ func (s *store) flushed(at wal.Position) bool { return at == 0 || at < s.wal.Flu
 
 // writeEntry also saves the commit index, which never needs a flush of its
 // own. Raft relies on it to be at most one membership change behind.
-func (s *store) writeEntry(l *groupLog, e *pb.Entry) wal.Ref {
+func (s *store) writeEntry(l *groupLog, e *raftpb.Entry) wal.Ref {
 	return s.write(l, recordEntry, e.GetData(),
 		l.termAt(e.GetIndex()-1), l.commit, e.GetTerm(), e.GetIndex(), uint64(e.GetType()))
 }
 
-func (s *store) append(l *groupLog, entries []*pb.Entry) error {
+func (s *store) append(l *groupLog, entries []*raftpb.Entry) error {
 	for _, e := range entries {
 		if err := l.put(e, s.writeEntry(l, e)); err != nil {
 			return err
@@ -194,7 +194,7 @@ func (s *store) drop(id GroupID) {
 	delete(s.logs, id)
 }
 
-func (s *store) entry(l *groupLog, index uint64) (*pb.Entry, error) {
+func (s *store) entry(l *groupLog, index uint64) (*raftpb.Entry, error) {
 	if first := l.firstCached(); index >= first {
 		return l.cached[index-first], nil
 	}
@@ -222,4 +222,25 @@ func (s *store) rewrite(l *groupLog) error {
 		l.slot(index).ref = s.writeEntry(l, e)
 	}
 	return nil
+}
+
+// noteLoss remembers where a log ended, before it is dropped because its machine
+// was lost. Otherwise replicas that lost their machines together would vouch
+// for each other's empty logs, and begin the group again.
+func (s *store) noteLoss(l *groupLog) {
+	if l.lost.before(l.end()) {
+		l.lost = l.end()
+	}
+	s.writeState(l, l.term, l.vote)
+}
+
+// writeReach follows each state record, so that trimming never hides how far the log went.
+func (s *store) writeReach(l *groupLog) {
+	end := l.end()
+	if end.index > origin.index {
+		s.write(l, recordEnd, nil, end.term, end.index)
+	}
+	if l.lost != (point{}) && !l.lost.before(end) {
+		s.write(l, recordLoss, nil, l.lost.term, l.lost.index)
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // In a group with witnesses, an entry is committed only once four of its five servers
@@ -13,21 +13,21 @@ import (
 // journal/witnesses.md has the reasons.
 
 const (
-	// positionCopies is enough that one is left if a server is away and two others forget.
-	positionCopies = 4
-	// thinCopies must do while two servers are away or late. It allows for one that forgets.
-	thinCopies = 3
+	// positionServers is enough that one is left if a server is away and two others forget.
+	positionServers = 4
+	// thinServers must do while two servers are away or late. It allows for one that forgets.
+	thinServers = 3
 )
 
-// copies is a leader's record of who has flushed how much, ahead of Raft's own.
-type copies struct {
+// flushes is a leader's record of who has flushed how much, ahead of Raft's own.
+type flushes struct {
 	acked     map[NodeID]uint64
 	witnesses map[NodeID]witnessRecord
 	// noted is the last index sent to the witnesses. due was that at the last tick, and overdue at the one before.
 	noted, due, overdue uint64
 	// noteWaits says that a note goes with the next round.
 	noteWaits bool
-	// thin says that thinCopies are enough for now.
+	// thin says that thinServers are enough for now.
 	thin bool
 }
 
@@ -44,13 +44,13 @@ type witnessRecord struct {
 // holdAck keeps back an acknowledgement of what may not be committed yet. That
 // includes what the leader has not flushed itself. Otherwise it could commit an
 // entry, restart without it, and vouch for a follower that has lost it too.
-func (g *Group) holdAck(m *pb.Message) bool {
+func (g *Group) holdAck(m *raftpb.Message) bool {
 	// Raft may have become leader since the last Ready, but then nobody has its entries yet.
 	if !g.leads() || m.GetReject() || m.GetTerm() != g.leadership.Term {
 		return false
 	}
 	l, from := &g.leading, NodeID(m.GetFrom())
-	repeat := slices.ContainsFunc(l.heldAcks, func(h *pb.Message) bool { return h.GetFrom() == m.GetFrom() && h.GetIndex() == m.GetIndex() })
+	repeat := slices.ContainsFunc(l.heldAcks, func(h *raftpb.Message) bool { return h.GetFrom() == m.GetFrom() && h.GetIndex() == m.GetIndex() })
 	if !repeat && m.GetIndex() <= g.log.lastIndex() {
 		l.heldAcks, l.acked[from] = append(l.heldAcks, m), max(l.acked[from], m.GetIndex())
 		g.releaseAcks()
@@ -64,7 +64,7 @@ func (g *Group) releaseAcks() {
 		return
 	}
 	secured := g.secured()
-	l.heldAcks = slices.DeleteFunc(l.heldAcks, func(m *pb.Message) bool {
+	l.heldAcks = slices.DeleteFunc(l.heldAcks, func(m *raftpb.Message) bool {
 		// Raft commits no entry of an earlier term by counting its copies.
 		index := m.GetIndex()
 		release := index <= secured || index <= g.flushed.index && g.log.termAt(index) != g.leadership.Term
@@ -97,9 +97,9 @@ func (g *Group) inForce(yield func(members) bool) {
 
 // secured returns the last index that Raft may commit.
 func (g *Group) secured() uint64 {
-	count := positionCopies
+	count := positionServers
 	if g.leading.thin {
-		count = thinCopies
+		count = thinServers
 	}
 	return max(g.onServers(count), min(g.log.commit, g.flushed.index))
 }
@@ -152,16 +152,16 @@ func reachedBy(count int, indexes []uint64) uint64 {
 	return indexes[len(indexes)-count]
 }
 
-// pollCopies decides whether to go on waiting for a fourth server. At each tick it
+// pollServers decides whether to go on waiting for a fourth server. At each tick it
 // also sends notes, which repeats a lost one and refreshes a witness that forgot.
-func (g *Group) pollCopies(tick bool) {
+func (g *Group) pollServers(tick bool) {
 	l := &g.leading
 	if tick {
 		g.sendNotes()
 		l.overdue, l.due = l.due, l.noted
 	}
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
-	l.thin = heard < positionCopies || g.onServers(positionCopies) < l.overdue
+	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
 	g.releaseAcks()
 }
 
@@ -217,7 +217,7 @@ func (g *Group) onNoted(from NodeID, reply *report) {
 		w.index = max(w.index, reply.end.index)
 	}
 	l.witnesses[from] = w
-	if w.firstHeard == g.log.lastIndex() && w.index > g.onServers(positionCopies) {
+	if w.firstHeard == g.log.lastIndex() && w.index > g.onServers(positionServers) {
 		_ = g.raft().Propose(nil) // the later entry that the witness needs; dropped only during a transfer
 		g.handleReady()
 	}
