@@ -67,7 +67,7 @@ func (a admin) AbandonServers(ctx context.Context, req *tesselv1.AbandonRequest)
 
 func (a admin) setState(ctx context.Context, req *tesselv1.ServerRequest, state tesselv1.ServerState) (*tesselv1.SiteStatus, error) {
 	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
-	if refused = firstRefusal(refused, checkName("server", req.Server)); refused != nil {
+	if refused = cmp.Or(refused, checkName("server", req.Server)); refused != nil {
 		return nil, refused
 	}
 	controlGroup := shard{at.Backend, uint32(at.Shards)}
@@ -140,7 +140,7 @@ func (a admin) TakeOverSubject(ctx context.Context, req *tesselv1.TakeOverSubjec
 
 func (a admin) locate(ctx context.Context, id, by string) (*tesselv1.Description, *Site, error) {
 	at, refused := a.siteOf(id)
-	if refused = firstRefusal(refused, checkName("by", cmp.Or(by, "anyone"))); refused != nil {
+	if refused = cmp.Or(refused, checkName("by", cmp.Or(by, "anyone"))); refused != nil {
 		return nil, nil, refused
 	}
 	now, err := a.Describe(ctx, &tesselv1.DescribeRequest{Subject: id})

@@ -13,8 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
-func firstRefusal(checks ...*tesselv1.Refusal) *tesselv1.Refusal { return cmp.Or(checks...) }
-
 // CheckSend checks a request that does not come through a gateway.
 func CheckSend(req *tesselv1.SendRequest) *tesselv1.Refusal {
 	if _, err := subject.Parse(req.GetSubject()); err != nil {
@@ -34,7 +32,7 @@ func checkSend(req *tesselv1.SendRequest) *tesselv1.Refusal {
 	case req.RequestId == "" && req.Sequence == 0:
 		return checkName("command", req.Command)
 	}
-	return firstRefusal(checkName("command", req.Command), checkName("request_id", req.RequestId))
+	return cmp.Or(checkName("command", req.Command), checkName("request_id", req.RequestId))
 }
 
 // checkName checks a required piece of text that identifies something.
@@ -59,7 +57,7 @@ func checkWish(req *tesselv1.CancelCommitmentRequest) *tesselv1.Refusal {
 	if req.By == "" {
 		return checkReason(req.Reason)
 	}
-	return firstRefusal(checkName("by", req.By), checkReason(req.Reason))
+	return cmp.Or(checkName("by", req.By), checkReason(req.Reason))
 }
 
 func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
@@ -69,7 +67,7 @@ func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
 	if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
 		return refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
 	}
-	return firstRefusal(checkName("by", req.By), checkReason(req.Reason))
+	return cmp.Or(checkName("by", req.By), checkReason(req.Reason))
 }
 
 func checkCursor(req *tesselv1.ReadJournalRequest) *tesselv1.Refusal {

@@ -16,7 +16,7 @@ import (
 // ListCommitments fills a page from one shard after another.
 func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitmentsRequest) (*tesselv1.CommitmentPage, error) {
 	at, first, last, refused := s.listScope(req)
-	if refused = firstRefusal(refused, checkStates(req.States), checkFilters(req)); refused != nil {
+	if refused = cmp.Or(refused, checkStates(req.States), checkFilters(req)); refused != nil {
 		return nil, refused
 	}
 	place, refused := parsePlace(req.PageToken, first, last)

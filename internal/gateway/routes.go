@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -62,40 +60,6 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 func serveHealth(w http.ResponseWriter, _ *http.Request, _ map[string]string) {
 	w.Header().Set("Content-Type", "application/json")
 	_, _ = io.WriteString(w, `{"status":"ok"}`+"\n")
-}
-
-// direct takes calls from the generated routes to a service, with no encoding in between.
-type direct map[string]func(ctx context.Context, req proto.Message) (any, error)
-
-func (d direct) RegisterService(desc *grpc.ServiceDesc, service any) {
-	for _, method := range desc.Methods {
-		d["/"+desc.ServiceName+"/"+method.MethodName] = func(ctx context.Context, req proto.Message) (any, error) {
-			return method.Handler(service, ctx, func(into any) error {
-				proto.Merge(into.(proto.Message), req)
-				return nil
-			}, nil)
-		}
-	}
-}
-
-func (d direct) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
-	if refused := allow(ctx, method); refused != nil {
-		return refused
-	}
-	r, req := ctx.Value(requestKey{}).(*http.Request), in.(proto.Message)
-	sign(ctx, req)
-	if err := cmp.Or(checkQuery(r, req), takeIdempotencyKey(r, req)); err != nil {
-		return err
-	}
-	reply, err := d[method](ctx, req)
-	if err == nil {
-		proto.Merge(out.(proto.Message), reply.(proto.Message))
-	}
-	return err
-}
-
-func (direct) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, refusal.New(refusal.Invalid, "this call is served only over gRPC")
 }
 
 // checkQuery refuses the parameters that grpc-gateway would ignore, such as a misspelt filter.

@@ -21,7 +21,7 @@ const shardsAtOnce = 32
 // ListSubjects asks every shard for its share of a page, and merges them.
 func (s *service) ListSubjects(ctx context.Context, req *tesselv1.ListSubjectsRequest) (*tesselv1.SubjectPage, error) {
 	at, refused := s.site(cmp.Or(req.Site, s.home.Name))
-	if refused = firstRefusal(refused, checkSearch(req)); refused != nil {
+	if refused = cmp.Or(refused, checkSearch(req)); refused != nil {
 		return nil, refused
 	}
 	// Subjects are spread by hash, so a shard seldom has much more than an even share. If one has, the page is short.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -63,7 +64,7 @@ func (s *service) submit(from *caller, tag uint64, req *tesselv1.SendRequest) {
 
 func (s *service) admit(req *tesselv1.SendRequest, size int64, stream *load) (*Site, *tesselv1.Refusal) {
 	to, refused := s.siteOf(req.Subject)
-	if refused = firstRefusal(refused, checkSend(req)); refused != nil {
+	if refused = cmp.Or(refused, checkSend(req)); refused != nil {
 		return nil, refused
 	}
 	if !stream.add(size, maxStreamRequests, maxStreamRequestBytes) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -61,7 +62,7 @@ func (s *service) siteOf(id string) (*Site, *tesselv1.Refusal) {
 // shardOf finds a subject's shard, if none of the call's checks failed.
 func (s *service) shardOf(id string, checks ...*tesselv1.Refusal) (shard, error) {
 	at, refused := s.siteOf(id)
-	if refused = firstRefusal(refused, firstRefusal(checks...)); refused != nil {
+	if refused = cmp.Or(refused, cmp.Or(checks...)); refused != nil {
 		return shard{}, refused
 	}
 	return shard{at.Backend, subject.Shard(id, at.Shards)}, nil
