@@ -66,7 +66,7 @@ func (a *incarnation) stepFinding() bool {
 	if !decide.InDoubt(c) && !c.GetState().Settled() {
 		return true
 	}
-	f := a.start(found)
+	f := a.draftStep(found)
 	f.finding = found
 	if a.draft.Evidence(c, found.evidence); !a.draft.Empty() {
 		a.takeOffOwn(f)

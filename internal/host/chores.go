@@ -46,7 +46,7 @@ func (a *incarnation) stepChores() {
 		return
 	}
 	a.startChecks()
-	f := a.start(choreCause{})
+	f := a.draftStep(choreCause{})
 	a.handBackOrphans()
 	a.draft.Tidy()
 	if !a.draft.Empty() {

@@ -82,10 +82,10 @@ func (a *incarnation) paused() bool {
 	return true
 }
 
-// start begins the draft of a step. If the shard has refused this cause's step
+// draftStep begins the draft of a step. If the shard has refused this cause's step
 // for good, the draft runs no handler. The subject's own work may have lost a
 // race, so it gets a second try first.
-func (a *incarnation) start(cause any) *flight {
+func (a *incarnation) draftStep(cause any) *flight {
 	f := &flight{by: a, work: a.work, view: a.view, cause: cause}
 	a.draft.Start(a.view, a, a.table.host.clock.Now())
 	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
@@ -102,7 +102,7 @@ func (a *incarnation) takeOff(f *flight) (postponed *tesselv1.Refusal) {
 	step := a.draft.Step()
 	a.noteReleases(f, step.Released)
 	if postponed == nil {
-		a.send(f, step)
+		a.submit(f, step)
 	} else {
 		a.undo(f)
 	}
@@ -124,7 +124,7 @@ func (a *incarnation) takeOffOwn(f *flight) bool {
 	return false
 }
 
-func (a *incarnation) send(f *flight, step *decide.Step) {
+func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
 	a.noteChanges(entry.Commitments)
 	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, len(step.Raw), entry.HandOver != nil
@@ -270,6 +270,6 @@ func (a *incarnation) stepBegin() bool {
 	if !woken || !a.view.Begins() || a.saved == 0 {
 		return false
 	}
-	a.takeOffOwn(a.start(nil))
+	a.takeOffOwn(a.draftStep(nil))
 	return true
 }

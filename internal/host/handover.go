@@ -60,7 +60,7 @@ func (a *incarnation) leave() {
 		a.view = nil
 		a.load(true)
 	default:
-		f := a.start(a.leaving)
+		f := a.draftStep(a.leaving)
 		if wish := a.leaving.wish; wish != nil {
 			a.draft.Take(wish, nil)
 		}

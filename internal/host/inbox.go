@@ -104,7 +104,7 @@ func (a *incarnation) stepInbox() bool {
 	if item.GetRunEnded() != nil {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
-	f := a.start(item.Sequence)
+	f := a.draftStep(item.Sequence)
 	a.draft.Take(item, needed)
 	if item.GetRequest() != nil {
 		handled := a.draft.Step().Entry.Request

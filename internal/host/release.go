@@ -173,7 +173,7 @@ func (a *incarnation) stepOutcome() bool {
 		a.post(at)
 		return true
 	}
-	f := a.start(at)
+	f := a.draftStep(at)
 	f.outcomes = []*attempt{at}
 	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
 	a.takeOffOwn(f)

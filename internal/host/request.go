@@ -152,7 +152,7 @@ func (a *incarnation) stepRequest() bool {
 }
 
 func (a *incarnation) decideRequest(r *request) {
-	f := a.start(r)
+	f := a.draftStep(r)
 	f.request = r
 	a.draft.Request(decide.Request{
 		ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data,
