@@ -9,6 +9,7 @@ import (
 )
 
 // Dial makes a stock connection to one server, with no failover. keys is nil without TLS.
-func Dial(network env.Network, keys *trust.Keys, address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(keys.Dialer(network)))
+func Dial(network env.Network, keys *trust.Keys, address string, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options := []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(keys.Dialer(network))}
+	return grpc.NewClient("passthrough:///"+address, append(options, more...)...)
 }

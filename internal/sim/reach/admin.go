@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
@@ -39,8 +38,7 @@ func (o *Operator) conn(server int) (conn *grpc.ClientConn, err error) {
 		return conn, nil
 	}
 	redial := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second}
-	conn, err = grpc.NewClient("passthrough:///"+o.site.Addresses[server],
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(o.site.Keys.Dialer(o.site.Env.Net)),
+	conn, err = apiwire.Dial(o.site.Env.Net, o.site.Keys, o.site.Addresses[server],
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second}))
 	if err == nil {
