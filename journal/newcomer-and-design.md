@@ -22,8 +22,9 @@ Reading the pages in order showed one more: the log kind's example used the READ
 The finished example was then run on three servers with TLS. Thirty books fell due just after one server was killed, and the worker was
 killed with all thirty charges under way. All went into doubt, and a new worker settled all by lookup. The bank held thirty charges.
 
-Two things were left. A worker that is given API addresses in place of peer addresses logs only that its peers are silent. And an entry that
-a timer or a message caused does not say which.
+Two things were mended later. A worker that was given API addresses in place of peer addresses logged only that its peers were silent.
+It now names an address that takes connections and sends no hello. And an entry that a timer or a message caused did not say which.
+It now has a `cause`, which a request's step leaves out.
 
 ## The review
 
