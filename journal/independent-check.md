@@ -93,7 +93,9 @@ was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, a
    and that was not separated out. The check now runs its clusters in turn on a small machine, which avoids this and does not mend it.
 9. **After a restore, a tractor dropped requests that were queued in the backup.** It had run ten of them in the history that was lost. In the restored
    site each left the inbox as `wrong_state`, "answered at" a position that the journal had not reached, and so never ran. The tractor's memory of
-   ids seems to outlive the restore. This is not mended, and the rule for queued requests accepts any entry, so it does not object.
+   ids outlived the restore. An answer from an epoch before the restore now clears nothing from the inbox, and the rule for queued requests objects to such an entry.
+   An earlier failure of that rule had been put down to expiry, and teaching the check to match such entries hid this fault for a time.
+   The same reading found another: the tractor fetched only the ids past its own last position, which a restored journal uses again. So a request that a server had run could run again on board.
 
 ### Mistakes in the check
 

@@ -92,6 +92,13 @@ func (m *requestMemory) remove(key requestKey) {
 	}
 }
 
+// forgetThrough forgets a request if it was answered in an epoch or an earlier one.
+func (m *requestMemory) forgetThrough(epoch uint64, id *tesselv1.RequestID) {
+	if receipt := m.outcome(id.Name, id.Sequence).GetReceipt(); receipt != nil && receipt.Epoch <= epoch {
+		m.remove(keyOf(id.Name, id.Sequence))
+	}
+}
+
 // sweep forgets what is old enough, unless it did so within the last pause.
 func (m *requestMemory) sweep(now, pause time.Duration) {
 	if now-m.sweptAt < pause {

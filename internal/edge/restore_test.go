@@ -89,6 +89,49 @@ func TestTractorsWithNothingToUploadRejoinARestoredSite(t *testing.T) {
 	})
 }
 
+func TestWhatATractorRanAfterTheBackupRunsAgainFromTheInbox(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		tr.goOffline()
+		tr.undock() // The subject now waits for the tractor, so no server takes its inbox.
+		tr.await("the server has let go", func() bool { return tr.describe().Holder == nil })
+		req := tr.request("queued")
+		req.QueueSeconds = 3600
+		receipt, err := y.client.Send(y.ctx, req)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+		file := y.Backup()
+		tr.heal()
+		tr.await("it has run", func() bool { return len(tr.events()) == 1 })
+		tr.awaitHolding().record(tesselv1.Status_SAVED, "retried")
+
+		y.Restore(file)
+		tr.await("the inbox is empty", func() bool { return tr.describe().InboxCount == 0 })
+		require.Equal(t, []string{"queued"}, tr.events())
+		tr.awaitHolding()
+		again := tr.call("retried")
+		require.Equal(t, []string{"queued", "retried"}, tr.events())
+		require.Equal(t, again.Position, tr.record(tesselv1.Status_SAVED, "retried").Position)
+	})
+}
+
+func TestATractorLearnsTheIDsAtPositionsThatARestoreUsesAgain(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		file := y.Backup()
+		tr.recordMany(tesselv1.Status_SAVED, "lost", 20)
+		tr.goOffline()
+		y.Restore(file)
+		first := tr.call("ashore")
+		tr.heal()
+		tr.await("it holds the subject", func() bool { return tr.describe().Holder.IsTractor() })
+		require.Equal(t, first.Position, tr.awaitHolding().record(tesselv1.Status_SAVED, "ashore").Position)
+		require.Equal(t, []string{"ashore"}, tr.events())
+	})
+}
+
 func TestAnOperatorCanEndTheWaitForATractorOfTheEarlierSite(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")

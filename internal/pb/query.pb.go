@@ -1286,7 +1286,9 @@ type Standing struct {
 	// The tractor's runs that have not ended, or that a successor waits for.
 	Runs []*Run `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
 	// If a tractor holds the subject: that run is known to be silent.
-	HolderSilent  bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
+	HolderSilent bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
+	// With the inbox, on a restored site: the epochs up to this were the earlier site's.
+	EpochFloor    uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1370,13 @@ func (x *Standing) GetHolderSilent() bool {
 		return x.HolderSilent
 	}
 	return false
+}
+
+func (x *Standing) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
 }
 
 // GetBase asks for what a tractor needs to take its subject up.
@@ -1644,7 +1653,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1f\n" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
-	"inboxAfter\"\xa6\x02\n" +
+	"inboxAfter\"\xc7\x02\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -1652,7 +1661,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05inbox\x18\x04 \x01(\v2\x15.tessel.cluster.InboxR\x05inbox\x12/\n" +
 	"\asettled\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12'\n" +
 	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
-	"\rholder_silent\x18\a \x01(\bR\fholderSilent\"J\n" +
+	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x12\x1f\n" +
+	"\vepoch_floor\x18\b \x01(\x04R\n" +
+	"epochFloor\"J\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\"k\n" +

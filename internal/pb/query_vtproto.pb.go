@@ -684,6 +684,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.QuietMs = m.QuietMs
 	r.Inbox = m.Inbox.CloneVT()
 	r.HolderSilent = m.HolderSilent
+	r.EpochFloor = m.EpochFloor
 	if rhs := m.Settled; rhs != nil {
 		tmpContainer := make([]*tesselv1.Commitment, len(rhs))
 		for k, v := range rhs {
@@ -2458,6 +2459,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EpochFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HolderSilent {
 		i--
 		if m.HolderSilent {
@@ -3551,6 +3557,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.HolderSilent {
 		n += 2
+	}
+	if m.EpochFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6926,6 +6935,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HolderSilent = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochFloor", wireType)
+			}
+			m.EpochFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10673,6 +10701,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HolderSilent = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochFloor", wireType)
+			}
+			m.EpochFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -758,7 +758,9 @@ type Stock struct {
 	// The settled commitments that the items are about.
 	Settled []*tesselv1.Commitment `protobuf:"bytes,2,rep,name=settled,proto3" json:"settled,omitempty"`
 	// As in Inbox.
-	ReadAtUnixMs  int64 `protobuf:"varint,3,opt,name=read_at_unix_ms,json=readAtUnixMs,proto3" json:"read_at_unix_ms,omitempty"`
+	ReadAtUnixMs int64 `protobuf:"varint,3,opt,name=read_at_unix_ms,json=readAtUnixMs,proto3" json:"read_at_unix_ms,omitempty"`
+	// As in Standing.
+	EpochFloor    uint64 `protobuf:"varint,4,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *Stock) GetSettled() []*tesselv1.Commitment {
 func (x *Stock) GetReadAtUnixMs() int64 {
 	if x != nil {
 		return x.ReadAtUnixMs
+	}
+	return 0
+}
+
+func (x *Stock) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
 	}
 	return 0
 }
@@ -1093,11 +1102,13 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"\x8b\x01\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\"\xac\x01\n" +
 	"\x05Stock\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12/\n" +
 	"\asettled\x18\x02 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12%\n" +
-	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\"4\n" +
+	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\x12\x1f\n" +
+	"\vepoch_floor\x18\x04 \x01(\x04R\n" +
+	"epochFloor\"4\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x16\n" +
 	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +

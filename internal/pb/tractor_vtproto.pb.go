@@ -335,6 +335,7 @@ func (m *Stock) CloneVT() *Stock {
 	}
 	r := new(Stock)
 	r.ReadAtUnixMs = m.ReadAtUnixMs
+	r.EpochFloor = m.EpochFloor
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*tesselv1.InboxItem, len(rhs))
 		for k, v := range rhs {
@@ -1266,6 +1267,11 @@ func (m *Stock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EpochFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReadAtUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadAtUnixMs))
 		i--
@@ -1907,6 +1913,9 @@ func (m *Stock) SizeVT() (n int) {
 	}
 	if m.ReadAtUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadAtUnixMs))
+	}
+	if m.EpochFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3744,6 +3753,25 @@ func (m *Stock) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadAtUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochFloor", wireType)
+			}
+			m.EpochFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5996,6 +6024,25 @@ func (m *Stock) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadAtUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochFloor", wireType)
+			}
+			m.EpochFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

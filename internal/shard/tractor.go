@@ -36,7 +36,7 @@ func (v *view) leaseStart(run *pb.RunRow) uint64 {
 func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	s := &pb.Standing{Authority: v.authority(h.SubjectRow), Position: h.position, QuietMs: v.quiet(h)}
 	if s.Authority.Holder.GetHost().IsTractor() {
-		s.Inbox = v.inbox(h, q.InboxAfter, pageOf(0))
+		s.Inbox, s.EpochFloor = v.inbox(h, q.InboxAfter, pageOf(0)), v.restoration().GetEpochFloor()
 		v.addSettled(h, s)
 	}
 	if q.Tractor != "" {
@@ -81,7 +81,11 @@ func (v *view) runsOf(h *head, tractor string) (runs []*pb.Run) {
 func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	image := v.load(h, new(pb.Load)).GetImage()
 	image.Inbox = nil
-	return &pb.Answer{Answer: &pb.Answer_Base{Base: &pb.Base{Image: image, Requests: v.recentRequests(h, q.RequestsAfter)}}}
+	after := q.RequestsAfter
+	if v.restoration() != nil {
+		after = 0 // The tractor's position may be one of the earlier site's.
+	}
+	return &pb.Answer{Answer: &pb.Answer_Base{Base: &pb.Base{Image: image, Requests: v.recentRequests(h, after)}}}
 }
 
 const (

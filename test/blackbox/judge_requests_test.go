@@ -45,7 +45,7 @@ func (j *judgement) answer(q request, a attempt, e *pb.Entry) {
 			eventCount(e.Request.Data) == eventCount(r.Data) && slices.Equal(opened(e), r.Commitments)
 		j.holds(same, "a saved step is in the journal as acknowledged", "%s: %v, but the journal has %v", q.Subject, a, e)
 	case r.Status == pb.Status_QUEUED:
-		j.holds(e != nil, "a queued request is handled", "%s: %v", q.Subject, a)
+		j.holds(e != nil && e.Request.GetRefusal().GetCode() != "wrong_state", "a queued request is handled", "%s: %v, and the journal has %v", q.Subject, a, e)
 	case code == "not_found":
 		j.holds(a.Verb != send && (a.Verb != lastAsk || e == nil), "an id is remembered", "%s: %v, but the journal has %v", q.Subject, a, e)
 	case code == "superseded" && q.Sequence > 0:
