@@ -73,3 +73,13 @@ Shares of the servers' busy time, midway through this work:
 | Checkpoints and Pebble's merges | 16% | Three fifths is reading and rewriting heads. Rewriting a shard's heads whole would spare the merges. |
 
 None would give more than a tenth. The disk is a second bound: it wrote 1.2 GB/s for one writer, and each step writes a log record and a tape entry on each of three servers.
+
+## On a quiet machine
+
+The gain above did not carry over to a fresh, quiet machine. There f1af1a8, with 12 shards, saved 265,000, 322,000 and 352,000 steps a second at 37, 32 and 29 µs,
+and 325,000 to 349,000 in three runs with TLS. Earlier code had reached 316,000 to 350,000 on another such machine. The two were not run side by side there, so
+the 1.3 times is shown only where other work competes for the caches.
+
+With 2 million subjects the same three servers saved 75,000, 87,000 and 91,000 a second, at 113 to 140 µs. In a profile of one server on a busy machine, 30% went on
+reading rows from Pebble, nearly all of them heads, and waking subjects took 11%, part of it those reads. A server keeps about 245,000 heads and 250,000 awake subjects, to stay
+within 1 GiB, so with ten times the subjects many steps miss both. Larger caches were not tried, and no setting enlarges them.
