@@ -40,7 +40,7 @@ expect: [{saved: 100%, in_doubt: 0%}]
 	name := func(i int) string { return fmt.Sprint("server", i+1) }
 	boot := func(i int) {
 		server := start(t, "server", file, "--name", name(i), "--founders", fmt.Sprint(founders), "--peers", strings.Join(peers, ","),
-			"--api-listen", apis[i], "--outside", outsideAddress, "--data", disks+"/"+name(i))
+			"--shards", "24", "--api-listen", apis[i], "--outside", outsideAddress, "--data", disks+"/"+name(i))
 		go func() {
 			for server.progress.Scan() { // Its log is only kept from filling the pipe.
 			}

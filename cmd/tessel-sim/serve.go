@@ -27,7 +27,7 @@ type serverFlags struct {
 	name, data, outside, rack           string
 	peerListen, apiListen, apiAdvertise string
 	peers                               []string
-	founders                            int
+	founders, shards                    int
 }
 
 func serverCommand() *cobra.Command {
@@ -40,6 +40,7 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.name, "name", "", "which server this is: server1, server2, ...")
 	flags.StringSliceVar(&f.peers, "peers", nil, "the peer `addresses` of all the scenario's servers, in order")
 	flags.IntVar(&f.founders, "founders", 0, "how many of a site's servers found it; the rest join (default: all)")
+	flags.IntVar(&f.shards, "shards", 0, "how many shards each site has (default: as for tessel serve)")
 	flags.StringVar(&f.data, "data", "", "the data `folder`")
 	flags.StringVar(&f.rack, "rack", "", "a `label` for servers that fail together, such as those of one machine")
 	flags.StringVar(&f.outside, "outside", "", "the `address` of the outside system")
@@ -78,7 +79,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 		cfg.Servers, cfg.Contacts = cfg.Servers[:f.founders], cfg.Servers[f.founders:]
 	}
 	cfg.DataDir, cfg.APIListen, cfg.APIAdvertise = f.data, f.apiListen, f.apiAdvertise
-	cfg.PeerListen, cfg.Rack = cmp.Or(f.peerListen, cfg.PeerListen), f.rack
+	cfg.PeerListen, cfg.Rack, cfg.Shards = cmp.Or(f.peerListen, cfg.PeerListen), f.rack, f.shards
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	go collector.Tune(cmd.Context())
 	server, err := behaviour.StartServer(cfg, plan, f.outside)
