@@ -41,11 +41,11 @@ func (m *Mesh) canShakeHands(p *peer, r route) bool {
 	return p.pace.of(r).TokensAt(m.paceTime()) >= 1
 }
 
-// countSlowHandshake charges a route, into debt if several dials connected at once.
+// countSlowHandshake charges a route. It runs up no debt, since many dials connect at once when a cut heals.
 func (m *Mesh) countSlowHandshake(r route) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if p := m.peers[r.to]; p != nil {
-		p.pace.of(r).ReserveN(m.paceTime(), 1)
+		p.pace.of(r).AllowN(m.paceTime(), 1)
 	}
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -98,6 +99,22 @@ func TestPlansComeToRestEvenlyOnTheServersThatAreLeft(t *testing.T) {
 			require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 1)
 		}
 	})
+}
+
+func TestMoreServersThanGroupsStillShareTheReplicas(t *testing.T) {
+	s := found(3, 13)
+	for range 17 {
+		s.add()
+	}
+	s.settle(t)
+	counts := map[uint64]int{}
+	for _, group := range s.m.Groups {
+		for _, id := range group.Want {
+			counts[id]++
+		}
+	}
+	require.Len(t, counts, 20)
+	require.Equal(t, 2, slices.Max(slices.Collect(maps.Values(counts))))
 }
 
 func TestAShortSilenceMovesNothing(t *testing.T) {
