@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -14,10 +15,13 @@ const (
 	planEvery = 250 * time.Millisecond
 	// maxCommands bounds the operators' commands that wait. Senders repeat what is turned down.
 	maxCommands = 64
+	// leaderPatience outlasts an election or a hand-over, during which a shard seems to have no current copy.
+	leaderPatience = 2 * time.Second
 )
 
 type command struct {
 	*pb.SetServerState
+	came time.Duration
 	done func(*pb.Result)
 }
 
@@ -28,7 +32,7 @@ func (r *Replica) Submit(encoded []byte, done func(*pb.Result)) bool {
 		return false
 	}
 	select {
-	case r.commands <- command{c.GetServerState(), done}:
+	case r.commands <- command{c.GetServerState(), r.Clock.Uptime(), done}:
 		return true
 	default:
 		return false
@@ -40,7 +44,12 @@ func (r *Replica) run(ctx context.Context) {
 	tick := time.NewTicker(planEvery)
 	defer tick.Stop()
 	var sightings sightings
+	var held *command // It waits for shards' leaders, and later commands wait behind it.
 	for {
+		commands := r.commands
+		if held != nil {
+			commands = nil
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -51,9 +60,14 @@ func (r *Replica) run(ctx context.Context) {
 			if r.Roster.Lead(r.Group, term); elected && term == 0 {
 				r.raft.Notify()
 			}
-		case c := <-r.commands:
-			c.done(r.obey(ctx, &sightings, c.SetServerState))
+		case c := <-commands:
+			if !r.answer(ctx, &sightings, c) {
+				held = &c
+			}
 		case <-tick.C:
+			if held != nil && r.answer(ctx, &sightings, *held) {
+				held = nil
+			}
 			current, leads := r.current()
 			survey := sightings.survey(current, r.Roster.View(), r.Clock.Uptime())
 			if !leads {
@@ -77,13 +91,26 @@ func (r *Replica) current() (_ *pb.SiteMap, leads bool) {
 	return r.state.Map, r.term != 0
 }
 
-func (r *Replica) obey(ctx context.Context, sightings *sightings, c *pb.SetServerState) *pb.Result {
+// answer reports false if a command would be refused while a shard may only be between leaders.
+func (r *Replica) answer(ctx context.Context, sightings *sightings, c command) bool {
 	// A command that changes nothing is answered without the log, so the map must be the newest.
 	if r.raft.Barrier(ctx) != nil {
-		return nil
+		c.done(nil)
+		return true
 	}
 	current, _ := r.current()
-	next, refused := placement.SetState(current, sightings.survey(current, r.Roster.View(), r.Clock.Uptime()), c)
+	now := r.Clock.Uptime()
+	survey := sightings.survey(current, r.Roster.View(), now)
+	result := r.obey(ctx, current, survey, c.SetServerState)
+	if result.GetRefusal() != nil && slices.Contains(survey.Leaders, nil) && now-c.came < leaderPatience {
+		return false
+	}
+	c.done(result)
+	return true
+}
+
+func (r *Replica) obey(ctx context.Context, current *pb.SiteMap, survey placement.Survey, c *pb.SetServerState) *pb.Result {
+	next, refused := placement.SetState(current, survey, c)
 	switch {
 	case refused != nil:
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}

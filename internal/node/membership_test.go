@@ -93,6 +93,27 @@ func TestAReturningServerGetsItsShareBack(t *testing.T) {
 	})
 }
 
+func TestARemovalWaitsForShardsThatAreBetweenLeaders(t *testing.T) {
+	inSite(t, 6, func(t *testing.T, s *nodetest.Site) {
+		s.AwaitHealth()
+		admin := s.Client().Admin()
+		s.Kill("s4", "s5") // They share their shards, and the control group is on the first three.
+		time.Sleep(time.Second)
+		_, err := admin.RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: "s6"})
+		require.ErrorContains(t, err, "there is no leader")
+
+		removed := make(chan error, 1)
+		go func() {
+			_, err := admin.RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: "s6"})
+			removed <- err
+		}()
+		time.Sleep(200 * time.Millisecond)
+		s.Start("s4", "s5")
+		require.NoError(t, <-removed)
+		awaitRemoved(s, "s6")
+	})
+}
+
 func TestAnUnsafeRemovalIsRefused(t *testing.T) {
 	inSite(t, 4, func(t *testing.T, s *nodetest.Site) {
 		s.Kill("s4")
