@@ -116,3 +116,23 @@ was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, a
 | An acknowledged event is saved. | Until a restore or `server abandon`, each of which an operator must ask for. |
 | A fenced epoch's writes are never merged. | Its entries never are. What they report of a released action counts as evidence. |
 | A reader never sees an older prefix. | An offline tractor may give an older head to a reader that asks for provisional entries or gives a hash. After a restore, a reader without a hash can be led into the new history. |
+
+## On separate machines
+
+Five virtual machines of 2 cores ran a site of five, a site of three, two workers and two tractors, all with TLS. A sixth, of 4 cores, ran the check, its crane and a third tractor.
+The load lasted 540 s, with `-ballast 300`. The clocks were measured within 80 ms of each other, and 500 ms was declared.
+
+Both runs had the same plan of faults, and every step of it took place:
+
+- Power cuts that dropped unflushed writes: five on all five machines at once, two of them with slow disks, and eight on single machines.
+- Nine partitions: of one machine, of two, one way, of one link, and of the check's own machine.
+- A paused machine, a frozen tractor, a kill, and 26 s of a network that lost, reordered and repeated packets.
+- One machine went back to a disk that was two minutes old, and two came back with empty disks.
+
+| seed | commit | requests | reads | crane calls | the check's own moves, drains and takeovers | found |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | fcfacce | 110,514 | 167,248 | 18,316 | 390 | Nothing |
+| 2 | da4d3b4 | 111,342 | 174,222 | 18,495 | 389 | Nothing |
+
+Each applied 54 rules. No process panicked or ended by itself. These were the only two runs. Neither took a backup or replaced a machine,
+and no build without its flushes was run to show that these power cuts would catch one.

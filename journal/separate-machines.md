@@ -3,7 +3,7 @@
 ## Problem
 
 Every earlier figure came from one machine, where servers share a disk and packets cost little. The aim was an hour at the peak, and then 120 servers and
-3,000 tractors at 50,000 events/s and at three times that. **The hour was run. The whole fleet at its full load was not,** since only 48 cores could be had.
+3,000 tractors at 50,000 events/s and at three times that. The hour and one site were run first, when only 48 cores could be had. [The whole fleet at its full load](#the-whole-fleet-at-its-full-load) followed on other machines.
 
 ## Machines
 
@@ -70,7 +70,7 @@ steps waited up to 17 s. That looks like overload, but it was not traced.
 In the last, the servers' machines were 25 to 50% idle while the tractors' were 7 to 25% idle, and their generator ran 2.5 s late. So these runs
 mostly time 400 tractors on four cores. A tractor peaked at 38 MiB, and a server at 449 MiB.
 
-## The whole fleet
+## The whole fleet at a tenth of its load
 
 `light-drain.yaml`, a tenth of the load, was tried once on all fifteen machines (cbcb860), and **is no result**. The 120 servers started, and created 200,000 subjects in 12 s. But the
 3,000 tractors were given 30 s to start on 18 cores, and most needed 60 to 90 s. So 375 of them took part, and the drain was never asked for.
@@ -80,8 +80,43 @@ The verdict was `BROKEN`, for `at-most-once`: a read that began 103 ms after an 
 a guess. Measured two minutes later, the reader's machine was 137 ms ahead of the outside system's, so the read had begun about 34 ms before the action. With a skew of 140 ms
 the same record breaks no promise, and is `INCOMPLETE` for the missing tractors. The runs of one site had declared the same 100 ms; too small a skew can add a breach, but cannot hide one.
 
+A second reading confirmed this from the record alone, since the 137 ms had not been saved with it. The action is stamped 61 ms before the request that asked for it was sent,
+which only clocks can explain. Other such pairs within 5 s put that machine at least 130 ms ahead, while no caller on the outside system's own machine has one. So the read
+ended at least 20 ms before the action. The verdict changes at a skew of 104 ms.
+
 On eleven busy cores of one machine, 120 servers with 300 tractors and 2,000 steps a second were overloaded (930cd61, p99 7.5 s). They kept every promise
 through drains, kills and a cut.
+
+## The whole fleet at its full load
+
+120 servers in six sites, 3,000 tractors as processes and 200,000 subjects ran at da4d3b4, on 27 machines of 8 cores, of 34 that were asked for. A site's 20 servers shared three machines, with four threads each.
+Its tractors and callers had one or two more, except in site 5, where they shared the servers'. A round trip took 40 ms between sites, and 1 to 2 ms within one. There was no TLS, and the tractors' spools were in memory.
+The clocks were measured before and after. They drifted apart by 2 to 3 ms a minute, and stayed within the declared skew: 60 ms for the storm, and 100 ms for the drains.
+
+In the drains, five servers each had a machine of 2 cores, with no delay to any site. Three of those lost their power and their unflushed writes within 2 s of the drain's start, for 10 s.
+The other two were partitioned for 10 s at 61 s. Each file was run once. The third run is `drain.yaml` with both rates tripled.
+
+**`tessel-sim check` found every promise kept in each run. Each missed both limits on p99.**
+
+| | limit | storm, 50,000/s | drain, 50,000/s | drain, 150,000/s |
+| --- | --- | --- | --- | --- |
+| steps saved | | 14,503,756 of 14,505,099 | all 4,993,665 | all 14,980,786 |
+| calm p99 | 10 ms | **45 ms** | **43 ms** | **206 ms** |
+| bystanders' p99 | 20 ms | **46 ms** | **56 ms** | **218 ms** |
+| sync of 800 tractors | 60 s | 27 s, none of 4.8 million rejected | | |
+| `answer` for the offline tractors | 1 s | **2.2 s** | | |
+| drain of 12 servers | 60 s | | 2.9 s | 6.5 s |
+| longest wait of a subject on a server | 2 s | | 0.58 s | 0.89 s |
+| commitments in doubt | 0.5% | | none | none |
+| away: power, partition | | | 0.6 s, 0.8 s | 0.7 s, 0.9 s |
+| largest server, largest tractor | | 431, 41 MiB | 333, 40 MiB | 407, 40 MiB |
+
+At 50,000/s the median wait was 13 ms, and by their own count the machines were 26 to 77% busy before any fault. The p99 was already over both limits then, and the faults added little.
+How much of it is the tunnels, the shared machines or the servers was not traced. At 150,000/s the bystanders' p99 was 45 to 62 ms in four sites, and over 300 ms in sites 5 and 6,
+where the tractors' machines were full and the generator ran up to 1.7 s late.
+
+The storm's 1,343 unsaved steps were all for the offline tractors, and were sent between 21 and 92 s, during the cut. That fits the 20 a second that callers queue for them, which expire after 30 s,
+but they were not examined one by one. The generator on those tractors' machines ran up to 1.4 s late, and `answer` includes that. The storm was not run at three times its load.
 
 ## Throughput of one site
 
