@@ -41,3 +41,10 @@ Replicas move by a greedy search over single moves, ranked by racks, then by eve
 resulting set of three. Few sets mean that two crashes rarely share a shard. Leaders are weighted by commands a second, and move only
 if the gap between two servers exceeds 1.3 times the shard's weight, so noise cannot move one back. The 30 s before a repair, and the
 10 s before a returning server leads again, are judgements and were not tuned.
+
+## A removal that was refused by chance
+
+The test that shrinks a site from 20 servers once had a removal refused, because a shard had no leader. Earlier removals were moving leaders, so
+the shard was probably only being handed over. Such a refusal now waits up to 2 s for the leaders, with later commands behind it to keep their order.
+Retrying in the gateway was not built: it cannot tell this refusal from the others, and would delay them all. A new test fails without the wait.
+The shrinking test's limits did not change, and it then passed four runs of four.

@@ -72,6 +72,7 @@ had counted 200 to 800 dials a second over 11 servers.
 | Six handshakes for a peer and then two a second, counting each dial that connects | The same seed passed on two cores, which nothing else used, with 292 and 192 faults made against 110. But a process that was refused for a second then took over 500 ms to link, which a test forbids. |
 | The same, counting only handshakes that take over 20 ms | Kept. A peer that never answers gets 26 in 10 s, against 108. |
 
+At first the allowance could go into debt. When a cut healed, 13 waiting dials connected together and held up the next one, so now it cannot.
 No profile of the failing run was taken, so the cause is inferred.
 
 ## A mistake
