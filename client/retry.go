@@ -14,6 +14,9 @@ const (
 	firstBackOff = 5 * time.Millisecond
 	// longBackOff is where back-off stops growing, unless the refusal asks for more.
 	longBackOff = 200 * time.Millisecond
+	// answerRoom is the time that a retry needs for its answer. One that the deadline cuts off
+	// leaves the caller with unknown, where it would have known that the request never ran.
+	answerRoom = 10 * time.Millisecond
 )
 
 // worthRetrying leaves out offline, which may last for hours: the caller should choose whether to queue.
@@ -60,7 +63,11 @@ func (c *Client) retryDue(now time.Time, next *time.Timer) {
 
 // resume dispatches a call that has waited, if it still has time.
 func (c *Client) resume(k *call, now time.Time) {
-	if now.Before(k.deadline) {
+	lastStart := k.deadline
+	if k.attempts > 0 && !k.mayHaveRun {
+		lastStart = lastStart.Add(-answerRoom)
+	}
+	if now.Before(lastStart) {
 		c.dispatch(k)
 	} else {
 		c.giveUp(k)

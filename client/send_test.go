@@ -60,6 +60,18 @@ func TestWhatTheCallerHears(t *testing.T) {
 	}
 }
 
+// The deadlines are closer together than a round trip, so some fall just after a retry is due, whatever the jitter.
+func TestALastRetryDoesNotTurnARefusalIntoUnknown(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.script(refusal.Moving)
+		cl := c.connect(addresses)
+		for limit := 2 * time.Millisecond; limit < 60*time.Millisecond; limit += 100 * time.Microsecond {
+			_, err := cl.Send(c.within(limit), request())
+			requireCode(c, refusal.Moving, err)
+		}
+	})
+}
+
 func TestAJournaledRefusalIsFinalAfterUnknown(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		c.onSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
