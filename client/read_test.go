@@ -107,6 +107,21 @@ func TestADecisionThatMayBeSavedIsUnknown(t *testing.T) {
 	})
 }
 
+func TestALastRetryDoesNotHideWhyAReadWasRefused(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		for _, server := range c.servers {
+			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
+				return nil, refusal.New(refusal.Moving, "as scripted")
+			})
+		}
+		api := c.connect(addresses).API()
+		for limit := range closeDeadlines {
+			_, err := api.ReadJournal(c.within(limit), &tesselv1.ReadJournalRequest{Subject: tractor})
+			requireCode(c, refusal.Moving, err)
+		}
+	})
+}
+
 func TestARawSendStream(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		stream, err := c.connect(addresses).API().SendStream(c.Context())

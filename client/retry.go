@@ -40,6 +40,14 @@ func backOff(attempts int, refused *tesselv1.Refusal) time.Duration {
 
 func jitter(span time.Duration) time.Duration { return span/2 + rand.N(span/2) }
 
+// lastStart is when it becomes too late for an attempt. refused says that there were earlier ones, and that none can have run.
+func lastStart(deadline time.Time, refused bool) time.Time {
+	if refused {
+		return deadline.Add(-answerRoom)
+	}
+	return deadline
+}
+
 func (c *Client) retryLater(k *call, pause time.Duration) {
 	if k.retryAt = time.Now().Add(pause); k.retryAt.After(k.deadline) {
 		k.retryAt = k.deadline
@@ -63,11 +71,7 @@ func (c *Client) retryDue(now time.Time, next *time.Timer) {
 
 // resume dispatches a call that has waited, if it still has time.
 func (c *Client) resume(k *call, now time.Time) {
-	lastStart := k.deadline
-	if k.attempts > 0 && !k.mayHaveRun {
-		lastStart = lastStart.Add(-answerRoom)
-	}
-	if now.Before(lastStart) {
+	if now.Before(lastStart(k.deadline, k.attempts > 0 && !k.mayHaveRun)) {
 		c.dispatch(k)
 	} else {
 		c.giveUp(k)

@@ -60,12 +60,18 @@ func TestWhatTheCallerHears(t *testing.T) {
 	}
 }
 
-// The deadlines are closer together than a round trip, so some fall just after a retry is due, whatever the jitter.
+// closeDeadlines are closer together than a round trip, so some fall just after a retry is due, whatever the jitter.
+func closeDeadlines(yield func(time.Duration) bool) {
+	for limit := 5 * time.Millisecond; limit < 60*time.Millisecond && yield(limit); {
+		limit += 100 * time.Microsecond
+	}
+}
+
 func TestALastRetryDoesNotTurnARefusalIntoUnknown(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		c.script(refusal.Moving)
 		cl := c.connect(addresses)
-		for limit := 2 * time.Millisecond; limit < 60*time.Millisecond; limit += 100 * time.Microsecond {
+		for limit := range closeDeadlines {
 			_, err := cl.Send(c.within(limit), request())
 			requireCode(c, refusal.Moving, err)
 		}

@@ -68,7 +68,7 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	if c.closed {
 		return nil, nil, closedRefusal()
 	}
-	if ctx.Err() != nil {
+	if t.outOfTime(ctx) {
 		return nil, nil, cmp.Or(t.last, c.unreachable())
 	}
 	if t.to.site == "" { // Every page of a listing that names no site must come from the same one.
@@ -85,6 +85,11 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	stop := context.AfterFunc(l.lively, s.leave)
 	context.AfterFunc(s.ctx, func() { stop() })
 	return s, nil, nil
+}
+
+func (t *tour) outOfTime(ctx context.Context) bool {
+	deadline, bounded := ctx.Deadline()
+	return ctx.Err() != nil || bounded && t.last != nil && !time.Now().Before(lastStart(deadline, !t.mayHaveRun))
 }
 
 // patience grows with each attempt, so that a call that is slow everywhere gets through.
