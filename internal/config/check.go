@@ -16,7 +16,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
-const minServers = 3
+const (
+	minServers    = 3
+	leastCacheMiB = 16
+	mostCacheMiB  = 1 << 20
+)
 
 // CheckWorker reports every mistake in a worker's settings.
 func CheckWorker(w Worker) error {
@@ -90,6 +94,9 @@ func (p Process) check() error {
 	}
 	if p.Shards < 0 || p.Shards > limits.Shards {
 		mistakes = append(mistakes, fmt.Errorf("shards is %d; it must be from 1 to %d", p.Shards, limits.Shards))
+	}
+	if p.CacheMiB != 0 && (p.CacheMiB < leastCacheMiB || p.CacheMiB > mostCacheMiB) {
+		mistakes = append(mistakes, fmt.Errorf("cache_mib is %d; it must be from %d to %d", p.CacheMiB, leastCacheMiB, mostCacheMiB))
 	}
 	return errors.Join(mistakes...)
 }

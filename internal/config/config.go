@@ -27,6 +27,8 @@ type Process struct {
 	// Revocations is that of the cluster's list of revoked ones.
 	Credential  string `yaml:"credential,omitempty"`
 	Revocations string `yaml:"revocations,omitempty"`
+	// CacheMiB bounds what the process keeps in memory of its subjects. 0 means a share of the machine's memory.
+	CacheMiB int `yaml:"cache_mib,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.

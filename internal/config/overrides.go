@@ -41,6 +41,7 @@ func (p *Process) settings() []Setting {
 		{Key: "servers", Help: "the site's servers, as NAME=HOST:PORT,...", set: members(&p.Servers)},
 		{Key: "contacts", Help: "later servers to find the site through, as NAME=HOST:PORT,...", set: members(&p.Contacts)},
 		number("shards", "how many shards the site has", &p.Shards),
+		number("cache_mib", "the most memory for cached subjects (default: a quarter of the machine's, up to 4096)", &p.CacheMiB),
 		logLevel(&p.LogLevel),
 	}, tlsSettings(&p.Credential, &p.Revocations)...)
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/builtin"
 	"github.com/tessel-freight/tessel/internal/collector"
@@ -50,6 +52,7 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
 	cfg.Kinds, cfg.TLS = Hosted(kinds), process.TLSFiles()
+	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go collector.Tune(ctx)

@@ -50,6 +50,8 @@ type Config struct {
 	LogBudget int64
 	// CopyRate is how many bytes a second a server spends on copies of shards. Zero means the default.
 	CopyRate int
+	// CacheBytes bounds the awake subjects and the store's heads together. Zero leaves each its default.
+	CacheBytes int64
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
 	DataDir               string
 	PeerListen, APIListen string
@@ -68,6 +70,14 @@ type Config struct {
 }
 
 func (c *Config) isServer() bool { return c.DataDir != "" }
+
+// cacheShares splits CacheBytes between the host and the store.
+func (c *Config) cacheShares() (awake, heads int64) {
+	if c.isServer() {
+		heads = c.CacheBytes / 2
+	}
+	return c.CacheBytes - heads, heads
+}
 
 func (c *Config) loadKeys() (err error) {
 	self := trust.Identity{Role: trust.Worker, Name: c.Name, Site: c.Site}

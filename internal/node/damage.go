@@ -57,7 +57,8 @@ func (n *lifetime) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, er
 	if err != nil {
 		return nil, err
 	}
-	state, err := store.Open(store.Config{FS: files, Dir: data.Path(storeFolder), Site: n.cfg.Site, Log: n.cfg.Log, Fatal: func(err error) {
+	_, heads := n.cfg.cacheShares()
+	state, err := store.Open(store.Config{FS: files, Dir: data.Path(storeFolder), Site: n.cfg.Site, CacheBytes: heads, Log: n.cfg.Log, Fatal: func(err error) {
 		if store.Damaged(err) {
 			err = fmt.Errorf("%w: %w", errDamagedStore, err)
 		}

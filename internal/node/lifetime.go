@@ -144,9 +144,10 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Raft: n.groups.Raft})
 	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
+	awake, _ := cfg.cacheShares()
 	n.host = host.New(host.Config{
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
-		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: cfg.Env.Clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: cfg.Env.Clock,

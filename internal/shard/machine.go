@@ -24,6 +24,9 @@ const BatchFormat = 1
 // maxCommandBytes leaves room for the largest snapshot, and bounds every row.
 const maxCommandBytes = limits.SnapshotBytes + 64<<10
 
+// mostLaneBytes holds 65,536 lanes. Clients come and go, so a large cache would fill with dead ones.
+const mostLaneBytes = 4 << 20
+
 // Applied is what some batches did.
 type Applied struct {
 	// Results is indexed by batch and command. None is nil.
@@ -115,8 +118,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	m.fireDue(m.wallUnixMS)
 	m.heads.endCommand()
-	m.lanes.trim(cacheBytes / 4)
-	m.heads.cached.trim(cacheBytes - cacheBytes/4)
+	laneBytes := min(cacheBytes/4, mostLaneBytes)
+	m.lanes.trim(laneBytes)
+	m.heads.cached.trim(cacheBytes - laneBytes)
 	return results
 }
 

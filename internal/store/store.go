@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,9 @@ type Config struct {
 	FS vfs.FS
 	// Site is recorded in a new store. One of another site is refused.
 	Dir, Site string
-	Log       *slog.Logger
+	// CacheBytes bounds the heads and lanes that are kept in memory. Zero means 80 MiB.
+	CacheBytes int64
+	Log        *slog.Logger
 	// Fatal is called once if the disk fails or is damaged, after which every
 	// call fails. It must not block or call the store.
 	Fatal func(error)
@@ -89,7 +92,7 @@ type Store struct {
 
 // Open opens the store in a folder, or makes one there.
 func Open(config Config) (*Store, error) {
-	return openWithin(config, bounds{recent: recentBytes, cache: cacheBytes, tapeFile: tape.FileBytes})
+	return openWithin(config, bounds{recent: recentBytes, cache: cmp.Or(config.CacheBytes, cacheBytes), tapeFile: tape.FileBytes})
 }
 
 func openWithin(config Config, b bounds) (*Store, error) {
