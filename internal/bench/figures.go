@@ -16,6 +16,8 @@ type Figures struct {
 	// Saved counts the events acknowledged in the measured time.
 	Saved                         int64
 	P50, P99, P999, WorstP99, Max time.Duration
+	// Windows holds the waits of each 5 s of the measured time.
+	Windows []Window
 	// Stored counts all acknowledged events, with those of creation and warm-up.
 	Stored int64
 	// Errors counts requests and reads that failed, and Wrong answers that broke a promise.
@@ -29,6 +31,19 @@ type Figures struct {
 	Faulted bool
 	// Cost is nil unless the servers could be measured.
 	Cost *Cost
+}
+
+// Window is the waits of the requests that were due in one stretch of the measured time.
+type Window struct {
+	Start          time.Time
+	Requests       int64
+	P50, P99, P999 time.Duration
+}
+
+// String gives the start by the wall clock, so that a window can be found in the servers' logs and metrics.
+func (w Window) String() string {
+	return fmt.Sprintf("window=%s requests=%d p50_ms=%.3f p99_ms=%.3f p999_ms=%.3f",
+		w.Start.UTC().Format(time.RFC3339), w.Requests, w.P50.Seconds()*1e3, w.P99.Seconds()*1e3, w.P999.Seconds()*1e3)
 }
 
 // Cost is what the servers consumed.

@@ -69,8 +69,12 @@ func (l *Load) figures(generators []*generator) Figures {
 		return min(f.Max, time.Duration(waits.ValueAtPercentile(percent))*time.Microsecond)
 	}
 	whole := newHistogram()
-	for _, waits := range all.windows {
+	for i, waits := range all.windows {
 		whole.Merge(waits)
+		f.Windows = append(f.Windows, Window{
+			Start: l.origin.Add(l.start + time.Duration(i)*window), Requests: waits.TotalCount(),
+			P50: quantile(waits, 50), P99: quantile(waits, 99), P999: quantile(waits, 99.9),
+		})
 		f.WorstP99 = max(f.WorstP99, quantile(waits, 99))
 	}
 	f.P50, f.P99, f.P999 = quantile(whole, 50), quantile(whole, 99), quantile(whole, 99.9)

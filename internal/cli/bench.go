@@ -29,6 +29,7 @@ func benchCommand() *cobra.Command {
 	rigFlags(flags, &rig)
 	servers, credential := serverFlag(flags), credentialFlag(flags)
 	own := flags.Bool("local", false, "start three servers in a temporary folder, and measure them too")
+	windows := flags.Bool("windows", false, "before the figures, print the waits of each 5 s, a line each")
 	cmd.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	cmd.MarkFlagsMutuallyExclusive("local", "server")
 
@@ -58,6 +59,11 @@ func benchCommand() *cobra.Command {
 		}
 		if figures.Behind() {
 			cmd.PrintErrf("The generator fell behind its schedule by up to %v. The waits include that.\n", figures.Lag.Round(time.Millisecond))
+		}
+		if *windows {
+			for _, window := range figures.Windows {
+				fmt.Fprintln(cmd.OutOrStdout(), window)
+			}
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), figures)
 		return figures.Err()
