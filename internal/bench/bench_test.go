@@ -123,6 +123,21 @@ func TestAStallCountsAgainstEveryRequestThatWasDue(t *testing.T) {
 	require.GreaterOrEqual(t, figures.P50, stall-small.Duration)
 }
 
+func TestEachWindowHasItsOwnWaits(t *testing.T) {
+	l := &Load{Shape: Shape{Duration: 2 * window}, origin: time.Unix(0, 0), start: time.Second, end: time.Second + 2*window}
+	a, b := &generator{}, &generator{}
+	record := func(g *generator, due, wait time.Duration) { g.tally.add(l, due, due+wait, true) }
+	record(a, l.start-1, time.Second)
+	record(a, l.start, 100*time.Microsecond)
+	record(b, l.start+window-1, 100*time.Microsecond)
+	record(b, l.start+window, 200*time.Microsecond)
+
+	windows := l.figures([]*generator{a, b}).Windows
+	require.Len(t, windows, 2)
+	require.Equal(t, "window=1970-01-01T00:00:01Z requests=2 p50_ms=0.100 p99_ms=0.100 p999_ms=0.100", windows[0].String())
+	require.Equal(t, "window=1970-01-01T00:00:06Z requests=1 p50_ms=0.200 p99_ms=0.200 p999_ms=0.200", windows[1].String())
+}
+
 func TestTheSameSeedGivesTheSameEvents(t *testing.T) {
 	a, b, c, other := &memory{}, &memory{}, &memory{}, small
 	other.Seed++
