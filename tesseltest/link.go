@@ -20,6 +20,7 @@ type link struct {
 }
 
 func (l *link) Submit(_ uint32, command *pb.Command, done func(*pb.Result)) {
+	command = command.CloneVT()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, func() { done(l.cluster.submit(command)) })

@@ -3,11 +3,18 @@ package apiwire
 import (
 	"bytes"
 	"fmt"
-	"strings"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+const (
+	// requestsField is the number of SendBatch.requests.
+	requestsField = 1
+	// The fields of a request up to smallRequest share their memory, so whoever keeps a name keeps little else.
+	smallRequest = 1 << 10
 )
 
 // decodeBatch decodes into an empty batch. It counts the fields of a large one
@@ -18,11 +25,19 @@ func decodeBatch(data []byte, batch *tesselv1.SendBatch) error {
 		return fmt.Errorf("the batch is malformed, or has over %d requests", BatchItems)
 	}
 	batch.Requests = make([]*tesselv1.SendRequest, 0, min(fields, BatchItems))
-	if err := batch.UnmarshalVTUnsafe(data); err != nil {
-		return err
-	}
-	for _, req := range batch.Requests {
-		detach(req)
+	for len(data) > 0 {
+		number, form, size := protowire.ConsumeField(data)
+		field := data[:size]
+		data = data[size:]
+		var err error
+		if number == requestsField && form == protowire.BytesType && size <= smallRequest {
+			err = addRequest(batch, field)
+		} else {
+			err = batch.UnmarshalVT(field)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -39,14 +54,12 @@ func countFields(message []byte) (fields int) {
 	return fields
 }
 
-// detach copies what a request has in its batch's bytes. Its three names share one allocation.
-func detach(req *tesselv1.SendRequest) {
-	var all strings.Builder
-	all.Grow(len(req.Subject) + len(req.Command) + len(req.RequestId))
-	for _, name := range [...]*string{&req.Subject, &req.Command, &req.RequestId} {
-		start := all.Len()
-		all.WriteString(*name)
-		*name = all.String()[start:]
+// addRequest gives a request one copy of its own bytes, into which all its fields point.
+func addRequest(batch *tesselv1.SendBatch, field []byte) error {
+	if err := batch.UnmarshalVTUnsafe(bytes.Clone(field)); err != nil {
+		return err
 	}
-	req.Data = bytes.Clone(req.Data)
+	req := batch.Requests[len(batch.Requests)-1]
+	req.Data = slices.Clip(req.Data)
+	return nil
 }

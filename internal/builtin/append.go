@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apijson"
 	"github.com/tessel-freight/tessel/internal/kind"
@@ -21,7 +19,7 @@ const (
 )
 
 func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
-	var request tesselv1.Append
+	request := new(tesselv1.Append)
 	var err error
 	switch {
 	case in.Settled != nil, in.Overdue != nil:
@@ -30,12 +28,13 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		// A request's bytes never change, so the events may point into them.
 		err = request.UnmarshalVTUnsafe(in.Data)
 	case in.Command == appendJSON:
-		err = apijson.Unmarshal(in.Data, &request)
+		parsed := new(tesselv1.Append) // Only this one escapes to the heap.
+		request, err = parsed, apijson.Unmarshal(in.Data, parsed)
 	default:
 		return refusal.New(refusal.UnknownCommand, "a log has the commands %q and %q, not %q", appendJSON, appendProto, in.Command)
 	}
 	if err == nil {
-		err = s.kind.check(&request)
+		err = s.kind.check(request)
 	}
 	if err != nil {
 		return refusal.New(refusal.Invalid, "%s: %v", in.Command, err)
@@ -43,7 +42,7 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	if want := request.ExpectedPosition; want != nil && (*want < s.lastEventAt || *want > in.Position) {
 		return refusal.New(refusal.WrongPosition, "expected position %d, but the last event is at %d and the head at %d", *want, s.lastEventAt, in.Position)
 	}
-	s.accept(in, &request, out)
+	s.accept(in, request, out)
 	return nil
 }
 
@@ -75,14 +74,16 @@ func (l *logKind) check(request *tesselv1.Append) error {
 			return fmt.Errorf("commitments[%d]: %w", i, err)
 		}
 	}
-	return checkKnown(request)
+	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments}
+	return checkKnown(request.SizeVT(), known.SizeVT())
 }
 
 func checkEvent(event *tesselv1.Event) error {
 	if event.Type == "" {
 		return errors.New("it has no type")
 	}
-	return errors.Join(subject.CheckName("its type", event.Type), checkKnown(event))
+	known := tesselv1.Event{Type: event.Type, Version: event.Version, Data: event.Data}
+	return errors.Join(subject.CheckName("its type", event.Type), checkKnown(event.SizeVT(), known.SizeVT()))
 }
 
 func (l *logKind) checkCall(call *tesselv1.Call) error {
@@ -94,15 +95,18 @@ func (l *logKind) checkCall(call *tesselv1.Call) error {
 			return fmt.Errorf("deadline: %w", err)
 		}
 	}
-	if call.Key == "" {
-		return checkKnown(call)
+	var badKey error
+	if call.Key != "" {
+		badKey = subject.CheckName("its key", call.Key)
 	}
-	return errors.Join(subject.CheckName("its key", call.Key), checkKnown(call))
+	known := tesselv1.Call{Target: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
+	return errors.Join(badKey, checkKnown(call.SizeVT(), known.SizeVT()))
 }
 
 // checkKnown refuses a field from a newer API, which may be a condition that this code would ignore.
-func checkKnown(m proto.Message) error {
-	if len(m.ProtoReflect().GetUnknown()) > 0 {
+// It compares a message's size with that of its known fields, since reflection would move it to the heap.
+func checkKnown(size, knownSize int) error {
+	if size != knownSize {
 		return errors.New("it has an unknown field")
 	}
 	return nil

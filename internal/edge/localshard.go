@@ -25,7 +25,7 @@ type localShard struct {
 // Submit accepts a command once it is flushed to the spool.
 func (s localShard) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
 	s.mu.Lock()
-	record, denied := s.admit(c)
+	record, denied := s.admit(c.CloneVT())
 	if denied == nil {
 		s.write(record, done)
 	}

@@ -37,27 +37,38 @@ func (h *Host) eachTable(requests []*tesselv1.SendRequest, visit func(t *table, 
 	}
 }
 
-const turnDepths = 4
+const turnDepths = 5
 
 // Prefetch implements prefetch.Chain, for a subject that waits for its turn.
 func (a *incarnation) Prefetch(depth int) {
-	switch {
-	case depth == 0:
+	switch depth {
+	case 0:
 		prefetch.Value(a)
-	case depth == 1:
+	case 1:
 		prefetch.Text(a.id)
 		prefetch.Value(a.work)
-		prefetch.Value(a.cue)
 		a.view.Prefetch(0)
-	case a.cue == nil:
-	case depth == 2:
-		prefetch.Value(a.cue.send)
+	case 2:
 		a.view.Prefetch(1)
+		prefetch.Value(a.inFlight.last)
+		fallthrough
 	default:
-		send := a.cue.send
-		prefetch.Text(send.Command)
-		prefetch.Bytes(send.Data)
-		prefetch.Text(send.RequestId)
+		a.mail.requests.first.Prefetch(depth - 2)
+	}
+}
+
+// Prefetch implements prefetch.Chain, for a request that is about to be decided, or nil.
+func (r *request) Prefetch(depth int) {
+	switch {
+	case r == nil:
+	case depth == 0:
+		prefetch.Value(r)
+	case depth == 1:
+		prefetch.Value(r.send)
+	default:
+		prefetch.Text(r.send.Command)
+		prefetch.Bytes(r.send.Data)
+		prefetch.Text(r.send.RequestId)
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 
 // Concurrency.
 const (
-	// maxTurns is how many handlers may be slow at once before others wait.
-	maxTurns = 256
+	// maxHelpers is how many handlers may be slow at once before others wait.
+	maxHelpers = 256
 	// stepsPerTurn lets answers and other subjects through while one subject is hot.
 	stepsPerTurn = 128
 	// hostLoads is shared out among the shards, so that one with no leader cannot use it all.
@@ -39,6 +39,8 @@ const (
 
 // Spans.
 const (
+	// helpAfter is how long turns wait behind others before one more goroutine takes them.
+	helpAfter    = time.Millisecond
 	closeWait    = 2 * time.Second
 	checkTimeout = time.Minute
 	// outboxWait is how long a refusal for a full outbox holds back steps that send.

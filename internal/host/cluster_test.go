@@ -248,7 +248,7 @@ func (s *site) start(name string, options ...func(*host.Config)) *node {
 }
 
 func (n *node) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
-	n.submitted <- submission{c, done}
+	n.submitted <- submission{c.CloneVT(), done}
 }
 
 func (n *node) carry() {

@@ -88,7 +88,7 @@ func (t *table) evict(a *incarnation) {
 		t.recency.remove(a)
 		return
 	}
-	if a.work != nil {
+	if a.work != nil && a.duties != nil {
 		a.stopAlarm()
 	}
 	t.remove(a)
@@ -125,7 +125,7 @@ func (h *Host) sweep() {
 func (t *table) sweep() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.sweptAt, t.spareWork = t.host.clock.Uptime(), nil
+	t.sweptAt, t.spareWork, t.spareDuties = t.host.clock.Uptime(), nil, nil
 	since := t.sweptAt - t.host.memory.Idle
 	for range sweepBatch {
 		a := t.recency.oldest

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -19,6 +17,7 @@ type flight struct {
 	by   *incarnation
 	work *work
 	view *decide.View
+	next *flight
 	// cause identifies the step's input across reloads.
 	cause   any
 	request *request
@@ -30,32 +29,42 @@ type flight struct {
 
 	// These are what it needs of its entry. receipt is nil if that answers no request.
 	position, epoch, run uint64
-	bytes                int
+	bytes                int32
 	handsOver            bool
 	receipt              *tesselv1.Receipt
 }
 
-// stepCommand has a command's parts, so that they share one allocation.
-type stepCommand struct {
-	pb.Command
-	oneof    pb.Command_Step
-	step     pb.Step
-	previous chain.Hash
+// flightList is a subject's flights, in the order of their steps.
+type flightList struct {
+	first, last  *flight
+	count, bytes int32
 }
 
-func commandOf(subject string, step *decide.Step) *pb.Command {
-	c := &stepCommand{previous: step.Previous}
-	c.step.Subject, c.step.PreviousHash, c.step.Entry = subject, c.previous[:], step.Raw
-	c.oneof.Step, c.Command.Command = &c.step, &c.oneof
-	return &c.Command
+// Len is the number of flights.
+func (l *flightList) Len() int { return int(l.count) }
+
+func (l *flightList) push(f *flight) {
+	if l.first == nil {
+		l.first = f
+	} else {
+		l.last.next = f
+	}
+	l.last, l.count, l.bytes = f, l.count+1, l.bytes+f.bytes
 }
 
-// flights is a subject's work with its shard's verdicts.
-type flights struct {
-	inFlight fifo.Queue[*flight]
-	// flightRoom is where inFlight starts out.
-	flightRoom  [2]*flight
-	flightBytes int
+func (l *flightList) pop() *flight {
+	f := l.first
+	if l.first, f.next = f.next, nil; l.first == nil {
+		l.last = nil
+	}
+	l.count, l.bytes = l.count-1, l.bytes-f.bytes
+	return f
+}
+
+// setbacks is what a subject keeps of the steps that its shard did not accept.
+type setbacks struct {
+	// redo holds their requests, which go ahead of the waiting ones.
+	redo requestList
 	// broken means that a flight was rejected, so the verdicts on those behind it say little.
 	broken bool
 	// refusals is keyed by the cause of a step that the shard refused.
@@ -71,7 +80,7 @@ type refusals struct {
 }
 
 func (a *incarnation) flightsFull() bool {
-	return a.inFlight.Len() >= maxFlights || a.flightBytes >= maxFlightBytes
+	return a.inFlight.Len() >= maxFlights || a.inFlight.bytes >= maxFlightBytes
 }
 
 func (a *incarnation) paused() bool {
@@ -127,18 +136,17 @@ func (a *incarnation) takeOffOwn(f *flight) bool {
 func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
 	a.noteChanges(entry.Commitments)
-	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, len(step.Raw), entry.HandOver != nil
+	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
 	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {
 		f.receipt = entry.Receipt()
 	}
-	a.inFlight.Push(f)
-	a.flightBytes += f.bytes
+	a.inFlight.push(f)
 	if len(f.releases) > 0 {
 		f.asked = a.uptime()
 	}
 	a.table.airborne.add(f)
-	a.table.submit(commandOf(a.id, step), f.answered)
+	a.table.submit(&step.Command, f.answered)
 }
 
 func (f *flight) answered(result *pb.Result) {
@@ -155,36 +163,36 @@ func (f *flight) answered(result *pb.Result) {
 // landAlone is a short turn on the goroutine that brought a result. For most steps all
 // that is left is the answer, which runs no handler. Anything more gets a turn of its own.
 func (a *incarnation) landAlone() ending {
-	if a.inFlight.Len() != 1 {
-		return endReady
-	}
 	a.land()
 	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes && a.pausedUntil == 0
-	return a.rest(!settled || a.busy())
+	return a.rest(!settled || a.busyOnGround())
 }
 
 // land deals with the results that have come, in the order of their steps.
 func (a *incarnation) land() {
 	for a.inFlight.Len() > 0 {
-		result := a.inFlight.First().result.Load()
+		result := a.inFlight.first.result.Load()
 		if result == nil {
 			return
 		}
-		f := a.inFlight.Pop()
-		a.flightBytes -= f.bytes
+		f := a.inFlight.pop()
 		if result.Verdict == pb.Verdict_ACCEPTED {
 			a.accepted(f, result)
 		} else {
 			a.rejected(f, result)
 		}
 	}
-	a.broken = false
-	a.requeue()
+	if a.broken {
+		a.broken = false
+		a.requeue()
+	}
 }
 
 func (a *incarnation) accepted(f *flight, result *pb.Result) {
 	a.table.stepsSaved.Add(1)
-	a.saved, a.failures = f.position, 0
+	if a.saved = f.position; a.failures > 0 {
+		a.failures = 0
+	}
 	if len(a.refusals) > 0 {
 		delete(a.refusals, f.cause)
 	}
@@ -265,9 +273,10 @@ func (a *incarnation) heedFence(run uint64, result *pb.Result) bool {
 
 // stepBegin begins the epoch of a woken subject that had no other step to take.
 func (a *incarnation) stepBegin() bool {
-	woken := a.woken
-	a.woken = false
-	if !woken || !a.view.Begins() || a.saved == 0 {
+	if !a.woken {
+		return false
+	}
+	if a.woken = false; !a.view.Begins() || a.saved == 0 {
 		return false
 	}
 	a.takeOffOwn(a.draftStep(nil))

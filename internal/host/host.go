@@ -26,8 +26,8 @@ import (
 // Cluster is a host's way to the shards.
 type Cluster interface {
 	// Submit keeps trying until the shard answers, and keeps the order of one
-	// shard's commands. done is called once, must not block, gets a non-nil
-	// result, and is not called after shutdown.
+	// shard's commands. It must copy what it keeps of c. done is called once,
+	// must not block, gets a non-nil result, and is not called after shutdown.
 	Submit(shard uint32, c *pb.Command, done func(*pb.Result))
 	// Query keeps trying until ctx ends. A refusal in the answer comes back as the error.
 	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
@@ -82,8 +82,9 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	turns      *pool
-	// drafts are lent to subjects for one turn.
+	// helpers counts the goroutines that give turns beyond the first of each table.
+	helpers atomic.Int32
+	// drafts are lent to the goroutines that give turns.
 	drafts sync.Pool
 
 	lastCommitment atomic.Uint64
@@ -108,7 +109,6 @@ func New(config Config) *Host {
 	}
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.turns = newPool(maxTurns, &h.goroutines)
 	h.drafts.New = func() any { return new(decide.Draft) }
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted)
@@ -170,7 +170,6 @@ func (h *Host) Close() {
 		t.close()
 	}
 	h.cancel()
-	h.turns.close()
 	stopped := make(chan struct{})
 	go func() {
 		h.goroutines.Wait()

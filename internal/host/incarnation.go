@@ -5,26 +5,20 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// incarnation is one subject in memory. It acts in turns, one at a time, on the
-// host's pool. A turn never waits: what it starts comes back as mail.
+// incarnation is one subject in memory. It acts in turns, one at a time, which its
+// table's crew gives it. A turn never waits: what it starts comes back as mail.
 type incarnation struct {
 	table *table
 	kind  *hostedKind
 	id    string
-	// queued is the weight of its requests that are not yet answered.
-	queued atomic.Int64
 	// heldBy is the run that holds it, as far as the host knows, or 0.
 	heldBy atomic.Uint64
 
 	// Guarded by table.mu.
-	mail mail
-	// cue is the request for which its next turn was queued, if that was the reason.
-	cue                      *request
 	older, newer             *incarnation
 	idleSince                time.Duration
 	scheduled, stirred, gone bool
@@ -51,53 +45,19 @@ type incarnation struct {
 	*work
 }
 
-// work is what only a subject with something to do needs. Idle ones give it back.
-type work struct {
-	// invited is the run that may begin an epoch. Losing the subject clears it.
-	invited uint64
-	// fenced means that the subject is lost, and only its flights are awaited.
-	fenced bool
-	// woken means that a Wake is not yet seen to.
-	woken bool
-	// draft is nil outside a whole turn.
-	draft *decide.Draft
-
-	requests
-	flights
-	loader
-	inbox
-	commitments
-	leaving *departure
-
-	alarm   *time.Timer
-	alarmAt time.Duration
-}
-
-func (w *work) reset() {
-	*w = work{}
-	w.inFlight = fifo.In(w.flightRoom[:])
-}
-
-func (a *incarnation) do() {
-	mail, last := a.table.beginTurn(a)
-	if last {
-		a.abandon(mail)
-		return
-	}
-	drafts := &a.table.host.drafts
-	a.draft = drafts.Get().(*decide.Draft)
+func (a *incarnation) takeTurn(m mail, draft *decide.Draft) ending {
+	a.draft = draft
 	if a.run != 0 && a.run != a.table.run.Load() {
 		a.fence()
 		a.loseIfFenced()
 	}
-	a.receive(mail)
+	a.receive(m)
 	a.land()
 	a.loseIfFenced()
 	ready := a.advance()
 	a.passOnSlots()
-	drafts.Put(a.draft)
 	a.draft = nil
-	a.table.endTurn(a, a.rest(ready))
+	return a.rest(ready)
 }
 
 func (a *incarnation) receive(m mail) {
@@ -184,8 +144,11 @@ func (a *incarnation) rest(ready bool) ending {
 }
 
 // busy reports whether dropping the subject from memory would lose something.
-func (a *incarnation) busy() bool {
-	return a.inFlight.Len() > 0 || a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
+func (a *incarnation) busy() bool { return a.inFlight.Len() > 0 || a.busyOnGround() }
+
+// busyOnGround is busy, but for the subject's flights.
+func (a *incarnation) busyOnGround() bool {
+	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
 		a.reading || a.items.Len() > 0 || a.asked != nil ||
 		len(a.attempts)+len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
 }
@@ -237,7 +200,7 @@ func (a *incarnation) abandon(m mail) {
 		a.waiting.push(r)
 	}
 	for a.inFlight.Len() > 0 {
-		if r := a.inFlight.Pop().request; r != nil {
+		if r := a.inFlight.pop().request; r != nil {
 			a.redo.push(r)
 		}
 	}

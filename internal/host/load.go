@@ -81,8 +81,6 @@ func (a *incarnation) load(bare bool) {
 	}
 }
 
-func (*load) Prefetch(int) {}
-
 func (l *load) do() {
 	if l.started.Swap(true) {
 		return

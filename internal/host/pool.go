@@ -4,18 +4,13 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/internal/fifo"
-	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
-type job interface {
-	do()
-	prefetch.Chain
-}
+type job interface{ do() }
 
 type jobFunc func()
 
-func (f jobFunc) do()        { f() }
-func (jobFunc) Prefetch(int) {}
+func (f jobFunc) do() { f() }
 
 // pool runs jobs on up to limit goroutines. While jobs wait, one more worker is
 // always on its way. So a job that blocks delays no other, and a burst of short
@@ -95,7 +90,6 @@ func (p *pool) work() {
 
 func (p *pool) next() (j job) {
 	if p.urgent.Len() > 0 {
-		prefetch.Ahead(p.urgent.Items(), turnDepths)
 		j = p.urgent.Pop()
 	} else if p.background.Len() > 0 {
 		j = p.background.Pop()

@@ -94,6 +94,9 @@ func (a *incarnation) undo(f *flight) {
 // launch starts the attempts whose releases are saved.
 func (a *incarnation) launch() {
 	ready := a.ready
+	if ready == nil {
+		return
+	}
 	a.ready = nil
 	for _, at := range ready {
 		if a.quiet() {

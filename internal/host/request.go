@@ -43,8 +43,6 @@ func (r *request) weight() int64 { return int64(len(r.send.Data) + requestWeight
 // requests is a subject's work for callers.
 type requests struct {
 	waiting requestList
-	// redo holds those whose steps were not accepted. They go ahead of the waiting ones.
-	redo requestList
 	// byID holds the first of each id that is waiting or in flight.
 	byID requestIndex
 }

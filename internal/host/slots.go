@@ -72,8 +72,8 @@ func (s *slots) give(n int) {
 func (a *incarnation) passOnSlots() {
 	for _, s := range a.offeredSlots {
 		s.give(0)
+		a.offeredSlots = nil
 	}
-	a.offeredSlots = nil
 }
 
 func without[T comparable](list []T, item T) []T {

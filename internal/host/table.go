@@ -23,11 +23,12 @@ type table struct {
 	stepsSaved   atomic.Uint64
 	airborne     airborne
 
-	mu       sync.Mutex
-	subjects fingerprint.Map[*incarnation]
-	// spareWork has been reset.
-	spareWork []*work
-	recency   recency
+	mu          sync.Mutex
+	subjects    fingerprint.Map[*incarnation]
+	crew        crew
+	spareWork   spares[work]
+	spareDuties spares[duties]
+	recency     recency
 	// sweptAt is a clock that is good enough for idle times, and costs no system call.
 	sweptAt time.Duration
 	closed  bool
@@ -49,6 +50,7 @@ func newTable(h *Host, shard uint32, shards int) *table {
 		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
 		reads: newPool(maxShardReads, &h.goroutines),
 	}
+	t.crew.wake = make(chan struct{}, 1)
 	t.run.Store(h.self.Boot)
 	return t
 }
@@ -74,8 +76,9 @@ func (t *table) handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) 
 	if refused != nil {
 		return refused
 	}
+	refused = t.deliver(a, r)
 	a.mail.invited = t.run.Load()
-	return t.deliver(a, r)
+	return refused
 }
 
 func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (held bool, _ *tesselv1.Refusal) {
@@ -95,8 +98,8 @@ func (t *table) wake(id string) {
 		return // The leader will ask again.
 	}
 	if a, refused := t.open(id); refused == nil {
-		a.mail.invited, a.mail.woken = t.run.Load(), true
 		t.schedule(a)
+		a.mail.invited, a.mail.woken = t.run.Load(), true
 	}
 }
 
@@ -106,8 +109,8 @@ func (t *table) visit(id string, note func(*incarnation)) *tesselv1.Refusal {
 	defer t.mu.Unlock()
 	a, refused := t.open(id)
 	if refused == nil {
-		a.mail.notes = append(a.mail.notes, func() { note(a) })
 		t.schedule(a)
+		a.mail.notes = append(a.mail.notes, func() { note(a) })
 	}
 	return refused
 }
@@ -144,14 +147,11 @@ func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 }
 
 func (t *table) deliver(a *incarnation, r *request) *tesselv1.Refusal {
-	defer t.schedule(a)
+	t.schedule(a)
 	if refused := a.reserve(r); refused != nil {
 		return refused
 	}
 	a.mail.requests.push(r)
-	if !a.scheduled {
-		a.cue = r
-	}
 	return nil
 }
 
@@ -165,6 +165,7 @@ func (t *table) close() {
 	for _, a := range t.subjects.From(fingerprint.Print{}) {
 		t.schedule(*a)
 	}
+	t.dismissCrew()
 	t.loads.close()
 	t.reads.close()
 }

@@ -1,25 +1,21 @@
 package host
 
-// schedule makes sure that a turn of the subject starts after now.
+import "github.com/tessel-freight/tessel/internal/host/decide"
+
+// schedule makes sure that a turn of the subject starts after now. Until then, mail may be left with its work.
 func (t *table) schedule(a *incarnation) {
 	a.stirred = true
 	if !a.scheduled {
 		t.engage(a)
-		t.host.turns.submit(a)
+		t.queueTurn(a)
 	}
 }
 
 // engage readies a subject for a turn.
 func (t *table) engage(a *incarnation) {
 	a.scheduled, a.idle = true, false
-	if a.work != nil {
-		return
-	}
-	if last := len(t.spareWork) - 1; last >= 0 {
-		a.work, t.spareWork = t.spareWork[last], t.spareWork[:last]
-	} else {
-		a.work = new(work)
-		a.reset()
+	if a.work == nil {
+		a.work = t.takeWork()
 	}
 }
 
@@ -32,10 +28,27 @@ func (a *incarnation) tell(note func()) {
 	if a.gone {
 		return
 	}
-	if note != nil {
+	if t.schedule(a); note != nil {
 		a.mail.notes = append(a.mail.notes, note)
 	}
-	t.schedule(a)
+}
+
+// runTurn hands a subject its mail, and lets go of the lock while it acts. A closed table gives each subject one last turn.
+func (t *table) runTurn(a *incarnation, draft *decide.Draft) {
+	m := a.mail
+	a.mail, a.stirred = mail{}, false
+	t.lendDuties(a)
+	if t.closed {
+		t.remove(a)
+		t.mu.Unlock()
+		a.abandon(m)
+		t.mu.Lock()
+		return
+	}
+	t.mu.Unlock()
+	how := a.takeTurn(m, draft)
+	t.mu.Lock()
+	t.endTurn(a, how)
 }
 
 // claimTurn gives the caller a subject's turn, without its mail, if none is due.
@@ -48,19 +61,8 @@ func (t *table) claimTurn(a *incarnation) bool {
 		return false
 	}
 	t.engage(a)
+	t.lendDuties(a)
 	return true
-}
-
-// beginTurn hands a subject its mail. A closed table gives each subject one last turn.
-func (t *table) beginTurn(a *incarnation) (_ mail, last bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	m := a.mail
-	a.mail, a.cue, a.stirred = mail{}, nil, false
-	if t.closed {
-		t.remove(a)
-	}
-	return m, t.closed
 }
 
 // ending is how a turn leaves its subject.
@@ -74,33 +76,27 @@ const (
 	endReady                 // It has more to do at once.
 )
 
-func (t *table) endTurn(a *incarnation, how ending) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.afterTurn(a, how)
-}
-
-// endClaim ends a claimed turn. If the host has closed meanwhile its pool may be gone, so the last turn runs here.
+// endClaim ends a claimed turn. If the host has closed meanwhile its crew may be gone, so the last turn runs here.
 func (t *table) endClaim(a *incarnation, how ending) {
 	t.mu.Lock()
-	closed := t.closed
-	if !closed {
-		t.afterTurn(a, how)
-	}
-	t.mu.Unlock()
-	if closed {
-		a.do()
+	defer t.mu.Unlock()
+	if t.closed {
+		t.runTurn(a, nil)
+	} else {
+		t.endTurn(a, how)
 	}
 }
 
-func (t *table) afterTurn(a *incarnation, how ending) {
+func (t *table) endTurn(a *incarnation, how ending) {
+	t.reclaimDuties(a)
 	if a.stirred || how == endReady {
-		t.host.turns.submit(a)
+		t.queueTurn(a)
 		return
 	}
 	a.scheduled = false
 	if how == endEmpty || how == endBare {
-		t.spareWork, a.work = append(t.spareWork, a.work), nil
+		t.spareWork.give(a.work)
+		a.work = nil
 	}
 	switch how {
 	case endEmpty:

@@ -34,6 +34,15 @@ type Chain interface {
 // spacing is how many items are dealt with while one depth is on its way.
 const spacing = 2
 
+// Front is called when work on a queue begins. It fetches what Ahead would have, had the items moved up from further back.
+func Front[T Chain](queue []T, depths int) {
+	for depth := range depths {
+		for _, item := range queue[:min((depths-depth)*spacing, len(queue))] {
+			item.Prefetch(depth)
+		}
+	}
+}
+
 // Ahead is called before each item of a queue is taken from its front. Each item
 // is then fetched as it moves up, the deepest part last.
 func Ahead[T Chain](queue []T, depths int) {

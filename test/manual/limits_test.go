@@ -75,6 +75,7 @@ var limitSources = map[string]string{
 	"One `Check`":                           "host.checkTimeout",
 
 	"Requests that wait on a host":                                "host.hostQueueWeight",
+	"Handlers that are slow at once":                              "host.maxHelpers",
 	"Actions under way, for each action of a kind":                "host.actionSlots",
 	"Checks under way, for each action of a kind":                 "host.checkSlots",
 	"Requests that a server works on":                             "gateway.crowdRequests",

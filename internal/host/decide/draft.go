@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -8,8 +9,11 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
+
+const usualEntryBytes = 4 << 10
 
 // Host is what deciding needs from the host that runs the subject.
 type Host interface {
@@ -30,18 +34,22 @@ type Host interface {
 }
 
 // Step is a decided entry, with the parts of it that every step has. Its draft reuses
-// that memory, so what must outlast the next Start is copied. Raw and the lists may be kept.
+// that memory, so what must outlast the next Start is copied. The lists may be kept.
 type Step struct {
-	Entry    tesselv1.Entry
-	Previous chain.Hash
+	Entry tesselv1.Entry
 	// Raw is the encoded entry.
 	Raw []byte
+	// Command asks the shard to save it.
+	Command pb.Command
 	// Released holds the commitments that the entry releases, as it leaves them.
 	Released []*tesselv1.Commitment
 
-	time    timestamppb.Timestamp
-	handled tesselv1.Handled
-	id      tesselv1.RequestID
+	time     timestamppb.Timestamp
+	handled  tesselv1.Handled
+	id       tesselv1.RequestID
+	oneof    pb.Command_Step
+	save     pb.Step
+	previous chain.Hash
 }
 
 // Draft builds one step at a time: Start, then one input, then Seal. It changes
@@ -63,14 +71,16 @@ type Draft struct {
 	in    kind.Input
 	out   kind.Output
 	newID func() string
+	// room is where entries of a usual size are encoded.
+	room []byte
 }
 
 // Start begins the view's next step.
 func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
-		d.newID = func() string { return d.host.NewID() }
+		d.newID, d.room = func() string { return d.host.NewID() }, make([]byte, usualEntryBytes)
 	}
-	*d = Draft{view: view, host: host, now: now, newID: d.newID}
+	*d = Draft{view: view, host: host, now: now, newID: d.newID, room: d.room}
 	step := &d.step
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
@@ -104,10 +114,19 @@ func (d *Draft) Seal() *tesselv1.Refusal {
 	for _, id := range d.releasable {
 		d.release(view.owed[id])
 	}
-	step.Raw, _ = step.Entry.MarshalVT() // Encoding into a buffer of its own cannot fail.
-	step.Previous = view.hash
+	d.encode()
 	view.position, view.hash, view.begins = step.Entry.Position, chain.Next(view.hash, step.Raw), nil
 	return nil
+}
+
+func (d *Draft) encode() {
+	step := &d.step
+	size := step.Entry.SizeVT()
+	step.Raw = slices.Grow(d.room[:0], size)[:size]
+	_, _ = step.Entry.MarshalToSizedBufferVT(step.Raw) // It cannot fail.
+	step.previous = d.view.hash
+	step.save.Subject, step.save.PreviousHash, step.save.Entry = d.view.subject, step.previous[:], step.Raw
+	step.oneof.Step, step.Command.Command = &step.save, &step.oneof
 }
 
 // HandOver makes the step the epoch's last.
