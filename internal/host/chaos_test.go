@@ -27,7 +27,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				subjects := []string{box, other, box + "2"}
 				for _, name := range []string{"a", "b", "c"} {
-					n := s.start(name, func(c *host.Config) { c.Memory.Subjects = 2 })
+					n := s.start(name, func(c *host.Config) { c.Memory.Bytes = 2000 }) // Two subjects at most.
 					n.setRewrite(staleImages(rand.New(rand.NewPCG(seed, 0))))
 				}
 				ctx, calm := context.WithCancel(t.Context())

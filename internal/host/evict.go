@@ -10,8 +10,9 @@ const (
 	sweepEvery = 5 * time.Second
 	// sweepBatch bounds how long a sweep keeps a table locked.
 	sweepBatch = 256
-	// incarnationBytes is about what an idle subject costs apart from its id and its state.
-	incarnationBytes = 450
+	// incarnationBytes is about what an idle subject costs apart from its id and its state. It is twice
+	// the subject's size, since the heap may grow by as much as holds pointers before it is collected.
+	incarnationBytes = 2 * 400
 )
 
 // recency lists the subjects of a table by when they last became idle. Some may be busy again.
@@ -66,13 +67,9 @@ func (a *incarnation) weigh() {
 	}
 }
 
-func (h *Host) overBudget() bool {
-	return h.awake.Load() > h.memory.Subjects || h.bytes.Load() > h.memory.Bytes
-}
+func (h *Host) overBudget() bool { return h.bytes.Load() > h.memory.Bytes }
 
-func (h *Host) nearBudget() bool {
-	return h.awake.Load() > h.memory.Subjects/4*3 || h.bytes.Load() > h.memory.Bytes/4*3
-}
+func (h *Host) nearBudget() bool { return h.bytes.Load() > h.memory.Bytes/4*3 }
 
 // evictOverBudget drops a few of this table's subjects. Subjects spread evenly
 // over the tables, so these are among the host's longest idle.

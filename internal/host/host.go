@@ -47,9 +47,7 @@ type Config struct {
 
 // Memory says when idle subjects leave memory. A zero field takes its default.
 type Memory struct {
-	// Subjects defaults to 250,000.
-	Subjects int64
-	// Bytes is an estimate, and defaults to 512 MiB.
+	// Bytes is an estimate that includes the collector's room, and defaults to 512 MiB.
 	Bytes int64
 	// Idle defaults to 10 minutes.
 	Idle time.Duration
@@ -102,9 +100,8 @@ func New(config Config) *Host {
 		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		kinds: map[string]*hostedKind{},
 		memory: Memory{
-			Subjects: cmp.Or(config.Memory.Subjects, 250_000),
-			Bytes:    cmp.Or(config.Memory.Bytes, 512<<20),
-			Idle:     cmp.Or(config.Memory.Idle, 10*time.Minute),
+			Bytes: cmp.Or(config.Memory.Bytes, 512<<20),
+			Idle:  cmp.Or(config.Memory.Idle, 10*time.Minute),
 		},
 	}
 	h.provisional, _ = config.Cluster.(Provisional)

@@ -93,28 +93,24 @@ func TestLoadsAreBoundedAndRequestsGoFirst(t *testing.T) {
 }
 
 func TestIdleSubjectsLeaveMemoryAndStayHeld(t *testing.T) {
-	for name, memory := range map[string]host.Memory{"count": {Subjects: 10}, "bytes": {Bytes: 250_000}} {
-		t.Run(name, func(t *testing.T) {
-			run(t, func(t *testing.T, s *site) {
-				a := s.start("a", running(scripted{padding: 12_000}), func(c *host.Config) { c.Memory = memory })
-				s.crane.busy.shut()
-				id := a.owe()
-				for i := range 100 {
-					a.save(fmt.Sprint(other, i), script{Note: "x", Pad: 12_000})
-					synctest.Wait()
-				}
-				require.InDelta(t, 10, a.Stats().Awake, 1)
-				require.False(t, a.offer(other+"0"))
-				receipt := a.save(other+"0", script{})
-				require.EqualValues(t, 1, receipt.Epoch)
-				require.Equal(t, "1", string(receipt.Data))
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", running(scripted{padding: 12_000}), func(c *host.Config) { c.Memory.Bytes = 250_000 })
+		s.crane.busy.shut()
+		id := a.owe()
+		for i := range 100 {
+			a.save(fmt.Sprint(other, i), script{Note: "x", Pad: 12_000})
+			synctest.Wait()
+		}
+		require.InDelta(t, 10, a.Stats().Awake, 1)
+		require.False(t, a.offer(other+"0"))
+		receipt := a.save(other+"0", script{})
+		require.EqualValues(t, 1, receipt.Epoch)
+		require.Equal(t, "1", string(receipt.Data))
 
-				pass(11 * time.Minute)
-				require.EqualValues(t, 1, a.Stats().Awake, "an action under way keeps its subject")
-				s.crane.busy.open()
-				synctest.Wait()
-				require.Equal(t, fulfilled, s.commitment(box, id).State)
-			})
-		})
-	}
+		pass(11 * time.Minute)
+		require.EqualValues(t, 1, a.Stats().Awake, "an action under way keeps its subject")
+		s.crane.busy.open()
+		synctest.Wait()
+		require.Equal(t, fulfilled, s.commitment(box, id).State)
+	})
 }
