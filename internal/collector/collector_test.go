@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"testing/synctest"
@@ -31,6 +32,7 @@ func busyPercent(t *testing.T, before int) (during, after int) {
 		for range 8 {
 			time.Sleep(lookEvery)
 			garbage = make([]byte, 8<<20)
+			runtime.GC() // One that ran alongside would count the garbage made meanwhile as live.
 		}
 		during = read().percent
 		cancel()
