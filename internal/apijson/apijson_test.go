@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apijson"
+	"github.com/tessel-freight/tessel/internal/proptest"
 )
 
 func nested(levels int) string { return strings.Repeat("[", levels) + strings.Repeat("]", levels) }
@@ -73,7 +74,7 @@ func TestErrors(t *testing.T) {
 
 func TestAnyDataSurvives(t *testing.T) {
 	jsonLike := rapid.Map(rapid.StringMatching(`[\[\]{}":,1a\\]{0,6}`), func(s string) []byte { return []byte(s) })
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		data := rapid.OneOf(rapid.SliceOf(rapid.Byte()), jsonLike).Draw(t, "data")
 		sent := &tesselv1.JournalPage{Entries: []*tesselv1.JournalEntry{{Hash: data, Entry: &tesselv1.Entry{Events: []*tesselv1.Event{{Data: data}}}}}}
 		document, err := apijson.Marshal(sent)

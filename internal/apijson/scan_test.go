@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/tessel-freight/tessel/internal/proptest"
 )
 
 func anyJSON(levels int) *rapid.Generator[string] {
@@ -37,7 +39,7 @@ func anyJSON(levels int) *rapid.Generator[string] {
 }
 
 func TestScanningAgreesWithEncodingJSON(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		text := []byte(`{"a" : ` + anyJSON(3).Draw(t, "a") + ` ,"\u0062":[` + anyJSON(3).Draw(t, "b") + "\n]}")
 		var compact bytes.Buffer
 		require.NoError(t, json.Compact(&compact, text))

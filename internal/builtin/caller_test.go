@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/proptest"
 )
 
 func commitment(body string) *tesselv1.Commitment {
@@ -69,7 +70,7 @@ func TestCallCarriesTheBodyAndHeaders(t *testing.T) {
 }
 
 func TestAnyTextSurvivesAHeader(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		text := rapid.OneOf(rapid.String(), rapid.StringMatching(`[%2F+ /\r\n]*`)).Draw(t, "text")
 		require.Regexp(t, `^[A-Za-z0-9_.~/%-]*$`, escape(text))
 		for _, unescape := range []func(string) (string, error){url.PathUnescape, url.QueryUnescape} {

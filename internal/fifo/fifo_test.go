@@ -7,10 +7,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/proptest"
 )
 
 func TestAQueueActsLikeASlice(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		queue, model := fifo.In(make([]int, 2)), []int{}
 		for item, pushes := range rapid.SliceOf(rapid.Bool()).Draw(t, "pushes") {
 			switch {
@@ -32,7 +33,7 @@ func TestAQueueActsLikeASlice(t *testing.T) {
 }
 
 func TestAWindowActsLikeAMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		window, model, next := fifo.WindowFrom[uint64](5), map[uint64]*uint64{}, uint64(5)
 		for _, tag := range rapid.SliceOf(rapid.Uint64Max(16)).Draw(t, "tags") {
 			require.Equal(t, model[tag], window.Find(tag))

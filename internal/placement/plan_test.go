@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/proptest"
 )
 
 // site follows each plan at once, as if every move took no time.
@@ -64,7 +65,7 @@ func (s *site) settle(t require.TestingT) (plans int) {
 }
 
 func TestPlansComeToRestEvenlyOnTheServersThatAreLeft(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		s := found(rapid.IntRange(3, 9).Draw(t, "founders"), rapid.IntRange(2, 25).Draw(t, "groups"))
 		require.Zero(t, s.settle(t), "a new site has nothing to move")
 		var live []string

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/tessel-freight/tessel/internal/proptest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -110,7 +111,7 @@ type cut struct {
 // share of the unflushed blocks and folder entries surviving. The story goes on
 // from one of those disks.
 func TestPowerCutKeepsWholeBatchesAndAllThatWereFlushed(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		from := cut{fs: vfs.NewCrashableMem()}
 		for range 2 {
@@ -161,7 +162,7 @@ func checkCut(t *rapid.T, c cut, written []record, ends []Position) {
 }
 
 func TestDamageBeforeTheLastBatchIsNeverTakenForATornTail(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		fs := vfs.NewMem()
 		o := mustOpen(t, fs)
 		var lastBatch Position

@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/tessel-freight/tessel/internal/proptest"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 func TestStateIsTheTallyAndTheLatestBytesWhateverTheSnapshots(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	proptest.Check(t, func(t *rapid.T) {
 		limit := rapid.IntRange(0, 100).Draw(t, "limit")
 		var (
 			s     state
