@@ -56,38 +56,43 @@ func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) 
 }
 
 func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	own := &pb.Outcome{Receipt: b.ledger.receipt(q.GetOutcome())}
-	if own.Receipt == nil || own.Receipt.Status == tesselv1.Status_REJECTED {
+	own, unsynced := b.ledger.receipt(q.GetOutcome())
+	if own == nil || own.Status == tesselv1.Status_REJECTED {
 		// A rejected request may have been sent again, elsewhere.
-		if answer, err := b.askOnce(ctx, q); own.Receipt == nil || answer.GetOutcome().GetReceipt() != nil {
+		answer, err := b.askOnce(ctx, q)
+		switch known := answer.GetOutcome(); {
+		case err == nil && unsynced && known.GetReceipt().GetPosition() == 0 && !known.GetSuperseded():
+			return nil, errUnsyncedID
+		case own == nil || known.GetReceipt() != nil:
 			return answer, err
 		}
 	}
-	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: own}}, nil
+	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: &pb.Outcome{Receipt: own}}}, nil
 }
 
-// receipt says how a request that the tractor remembers stands, or returns nil.
-func (l *ledger) receipt(ask *tesselv1.GetOutcomeRequest) *tesselv1.Receipt {
+// receipt says how a request that the tractor remembers stands. If it
+// returns nil, unsynced says that the request may be in the spool alone.
+func (l *ledger) receipt(ask *tesselv1.GetOutcomeRequest) (_ *tesselv1.Receipt, unsynced bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch known := l.requests.get(ask.RequestId, ask.Sequence); {
 	case known == nil || known.Id.Sequence != ask.Sequence:
-		return nil
+		return nil, l.mirror != nil && l.forgotten > l.saved && l.seen.Has(markOf(ask.RequestId, ask.Sequence))
 	case known.Receipt.Status == tesselv1.Status_REJECTED:
-		return known.Receipt
-	case known.Receipt.Position <= l.saved:
-		return saved(known.Receipt)
-	case known.Receipt.Position <= l.flushed:
-		return provisional(known.Receipt, l.run)
+		return known.Receipt, false
+	case known.Receipt.Position <= l.saved && l.trusted():
+		return saved(known.Receipt), false
+	case known.Receipt.Position > l.saved && known.Receipt.Position <= l.flushed:
+		return provisional(known.Receipt, l.run), false
 	}
-	return nil
+	return nil, false
 }
 
 // describe returns nil unless the tractor holds its subject.
 func (l *ledger) describe() *tesselv1.Description {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.holds() {
+	if !l.holds() || !l.trusted() {
 		return nil
 	}
 	image, stock := l.mirror.Export()

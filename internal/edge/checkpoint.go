@@ -12,7 +12,7 @@ import (
 
 const (
 	checkpointFile   = "checkpoint"
-	checkpointFormat = 1
+	checkpointFormat = 2
 	// A checkpoint is due once the spool has grown or synced by this much, and by the size of the last one.
 	checkpointBytes = 1 << 20
 )
@@ -22,9 +22,11 @@ func (l *ledger) checkpointDue() bool {
 }
 
 func (l *ledger) checkpoint() *pb.Checkpoint {
+	now := l.Env.Clock.Uptime()
 	c := &pb.Checkpoint{
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
-		Base: new(pb.Base), Requests: l.requests.list(l.Env.Clock.Uptime()), Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored,
 	}
 	if l.mirror == nil {
 		return c
@@ -42,6 +44,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 }
 
 func (l *ledger) restore(c *pb.Checkpoint) error {
+	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
 	for _, encoded := range c.Requests {
 		remembered := new(pb.Remembered)
 		if err := remembered.UnmarshalVT(encoded); err != nil {
@@ -49,11 +52,11 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 		}
 		l.requests.add(remembered, l.Env.Clock.Uptime())
 	}
-	l.applyBase(cmp.Or(c.Base, new(pb.Base)))
 	if l.mirror != nil {
 		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
 	}
 	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
+	l.forgotten, l.restored = c.Forgotten, c.Restored
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
 	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
 	return nil

@@ -156,20 +156,22 @@ func (t *Tractor) serve(site string) error {
 	return nil
 }
 
-// sync runs an uploader and a steward for as long as each session lasts.
+// sync runs an uploader, a steward and a learner of ids for as long as each session lasts.
 func (t *Tractor) sync(ctx context.Context) {
 	st := &steward{Tractor: t, tidyDue: true}
 	for session := t.uplink.Await(ctx); session != nil; session = t.uplink.Await(ctx) {
 		ctx, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(session.Context(), cancel)
 		t.ledger.setOnline(true)
-		var both sync.WaitGroup
-		both.Go(func() { st.run(ctx, session) })
+		t.ledger.learnDue.Ring()
+		var others sync.WaitGroup
+		others.Go(func() { st.run(ctx, session) })
+		others.Go(func() { t.learn(ctx, session) })
 		if err := (&uploader{Tractor: t, session: session}).run(ctx); err != nil {
 			t.failed.Report(err)
 			<-ctx.Done()
 		}
-		both.Wait()
+		others.Wait()
 		t.ledger.setOnline(false)
 		stop()
 	}

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -97,7 +98,11 @@ func (l *ledger) keepFlushing(ctx context.Context) error {
 }
 
 func (l *ledger) flush() error {
-	frames, checkpoint := l.takeUnflushed()
+	swept, err := l.sweep()
+	if err != nil {
+		return err
+	}
+	frames, checkpoint := l.takeUnflushed(swept)
 	for _, f := range frames {
 		written, err := l.spool.Append(f.data)
 		if err != nil {
@@ -118,7 +123,7 @@ func (l *ledger) flush() error {
 	if err := l.data.Save(checkpointFile, checkpoint); err != nil {
 		return err
 	}
-	err := l.spool.Trim(checkpoint.Progress.Offset)
+	err = errors.Join(l.spool.Trim(checkpoint.Progress.Offset), l.seen.Prune())
 	start, _ := l.spool.Span()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -127,18 +132,20 @@ func (l *ledger) flush() error {
 }
 
 // takeUnflushed also makes a checkpoint, if one is due, which is valid once the frames are flushed.
-func (l *ledger) takeUnflushed() (frames []*frame, checkpoint *pb.Checkpoint) {
+func (l *ledger) takeUnflushed(swept bool) (frames []*frame, checkpoint *pb.Checkpoint) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.unflushed) > 0 && l.noted != l.synced {
 		l.noteProgress()
 	}
 	frames, l.unflushed = l.unflushed, nil
-	select {
-	case <-l.flushDue:
-	default:
+	if l.learnt == nil {
+		select {
+		case <-l.flushDue:
+		default:
+		}
 	}
-	if l.checkpointDue() {
+	if swept || l.checkpointDue() {
 		checkpoint = l.checkpoint()
 		l.checkpointEnd, l.checkpointSynced, l.checkpointSize = l.end, l.synced, uint64(checkpoint.SizeVT())
 	}

@@ -28,13 +28,14 @@ type ledger struct {
 	spool *spool.Spool
 	tasks *wait.Group
 	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.
-	changed                         wait.Signal
-	flushDue, uploadDue, stewardDue wait.Bell
+	changed                                   wait.Signal
+	flushDue, uploadDue, stewardDue, learnDue wait.Bell
 
 	mu sync.Mutex
 	durable
 	flusher
 	stockroom
+	archive
 	answers
 
 	// run is the host's. It is 0 from a loss until the host has given the old one up.
@@ -59,7 +60,14 @@ type durable struct {
 	snapshot *tesselv1.Snapshot
 	tail     [][]byte
 	requests requestMemory
-	stocked  uint64
+	// forgotten is the latest position in this chain of a request that is only a mark now.
+	forgotten uint64
+	// unlearnt is the part of the journal whose ids are neither in the memory nor marked, or nil.
+	unlearnt *pb.Recall
+	// epochFloor names the site's history as of the last base, and restored says that the site has since had another.
+	epochFloor uint64
+	restored   bool
+	stocked    uint64
 	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
 	claimedAt uint64
 	ousted    bool
@@ -71,6 +79,10 @@ type durable struct {
 func (l *ledger) claims() bool { return l.mirror != nil && l.run != 0 && l.mirror.Holder() == l.run }
 
 func (l *ledger) holds() bool { return l.claims() && l.saved >= l.claimedAt }
+
+// trusted reports whether what the tractor takes for saved is in the site's journal, for all that it knows.
+// A restore may be why a chain was lost, and only the next base settles that.
+func (l *ledger) trusted() bool { return l.mirror != nil && !l.restored }
 
 // confirmed reports whether the shard has saved the start of this run's epoch.
 func (l *ledger) confirmed() bool { return l.claims() && l.saved >= l.begunAt }
@@ -121,6 +133,8 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 		l.applyLoss(r.Loss)
 	case *pb.SpoolRecord_Progress:
 		l.synced, l.saved = r.Progress.Offset, r.Progress.Saved
+	case *pb.SpoolRecord_Restored:
+		l.restored = true
 	case *pb.SpoolRecord_Report:
 	default:
 		return fmt.Errorf("the spool in %s has a kind of record that this version does not know", l.DataDir)
@@ -144,6 +158,10 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 // applyBase takes a base whose tail is whole, and encoded.
 func (l *ledger) applyBase(base *pb.Base) {
 	now := l.Env.Clock.Uptime()
+	if base.EpochFloor != l.epochFloor {
+		l.requests.keepOnlyRejected()
+	}
+	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
 	// Oldest first, since the first result of a request that ran twice stands.
 	for _, remembered := range slices.Backward(base.Requests) {
 		l.requests.add(remembered, now)
@@ -189,7 +207,29 @@ func (l *ledger) adopt(base *pb.Base) error {
 	defer l.unlock()
 	l.applyBase(base)
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Base{Base: base}}, nil)
+	l.learnDue.Ring()
 	return l.begin(base.Image.Authority.GetHolder())
+}
+
+// askBase asks only for the ids that the tractor lacks.
+func (l *ledger) askBase() *pb.GetBase {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ask := &pb.GetBase{Subject: l.Subject, RequestsAfter: l.saved, EpochFloor: l.epochFloor}
+	if l.unlearnt != nil {
+		ask.RequestsAfter = l.unlearnt.After
+	}
+	return ask
+}
+
+// noteFloor takes the site's word on which history it has.
+func (l *ledger) noteFloor(floor uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.trusted() && floor > l.epochFloor {
+		l.restored = true
+		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)
+	}
 }
 
 // lose ends the chain. The caller must then end the host's run.

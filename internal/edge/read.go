@@ -89,7 +89,7 @@ func (l *ledger) ownChain() *ownChain {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// Until its claim is saved, the marks may still be those of an earlier chain.
-	if l.mirror == nil || l.saved < l.claimedAt {
+	if !l.trusted() || l.saved < l.claimedAt {
 		return new(ownChain)
 	}
 	return &ownChain{l.spool, slices.Clip(l.marks), l.claims(), l.saved, l.flushed}

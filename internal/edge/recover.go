@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/seen"
 	"github.com/tessel-freight/tessel/internal/spool"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -16,7 +17,8 @@ import (
 func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal func(error)) (*ledger, error) {
 	l := &ledger{
 		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
-		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(),
+		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(), learnDue: wait.NewBell(),
+		archive: archive{pinned: map[requestKey]int{}},
 	}
 	if err := l.recoverOrSalvage(); err != nil {
 		return nil, err
@@ -24,11 +26,11 @@ func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal fun
 	if l.mirror != nil && l.mirror.Holder() != 0 {
 		image, _ := l.mirror.Export()
 		if err := l.begin(image.Authority.Holder); err != nil {
-			return nil, errors.Join(err, l.spool.Close())
+			return nil, errors.Join(err, l.closeFiles())
 		}
 	}
 	if err := l.flush(); err != nil {
-		return nil, errors.Join(err, l.spool.Close())
+		return nil, errors.Join(err, l.closeFiles())
 	}
 	l.tasks.Go(func(ctx context.Context) {
 		if err := l.keepFlushing(ctx); err != nil {
@@ -68,15 +70,21 @@ func (l *ledger) recover() (err error) {
 		l.noteFlushed(s, f.Offset)
 		return nil
 	})
-	if err == nil {
-		_, l.end = l.spool.Span()
-		l.flushed, l.noted = l.saved+l.backlogSteps(), l.synced
+	if err != nil {
+		return err
 	}
-	return err
+	if l.seen, err = seen.Open(l.Env.FS, l.DataDir, checkpoint.Marks, l.Env.Clock.Uptime()); err != nil {
+		return errors.Join(err, l.spool.Close())
+	}
+	_, l.end = l.spool.Span()
+	l.flushed, l.noted = l.saved+l.backlogSteps(), l.synced
+	return nil
 }
 
 func (l *ledger) close() error {
 	l.tasks.Stop()
 	l.setOnline(false)
-	return l.spool.Close()
+	return l.closeFiles()
 }
+
+func (l *ledger) closeFiles() error { return errors.Join(l.spool.Close(), l.seen.Close()) }

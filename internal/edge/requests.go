@@ -4,23 +4,19 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // requestOverhead is about what a remembered request costs beyond its id and receipt.
-const requestOverhead = 64
+const requestOverhead = 96
 
-// requestMemory holds the request ids of the last minutes, by the tractor's running
-// time, so neither a jump of the clock nor a night switched off shortens them.
+// requestMemory holds the newest request ids, with their receipts. Ages go by the tractor's
+// running time, so neither a jump of the clock nor a night switched off adds to them.
 // Like a shard, it keeps only the newest request of a lane.
 type requestMemory struct {
 	// Rows are encoded, since most are never read again.
-	rows    map[requestKey]requestRow
-	bytes   int
-	sweptAt time.Duration
-	// forgotten is the latest position of a request that has been swept.
-	forgotten uint64
+	rows  map[requestKey]requestRow
+	bytes int
 }
 
 // requestKey is a request's name, after a byte that says whether that is a lane's.
@@ -38,6 +34,8 @@ func keyOf(name string, sequence uint64) requestKey {
 	}
 	return requestKey("c" + name)
 }
+
+func (row requestRow) bytes(key requestKey) int { return len(key) + len(row.encoded) + requestOverhead }
 
 func (row requestRow) decode(key requestKey) *pb.Remembered {
 	remembered := new(pb.Remembered)
@@ -72,7 +70,6 @@ func (m *requestMemory) add(r *pb.Remembered, now time.Duration) {
 	if m.outcome(r.Id.Name, r.Id.Sequence) == nil {
 		m.put(keyOf(r.Id.Name, r.Id.Sequence), r, now-time.Duration(r.AgeSeconds)*time.Second)
 	}
-	m.sweep(now, time.Minute)
 }
 
 func (m *requestMemory) put(key requestKey, r *pb.Remembered, at time.Duration) {
@@ -82,42 +79,23 @@ func (m *requestMemory) put(key requestKey, r *pb.Remembered, at time.Duration) 
 	m.remove(key)
 	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt})), at, r.Receipt.GetPosition()}
 	m.rows[key] = row
-	m.bytes += len(key) + len(row.encoded) + requestOverhead
+	m.bytes += row.bytes(key)
 }
 
 func (m *requestMemory) remove(key requestKey) {
 	if row, found := m.rows[key]; found {
 		delete(m.rows, key)
-		m.bytes -= len(key) + len(row.encoded) + requestOverhead
+		m.bytes -= row.bytes(key)
 	}
 }
 
-// forgetThrough forgets a request if it was answered in an epoch or an earlier one.
-func (m *requestMemory) forgetThrough(epoch uint64, id *tesselv1.RequestID) {
-	if receipt := m.outcome(id.Name, id.Sequence).GetReceipt(); receipt != nil && receipt.Epoch <= epoch {
-		m.remove(keyOf(id.Name, id.Sequence))
-	}
-}
-
-// sweep forgets what is old enough, unless it did so within the last pause.
-func (m *requestMemory) sweep(now, pause time.Duration) {
-	if now-m.sweptAt < pause {
-		return
-	}
-	m.sweptAt = now
+// keepOnlyRejected forgets every answer of a history that was lost.
+func (m *requestMemory) keepOnlyRejected() {
 	for key, row := range m.rows {
-		if now-row.at > limits.TractorRequestMemory {
-			m.forgotten = max(m.forgotten, row.position)
+		if row.decode(key).Receipt.Status != tesselv1.Status_REJECTED {
 			m.remove(key)
 		}
 	}
-}
-
-func (m *requestMemory) full(now time.Duration) bool {
-	if m.bytes >= limits.TractorRequestBytes {
-		m.sweep(now, time.Second)
-	}
-	return m.bytes >= limits.TractorRequestBytes
 }
 
 // reject marks the requests that were answered after a position.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 func TestATractorThatOutlivesItsSiteHasItsStepsRejectedAndItsReportsBelieved(t *testing.T) {
@@ -129,6 +130,66 @@ func TestATractorLearnsTheIDsAtPositionsThatARestoreUsesAgain(t *testing.T) {
 		tr.await("it holds the subject", func() bool { return tr.describe().Holder.IsTractor() })
 		require.Equal(t, first.Position, tr.awaitHolding().record(tesselv1.Status_SAVED, "ashore").Position)
 		require.Equal(t, []string{"ashore"}, tr.events())
+	})
+}
+
+func TestARetryOnBoardGetsNoReceiptFromTheLostHistory(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		kept := tr.record(tesselv1.Status_SAVED, "kept")
+		file := y.Backup()
+		tr.recordMany(tesselv1.Status_SAVED, "lost", 10)
+		tr.goOffline()
+		tr.record(tesselv1.Status_PROVISIONAL, "unsynced")
+		y.Restore(file)
+		tr.heal()
+		tr.await("it holds the subject", func() bool { return tr.describe().Holder.IsTractor() })
+		tr.awaitHolding().reboot()
+		tr.awaitHolding()
+
+		_, err := tr.lookUp("lost9")
+		require.True(t, refusal.Is(err, refusal.NotFound), err)
+		verdict, err := tr.lookUp("unsynced")
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_REJECTED, verdict.Status)
+		again := tr.record(tesselv1.Status_SAVED, "lost9")
+		require.Equal(t, []string{"kept", "lost9"}, tr.events())
+		require.Equal(t, "lost9", tr.journal()[again.Position-1].Events[0].Type)
+		tr.goOffline()
+		require.Equal(t, kept.Position, tr.record(tesselv1.Status_SAVED, "kept").Position)
+	})
+}
+
+// A docked tractor has no step to be rejected, and no subject to take up.
+func TestADockedTractorStopsVouchingForTheLostHistory(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		file := y.Backup()
+		tr.undock()
+		tr.awaitHolding().recordMany(tesselv1.Status_SAVED, "lost", 10)
+		tr.dock()
+		tr.awaitAshore()
+		tr.goOffline()
+		y.Restore(file)
+		tr.heal()
+		tr.await("it is online", func() bool { return tr.Status().Online })
+		time.Sleep(5 * time.Second)
+
+		tr.goOffline()
+		tr.reboot()
+		_, err := tr.Send(y.ctx, tr.request("lost9"))
+		require.True(t, refusal.Is(err, refusal.Offline), err)
+		_, err = tr.lookUp("lost9")
+		require.True(t, refusal.Is(err, refusal.Offline), err)
+		_, err = tr.ownAPI().ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true, FromHead: true})
+		require.Error(t, err)
+
+		tr.heal()
+		tr.await("it is online", func() bool { return tr.Status().Online })
+		again := tr.record(tesselv1.Status_SAVED, "lost9")
+		require.Equal(t, "lost9", tr.journal()[again.Position-1].Events[0].Type)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/builtin"
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/edge"
@@ -385,8 +386,22 @@ func (tr *tractor) call(id string, calls ...*tesselv1.Call) *tesselv1.Receipt {
 }
 
 // direct calls one server, with no retries.
-func (y *yard) direct() tesselv1.SubjectsClient {
-	conn, err := grpc.NewClient("passthrough:///"+y.Servers()[0]+":2",
+func (y *yard) direct() tesselv1.SubjectsClient { return y.apiOf(y.Servers()[0]) }
+
+// ownAPI calls the tractor, with no retries.
+func (tr *tractor) ownAPI() tesselv1.SubjectsClient { return tr.apiOf(tr.machine) }
+
+func (tr *tractor) lookUp(id string) (*tesselv1.Receipt, error) {
+	receipt, err := tr.ownAPI().GetOutcome(tr.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: id})
+	if err != nil {
+		refused, _ := apiwire.FromStatus(err)
+		return nil, refused
+	}
+	return receipt, nil
+}
+
+func (y *yard) apiOf(machine string) tesselv1.SubjectsClient {
+	conn, err := grpc.NewClient("passthrough:///"+machine+":2",
 		grpc.WithContextDialer(y.Net.Boot("client").Dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(y.T, err)
 	y.T.Cleanup(func() { _ = conn.Close() })

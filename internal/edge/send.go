@@ -79,6 +79,8 @@ type trip struct {
 	req            *tesselv1.SendRequest
 	first, verdict func(*tesselv1.Receipt)
 	reroutes       int
+	// cleared is set once the site has been asked about the id.
+	cleared *clearance
 }
 
 func (r *trip) refuse(why *tesselv1.Refusal) { r.first(refusal.Receipt(why)) }
@@ -96,22 +98,28 @@ func (t *Tractor) route(r *trip) {
 	l, req := t.ledger, r.req
 	l.mu.Lock()
 	var known *pb.Outcome
-	ours := req.Subject == t.cfg.Subject
+	ours := req.Subject == t.cfg.Subject && l.trusted()
 	if ours && req.RequestId != "" {
 		known = l.requests.outcome(req.RequestId, req.Sequence)
 	}
+	doubted := ours && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
 	switch {
 	case known != nil && known.Receipt.GetPosition() <= max(l.flushed, l.saved):
 		receipt := repeat(known, chain.Digest(req.Subject, req.Command, req.Data))
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
 	case !ours || !l.holds():
 		defer t.aside(r, t.forward)
+	case doubted && r.cleared == nil:
+		defer t.aside(r, t.inquire)
+	case doubted:
+		defer r.refuse(errUnsyncedID)
 	case l.spoolFull():
 		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, and records no more until they are", l.backlog()))
-	case req.RequestId != "" && l.requests.full(t.cfg.Env.Clock.Uptime()):
+	case req.RequestId != "" && l.seen.Full():
 		defer r.refuse(refusal.New(refusal.Overloaded, "this tractor remembers as many request ids as it can"))
 	default:
 		l.onHost++
+		l.pin(req, 1)
 		defer t.host.Handle(req, func(receipt *tesselv1.Receipt) { t.handled(r, receipt) })
 	}
 	l.unlock()
@@ -123,6 +131,7 @@ func (t *Tractor) handled(r *trip, receipt *tesselv1.Receipt) {
 	l := t.ledger
 	l.mu.Lock()
 	defer l.unlock()
+	l.pin(r.req, -1)
 	if l.onHost--; l.idle() {
 		l.stewardDue.Ring()
 	}

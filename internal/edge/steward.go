@@ -158,6 +158,7 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 	if err != nil || standing == nil {
 		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
 	}
+	s.ledger.noteFloor(standing.EpochFloor)
 	for _, run := range standing.Runs {
 		if run.Id == now.run || run.Id == standing.Authority.GetHolder().GetId() || !s.ledger.vouchesFor(run.Host) {
 			continue
@@ -190,7 +191,7 @@ func (s *steward) seek(ctx context.Context, now glance) (time.Duration, error) {
 		return twinPoll, nil
 	}
 	s.twinSince = time.Time{}
-	return retryPause, s.takeUp(ctx, now, authority)
+	return retryPause, s.takeUp(ctx, authority)
 }
 
 func (s *steward) watchTwin() {
@@ -207,11 +208,11 @@ func (s *steward) watchTwin() {
 	s.endRun()
 }
 
-func (s *steward) takeUp(ctx context.Context, now glance, seen *pb.Authority) error {
+func (s *steward) takeUp(ctx context.Context, seen *pb.Authority) error {
 	// A claim that keeps being denied must not become a busy loop.
 	wait.Sleep(ctx, retryPause-time.Since(s.adoptedAt))
 	s.adoptedAt = time.Now()
-	answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: s.cfg.Subject, RequestsAfter: now.saved}}})
+	answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Base{Base: s.ledger.askBase()}})
 	if err != nil {
 		return err
 	}

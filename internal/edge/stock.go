@@ -30,8 +30,8 @@ func (l *ledger) stock(standing *pb.Standing, then glance) (early bool) {
 	if l.inboxBehind = len(items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
 		return false
 	}
-	sure := l.vet(items, standing.Position, standing.EpochFloor)
-	stock := &pb.Stock{Items: items[:sure], Settled: standing.Settled, ReadAtUnixMs: standing.Inbox.ReadAtUnixMs, EpochFloor: standing.EpochFloor}
+	sure := l.vet(items, standing.Position)
+	stock := &pb.Stock{Items: items[:sure], Settled: standing.Settled, ReadAtUnixMs: standing.Inbox.ReadAtUnixMs}
 	if l.applyStock(stock); len(stock.Items) > 0 {
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Stock{Stock: stock}}, nil)
 	}
@@ -41,17 +41,17 @@ func (l *ledger) stock(standing *pb.Standing, then glance) (early bool) {
 
 // vet marks the requests that have run on board, and returns how many items are known to be
 // marked rightly. The shard has marked those that ran up to a position. The tractor's own memory
-// covers the rest, unless it has forgotten some, or the request's lane has gone on.
-func (l *ledger) vet(items []*tesselv1.InboxItem, markedThrough, epochFloor uint64) (sure int) {
+// covers the rest, unless the id is only a mark by now, or the request's lane has gone on.
+func (l *ledger) vet(items []*tesselv1.InboxItem, markedThrough uint64) (sure int) {
 	for i, item := range items {
 		id := item.GetRequest().GetId()
 		if id == nil || item.AnsweredAt != 0 {
 			continue
 		}
 		switch known := l.requests.outcome(id.Name, id.Sequence); {
-		case known.GetReceipt().GetEpoch() > epochFloor:
+		case known.GetReceipt() != nil:
 			item.AnsweredAt = known.Receipt.Position
-		case min(l.requests.forgotten, l.head) > markedThrough: // What it has forgotten may be of a longer chain that was lost.
+		case l.forgotten > markedThrough && l.seen.Has(markOf(id.Name, id.Sequence)):
 			return i
 		case known.GetSuperseded():
 			if item.Sequence > l.doubted {
@@ -70,12 +70,6 @@ func (l *ledger) applyStock(stock *pb.Stock) {
 	l.readAt, l.readAtUptime = stock.ReadAtUnixMs, l.Env.Clock.Uptime()
 	if stock.Items = stock.Items[:l.mirror.Stock(stock)]; len(stock.Items) > 0 {
 		l.stocked = stock.Items[len(stock.Items)-1].Sequence
-	}
-	for _, item := range stock.Items {
-		// The shard has marked what its backup answered, so any other answer from before a restore is lost.
-		if id := item.GetRequest().GetId(); id != nil && item.AnsweredAt == 0 {
-			l.requests.forgetThrough(stock.EpochFloor, id)
-		}
 	}
 }
 

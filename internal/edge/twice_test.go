@@ -3,12 +3,10 @@ package edge_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
 )
 
 // The tractor runs the request offline, and no longer knows its id when it finds the copy in its inbox.
@@ -28,12 +26,11 @@ func TestARequestSentToTheSiteAndOnBoardRunsOnce(t *testing.T) {
 				first, err := tr.Send(t.Context(), req)
 				require.NoError(t, err)
 
+				want = append(want, "both")
+
 				next := tr.request("next")
 				if sequence == 0 {
-					servers := y.Servers()
-					y.Kill(servers...) // which makes the wait cheap
-					time.Sleep(limits.TractorRequestMemory + time.Minute)
-					y.Start(servers...)
+					tr.crowdOut("after")
 				} else {
 					next.RequestId, next.Sequence = req.RequestId, sequence+1
 				}
@@ -42,7 +39,7 @@ func TestARequestSentToTheSiteAndOnBoardRunsOnce(t *testing.T) {
 				tr.heal()
 				tr.await("the inbox is empty", func() bool { return tr.Status().Online && tr.describe().InboxCount == 0 })
 				tr.awaitHolding()
-				require.Equal(t, append(want, "both", "next"), tr.events())
+				require.Equal(t, append(want, "next"), tr.events())
 				again, err := tr.client.Send(t.Context(), req)
 				require.NoError(t, err)
 				require.Equal(t, first.Position, again.Position)

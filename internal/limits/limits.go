@@ -52,10 +52,9 @@ const (
 	MaxTractorLease = 24 * time.Hour
 	SpoolBytes      = 256 << 20
 	MinSpoolBytes   = 64 << 10
-	// TractorRequestMemory is for how long request ids travel with a tractor's subject.
-	TractorRequestMemory = 15 * time.Minute
-	// TractorRequestBytes counts the ids with their replies.
-	TractorRequestBytes = 16 << 20
+	// TractorRequestBytes bounds the ids that a tractor holds in memory, with their replies. Older ones are marks on its disk.
+	TractorRequestBytes = 2 << 20
+	TractorRequestMarks = 16_000_000
 )
 
 // Spans.

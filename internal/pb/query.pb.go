@@ -38,6 +38,7 @@ type Query struct {
 	//	*Query_Rejected
 	//	*Query_Standing
 	//	*Query_Base
+	//	*Query_Recall
 	//	*Query_Subjects
 	//	*Query_Feed
 	Query isQuery_Query `protobuf_oneof:"query"`
@@ -186,6 +187,15 @@ func (x *Query) GetBase() *GetBase {
 	return nil
 }
 
+func (x *Query) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetSubjects() *tesselv1.ListSubjectsRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Subjects); ok {
@@ -267,6 +277,10 @@ type Query_Base struct {
 	Base *GetBase `protobuf:"bytes,22,opt,name=base,proto3,oneof"`
 }
 
+type Query_Recall struct {
+	Recall *Recall `protobuf:"bytes,23,opt,name=recall,proto3,oneof"`
+}
+
 type Query_Subjects struct {
 	// Lists this shard only.
 	Subjects *tesselv1.ListSubjectsRequest `protobuf:"bytes,30,opt,name=subjects,proto3,oneof"`
@@ -298,6 +312,8 @@ func (*Query_Standing) isQuery_Query() {}
 
 func (*Query_Base) isQuery_Query() {}
 
+func (*Query_Recall) isQuery_Query() {}
+
 func (*Query_Subjects) isQuery_Query() {}
 
 func (*Query_Feed) isQuery_Query() {}
@@ -318,6 +334,7 @@ type Answer struct {
 	//	*Answer_Rejected
 	//	*Answer_Standing
 	//	*Answer_Base
+	//	*Answer_Recalled
 	//	*Answer_Subjects
 	//	*Answer_Feed
 	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
@@ -470,6 +487,15 @@ func (x *Answer) GetBase() *Base {
 	return nil
 }
 
+func (x *Answer) GetRecalled() *Recalled {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Recalled); ok {
+			return x.Recalled
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetSubjects() *tesselv1.SubjectPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Subjects); ok {
@@ -540,6 +566,10 @@ type Answer_Base struct {
 	Base *Base `protobuf:"bytes,22,opt,name=base,proto3,oneof"`
 }
 
+type Answer_Recalled struct {
+	Recalled *Recalled `protobuf:"bytes,23,opt,name=recalled,proto3,oneof"`
+}
+
 type Answer_Subjects struct {
 	Subjects *tesselv1.SubjectPage `protobuf:"bytes,30,opt,name=subjects,proto3,oneof"`
 }
@@ -571,6 +601,8 @@ func (*Answer_Rejected) isAnswer_Answer() {}
 func (*Answer_Standing) isAnswer_Answer() {}
 
 func (*Answer_Base) isAnswer_Answer() {}
+
+func (*Answer_Recalled) isAnswer_Answer() {}
 
 func (*Answer_Subjects) isAnswer_Answer() {}
 
@@ -1287,7 +1319,7 @@ type Standing struct {
 	Runs []*Run `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
 	// If a tractor holds the subject: that run is known to be silent.
 	HolderSilent bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
-	// With the inbox, on a restored site: the epochs up to this were the earlier site's.
+	// On a restored site: the epochs up to this were the earlier site's.
 	EpochFloor    uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1383,8 +1415,9 @@ func (x *Standing) GetEpochFloor() uint64 {
 type GetBase struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	// The tractor remembers the requests up to this position.
+	// The tractor remembers the requests up to this position, of the history with this floor; see Standing.
 	RequestsAfter uint64 `protobuf:"varint,2,opt,name=requests_after,json=requestsAfter,proto3" json:"requests_after,omitempty"`
+	EpochFloor    uint64 `protobuf:"varint,3,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,11 +1466,22 @@ func (x *GetBase) GetRequestsAfter() uint64 {
 	return 0
 }
 
+func (x *GetBase) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
+}
+
 type Base struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the inbox.
-	Image         *Image        `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
-	Requests      []*Remembered `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	Image *Image `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	// The newest requests, newest first, and where to look for the others of the last day.
+	Requests []*Remembered `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	Rest     *Recall       `protobuf:"bytes,3,opt,name=rest,proto3" json:"rest,omitempty"`
+	// As in Standing.
+	EpochFloor    uint64 `protobuf:"varint,4,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1530,143 @@ func (x *Base) GetRequests() []*Remembered {
 	return nil
 }
 
+func (x *Base) GetRest() *Recall {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+func (x *Base) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
+}
+
+// Recall asks for the request ids of a stretch of a journal, from its end back to a day before the journal's head.
+type Recall struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// How long before the head the entry at `through` was written, at least.
+	AgeSeconds    uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Recall) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Recall) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Recall) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Recall) GetAgeSeconds() uint32 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+type Recalled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []*tesselv1.RequestID  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Absent if that is all.
+	Rest          *Recall `protobuf:"bytes,2,opt,name=rest,proto3" json:"rest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recalled) Reset() {
+	*x = Recalled{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recalled) ProtoMessage() {}
+
+func (x *Recalled) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
+func (*Recalled) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Recalled) GetIds() []*tesselv1.RequestID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Recalled) GetRest() *Recall {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
 // Remembered is a request id that travels with a tractor's subject.
 type Remembered struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1500,7 +1681,7 @@ type Remembered struct {
 
 func (x *Remembered) Reset() {
 	*x = Remembered{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	mi := &file_tessel_cluster_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1693,7 @@ func (x *Remembered) String() string {
 func (*Remembered) ProtoMessage() {}
 
 func (x *Remembered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	mi := &file_tessel_cluster_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1706,7 @@ func (x *Remembered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remembered.ProtoReflect.Descriptor instead.
 func (*Remembered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Remembered) GetId() *tesselv1.RequestID {
@@ -1560,7 +1741,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xa1\x06\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xd3\x06\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1574,12 +1755,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\v2\x18.tessel.cluster.ListHeldH\x00R\x04held\x12<\n" +
 	"\brejected\x18\x14 \x01(\v2\x1e.tessel.v1.ListRejectedRequestH\x00R\brejected\x129\n" +
 	"\bstanding\x18\x15 \x01(\v2\x1b.tessel.cluster.GetStandingH\x00R\bstanding\x12-\n" +
-	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x12<\n" +
+	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x120\n" +
+	"\x06recall\x18\x17 \x01(\v2\x16.tessel.cluster.RecallH\x00R\x06recall\x12<\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xea\x05\n" +
+	"\x05query\"\xa2\x06\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1594,7 +1776,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04held\x18\t \x01(\v2\x14.tessel.cluster.HeldH\x00R\x04held\x125\n" +
 	"\brejected\x18\x14 \x01(\v2\x17.tessel.v1.RejectedPageH\x00R\brejected\x126\n" +
 	"\bstanding\x18\x15 \x01(\v2\x18.tessel.cluster.StandingH\x00R\bstanding\x12*\n" +
-	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x124\n" +
+	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x126\n" +
+	"\brecalled\x18\x17 \x01(\v2\x18.tessel.cluster.RecalledH\x00R\brecalled\x124\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feedB\b\n" +
 	"\x06answer\"o\n" +
@@ -1663,13 +1846,27 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
 	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
-	"epochFloor\"J\n" +
+	"epochFloor\"k\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
-	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\"k\n" +
+	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
+	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
+	"epochFloor\"\xb8\x01\n" +
 	"\x04Base\x12+\n" +
 	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
-	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\"\x99\x01\n" +
+	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\x12*\n" +
+	"\x04rest\x18\x03 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\x12\x1f\n" +
+	"\vepoch_floor\x18\x04 \x01(\x04R\n" +
+	"epochFloor\"s\n" +
+	"\x06Recall\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
+	"\vage_seconds\x18\x04 \x01(\rR\n" +
+	"ageSeconds\"^\n" +
+	"\bRecalled\x12&\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.tessel.v1.RequestIDR\x03ids\x12*\n" +
+	"\x04rest\x18\x02 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\"\x99\x01\n" +
 	"\n" +
 	"Remembered\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x16\n" +
@@ -1690,7 +1887,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -1707,82 +1904,89 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Standing)(nil),                        // 12: tessel.cluster.Standing
 	(*GetBase)(nil),                         // 13: tessel.cluster.GetBase
 	(*Base)(nil),                            // 14: tessel.cluster.Base
-	(*Remembered)(nil),                      // 15: tessel.cluster.Remembered
-	(*tesselv1.DescribeRequest)(nil),        // 16: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 17: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 18: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 19: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 20: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 21: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 22: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 23: tessel.cluster.ReadFeed
-	(*tesselv1.Refusal)(nil),                // 24: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 25: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 26: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 27: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 28: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 29: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 30: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 31: tessel.cluster.FeedPart
-	(*tesselv1.Receipt)(nil),                // 32: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 33: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 34: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 35: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 36: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 37: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 38: tessel.v1.RequestID
+	(*Recall)(nil),                          // 15: tessel.cluster.Recall
+	(*Recalled)(nil),                        // 16: tessel.cluster.Recalled
+	(*Remembered)(nil),                      // 17: tessel.cluster.Remembered
+	(*tesselv1.DescribeRequest)(nil),        // 18: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 19: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 20: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 21: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 22: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 23: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 24: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 25: tessel.cluster.ReadFeed
+	(*tesselv1.Refusal)(nil),                // 26: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 27: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 28: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 29: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 30: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 31: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 32: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 33: tessel.cluster.FeedPart
+	(*tesselv1.Receipt)(nil),                // 34: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 35: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 36: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 37: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 38: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 39: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 40: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	16, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	17, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	18, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	19, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	20, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	18, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	19, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	20, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	21, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	22, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	21, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	23, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	13, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
-	22, // 11: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	23, // 12: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
-	24, // 13: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	25, // 14: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	26, // 15: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 16: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	27, // 17: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	28, // 18: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 19: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 20: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 21: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	29, // 22: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 23: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	14, // 24: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	30, // 25: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	31, // 26: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	32, // 27: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 28: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	33, // 29: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	34, // 30: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	27, // 31: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	35, // 32: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 33: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 34: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	36, // 35: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	37, // 36: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 37: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 38: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	27, // 39: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 40: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 41: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	15, // 42: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	38, // 43: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	32, // 44: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	15, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
+	24, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	25, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	26, // 14: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	27, // 15: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	28, // 16: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 17: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	29, // 18: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	30, // 19: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 20: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 21: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 22: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	31, // 23: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 24: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	14, // 25: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	16, // 26: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	32, // 27: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	33, // 28: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	34, // 29: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	5,  // 30: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	35, // 31: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	36, // 32: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	29, // 33: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	37, // 34: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 35: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	6,  // 36: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	38, // 37: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	39, // 38: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 39: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 40: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	29, // 41: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 42: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 43: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	17, // 44: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	15, // 45: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	40, // 46: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	15, // 47: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	40, // 48: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	34, // 49: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -1803,6 +2007,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Rejected)(nil),
 		(*Query_Standing)(nil),
 		(*Query_Base)(nil),
+		(*Query_Recall)(nil),
 		(*Query_Subjects)(nil),
 		(*Query_Feed)(nil),
 	}
@@ -1819,6 +2024,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Rejected)(nil),
 		(*Answer_Standing)(nil),
 		(*Answer_Base)(nil),
+		(*Answer_Recalled)(nil),
 		(*Answer_Subjects)(nil),
 		(*Answer_Feed)(nil),
 	}
@@ -1828,7 +2034,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

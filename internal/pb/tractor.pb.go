@@ -538,6 +538,7 @@ type SpoolRecord struct {
 	//	*SpoolRecord_Base
 	//	*SpoolRecord_Loss
 	//	*SpoolRecord_Progress
+	//	*SpoolRecord_Restored
 	Record        isSpoolRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -643,6 +644,15 @@ func (x *SpoolRecord) GetProgress() *Progress {
 	return nil
 }
 
+func (x *SpoolRecord) GetRestored() bool {
+	if x != nil {
+		if x, ok := x.Record.(*SpoolRecord_Restored); ok {
+			return x.Restored
+		}
+	}
+	return false
+}
+
 type isSpoolRecord_Record interface {
 	isSpoolRecord_Record()
 }
@@ -676,6 +686,11 @@ type SpoolRecord_Progress struct {
 	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3,oneof"`
 }
 
+type SpoolRecord_Restored struct {
+	// The tractor has heard that its site was restored since its base.
+	Restored bool `protobuf:"varint,8,opt,name=restored,proto3,oneof"`
+}
+
 func (*SpoolRecord_Step) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Snapshot) isSpoolRecord_Record() {}
@@ -689,6 +704,8 @@ func (*SpoolRecord_Base) isSpoolRecord_Record() {}
 func (*SpoolRecord_Loss) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Progress) isSpoolRecord_Record() {}
+
+func (*SpoolRecord_Restored) isSpoolRecord_Record() {}
 
 type SpooledStep struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -758,9 +775,7 @@ type Stock struct {
 	// The settled commitments that the items are about.
 	Settled []*tesselv1.Commitment `protobuf:"bytes,2,rep,name=settled,proto3" json:"settled,omitempty"`
 	// As in Inbox.
-	ReadAtUnixMs int64 `protobuf:"varint,3,opt,name=read_at_unix_ms,json=readAtUnixMs,proto3" json:"read_at_unix_ms,omitempty"`
-	// As in Standing.
-	EpochFloor    uint64 `protobuf:"varint,4,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	ReadAtUnixMs  int64 `protobuf:"varint,3,opt,name=read_at_unix_ms,json=readAtUnixMs,proto3" json:"read_at_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,13 +827,6 @@ func (x *Stock) GetSettled() []*tesselv1.Commitment {
 func (x *Stock) GetReadAtUnixMs() int64 {
 	if x != nil {
 		return x.ReadAtUnixMs
-	}
-	return 0
-}
-
-func (x *Stock) GetEpochFloor() uint64 {
-	if x != nil {
-		return x.EpochFloor
 	}
 	return 0
 }
@@ -937,7 +945,7 @@ type Checkpoint struct {
 	Format   uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Offset   uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Progress *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	// Only its image, which is absent if the tractor has no chain.
+	// Without requests. Its image is absent if the tractor has no chain.
 	Base  *Base  `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
 	Stock *Stock `protobuf:"bytes,5,opt,name=stock,proto3" json:"stock,omitempty"`
 	// The sequence of the last inbox item that was ever stocked.
@@ -946,7 +954,12 @@ type Checkpoint struct {
 	ClaimedAt uint64 `protobuf:"varint,7,opt,name=claimed_at,json=claimedAt,proto3" json:"claimed_at,omitempty"`
 	Ousted    bool   `protobuf:"varint,8,opt,name=ousted,proto3" json:"ousted,omitempty"`
 	// Each is an encoded Remembered. Decoded all at once, they would be most of a tractor's memory.
-	Requests      [][]byte `protobuf:"bytes,9,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests [][]byte `protobuf:"bytes,9,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The marks of the requests that have left its memory, and the latest position of one.
+	Marks     []*MarkFile `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
+	Forgotten uint64      `protobuf:"varint,11,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// As in SpoolRecord.
+	Restored      bool `protobuf:"varint,12,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1057,96 @@ func (x *Checkpoint) GetRequests() [][]byte {
 	return nil
 }
 
+func (x *Checkpoint) GetMarks() []*MarkFile {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetForgotten() uint64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+// MarkFile lists a file of request ids' marks. Ages count only the tractor's running time.
+type MarkFile struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Number            uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Marks             uint32                 `protobuf:"varint,2,opt,name=marks,proto3" json:"marks,omitempty"`
+	BegunSecondsAgo   uint32                 `protobuf:"varint,3,opt,name=begun_seconds_ago,json=begunSecondsAgo,proto3" json:"begun_seconds_ago,omitempty"`
+	WrittenSecondsAgo uint32                 `protobuf:"varint,4,opt,name=written_seconds_ago,json=writtenSecondsAgo,proto3" json:"written_seconds_ago,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MarkFile) Reset() {
+	*x = MarkFile{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkFile) ProtoMessage() {}
+
+func (x *MarkFile) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkFile.ProtoReflect.Descriptor instead.
+func (*MarkFile) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MarkFile) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *MarkFile) GetMarks() uint32 {
+	if x != nil {
+		return x.Marks
+	}
+	return 0
+}
+
+func (x *MarkFile) GetBegunSecondsAgo() uint32 {
+	if x != nil {
+		return x.BegunSecondsAgo
+	}
+	return 0
+}
+
+func (x *MarkFile) GetWrittenSecondsAgo() uint32 {
+	if x != nil {
+		return x.WrittenSecondsAgo
+	}
+	return 0
+}
+
 var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
@@ -1089,7 +1192,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\fTractorLinks\x121\n" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\"@\n" +
 	"\aSpooled\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xe9\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\x87\x03\n" +
 	"\vSpoolRecord\x121\n" +
 	"\x04step\x18\x01 \x01(\v2\x1b.tessel.cluster.SpooledStepH\x00R\x04step\x121\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotH\x00R\bsnapshot\x12+\n" +
@@ -1097,24 +1200,23 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x05stock\x18\x04 \x01(\v2\x15.tessel.cluster.StockH\x00R\x05stock\x12*\n" +
 	"\x04base\x18\x05 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x12*\n" +
 	"\x04loss\x18\x06 \x01(\v2\x14.tessel.cluster.LossH\x00R\x04loss\x126\n" +
-	"\bprogress\x18\a \x01(\v2\x18.tessel.cluster.ProgressH\x00R\bprogressB\b\n" +
+	"\bprogress\x18\a \x01(\v2\x18.tessel.cluster.ProgressH\x00R\bprogress\x12\x1c\n" +
+	"\brestored\x18\b \x01(\bH\x00R\brestoredB\b\n" +
 	"\x06record\"d\n" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"\xac\x01\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\"\x8b\x01\n" +
 	"\x05Stock\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12/\n" +
 	"\asettled\x18\x02 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12%\n" +
-	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\x12\x1f\n" +
-	"\vepoch_floor\x18\x04 \x01(\x04R\n" +
-	"epochFloor\"4\n" +
+	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\"4\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x16\n" +
 	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xb6\x02\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xa0\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -1126,7 +1228,16 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
 	"claimed_at\x18\a \x01(\x04R\tclaimedAt\x12\x16\n" +
 	"\x06ousted\x18\b \x01(\bR\x06ousted\x12\x1a\n" +
-	"\brequests\x18\t \x03(\fR\brequestsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\brequests\x18\t \x03(\fR\brequests\x12.\n" +
+	"\x05marks\x18\n" +
+	" \x03(\v2\x18.tessel.cluster.MarkFileR\x05marks\x12\x1c\n" +
+	"\tforgotten\x18\v \x01(\x04R\tforgotten\x12\x1a\n" +
+	"\brestored\x18\f \x01(\bR\brestored\"\x94\x01\n" +
+	"\bMarkFile\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
+	"\x11begun_seconds_ago\x18\x03 \x01(\rR\x0fbegunSecondsAgo\x12.\n" +
+	"\x13written_seconds_ago\x18\x04 \x01(\rR\x11writtenSecondsAgoB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_tractor_proto_rawDescOnce sync.Once
@@ -1140,7 +1251,7 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
 	(*Call)(nil),                 // 1: tessel.cluster.Call
@@ -1154,47 +1265,49 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Loss)(nil),                 // 9: tessel.cluster.Loss
 	(*Progress)(nil),             // 10: tessel.cluster.Progress
 	(*Checkpoint)(nil),           // 11: tessel.cluster.Checkpoint
-	(*Command)(nil),              // 12: tessel.cluster.Command
-	(*Query)(nil),                // 13: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 14: tessel.v1.SendRequest
-	(*Result)(nil),               // 15: tessel.cluster.Result
-	(*Answer)(nil),               // 16: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 17: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 18: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),    // 19: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 20: tessel.v1.Report
-	(*Base)(nil),                 // 21: tessel.cluster.Base
-	(*tesselv1.InboxItem)(nil),   // 22: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 23: tessel.v1.Commitment
+	(*MarkFile)(nil),             // 12: tessel.cluster.MarkFile
+	(*Command)(nil),              // 13: tessel.cluster.Command
+	(*Query)(nil),                // 14: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 15: tessel.v1.SendRequest
+	(*Result)(nil),               // 16: tessel.cluster.Result
+	(*Answer)(nil),               // 17: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 18: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 19: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),    // 20: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 21: tessel.v1.Report
+	(*Base)(nil),                 // 22: tessel.cluster.Base
+	(*tesselv1.InboxItem)(nil),   // 23: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 24: tessel.v1.Commitment
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
-	12, // 1: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	13, // 2: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	14, // 3: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	15, // 4: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	16, // 5: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	17, // 6: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	18, // 7: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	13, // 1: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	14, // 2: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	15, // 3: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	16, // 4: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	17, // 5: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	18, // 6: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	19, // 7: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	3,  // 8: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
 	6,  // 9: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
 	7,  // 10: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	19, // 11: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	20, // 12: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	20, // 11: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	21, // 12: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
 	8,  // 13: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	21, // 14: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	22, // 14: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
 	9,  // 15: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	10, // 16: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	22, // 17: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	23, // 18: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	23, // 17: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	24, // 18: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
 	10, // 19: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	21, // 20: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	22, // 20: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
 	8,  // 21: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 22: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1217,6 +1330,7 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*SpoolRecord_Base)(nil),
 		(*SpoolRecord_Loss)(nil),
 		(*SpoolRecord_Progress)(nil),
+		(*SpoolRecord_Restored)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1224,7 +1338,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return ask(v, q.Standing, v.standing)
 	case *pb.Query_Base:
 		return ask(v, q.Base, v.base)
+	case *pb.Query_Recall:
+		return ask(v, q.Recall, v.recallIDs)
 	case *pb.Query_Commitments:
 		return v.listCommitments(q.Commitments)
 	case *pb.Query_Subjects:

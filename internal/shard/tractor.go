@@ -1,11 +1,7 @@
 package shard
 
 import (
-	"slices"
-	"time"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
@@ -34,9 +30,9 @@ func (v *view) leaseStart(run *pb.RunRow) uint64 {
 }
 
 func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
-	s := &pb.Standing{Authority: v.authority(h.SubjectRow), Position: h.position, QuietMs: v.quiet(h)}
+	s := &pb.Standing{Authority: v.authority(h.SubjectRow), Position: h.position, QuietMs: v.quiet(h), EpochFloor: v.restoration().GetEpochFloor()}
 	if s.Authority.Holder.GetHost().IsTractor() {
-		s.Inbox, s.EpochFloor = v.inbox(h, q.InboxAfter, pageOf(0)), v.restoration().GetEpochFloor()
+		s.Inbox = v.inbox(h, q.InboxAfter, pageOf(0))
 		v.addSettled(h, s)
 	}
 	if q.Tractor != "" {
@@ -81,58 +77,15 @@ func (v *view) runsOf(h *head, tractor string) (runs []*pb.Run) {
 func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	image := v.load(h, new(pb.Load)).GetImage()
 	image.Inbox = nil
-	after := q.RequestsAfter
-	if v.restoration() != nil {
-		after = 0 // The tractor's position may be one of the earlier site's.
+	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor()}
+	stretch := &pb.Recall{Subject: h.subject, Through: h.position}
+	// Otherwise the tractor's position is one of another history.
+	if q.EpochFloor == base.EpochFloor {
+		stretch.After = q.RequestsAfter
 	}
-	return &pb.Answer{Answer: &pb.Answer_Base{Base: &pb.Base{Image: image, Requests: v.recentRequests(h, after)}}}
-}
-
-const (
-	recallStride = 512
-	// recallGap is the most that the time between two entries counts for, since a
-	// wall clock may have jumped. recallSlack makes up for several such jumps.
-	recallGap   = time.Minute
-	recallSlack = 5 * time.Minute
-)
-
-// recentRequests reads the journal backwards for the ids that travel with a
-// tractor's subject, and returns them newest first.
-func (v *view) recentRequests(h *head, after uint64) (recent []*pb.Remembered) {
-	room := page{items: unbounded, bytes: limits.TractorRequestBytes / 2}
-	var age time.Duration
-	var later time.Time
-	for end := h.position; end > after; {
-		start := max(after, end-min(end, recallStride))
-		var entries []*tesselv1.Entry
-		v.links(h, start, func(link Link) bool {
-			entry := decode[tesselv1.Entry](link.Entry)
-			entry.Events, entries = nil, append(entries, entry)
-			return link.Position < end
-		})
-		for _, entry := range slices.Backward(entries) {
-			age += min(max(later.Sub(entry.Time.AsTime()), 0), recallGap)
-			later = entry.Time.AsTime()
-			if age > limits.TractorRequestMemory+recallSlack || v.decides(h, entry) && !gather(&room, &recent, Remember(entry)) {
-				return recent
-			}
-		}
-		end = start
-	}
-	return recent
-}
-
-// decides reports whether an entry has a request's result. One that only clears a copy from the inbox does not.
-func (v *view) decides(h *head, entry *tesselv1.Entry) bool {
-	id := entry.Request.GetId()
-	if id == nil || entry.Takes == 0 || entry.Request.Refusal == nil {
-		return id != nil
-	}
-	row := v.remember(h, id).row
-	return row == nil || row.Position == entry.Position
-}
-
-// Remember returns what a tractor keeps of the request that an entry answers.
-func Remember(entry *tesselv1.Entry) *pb.Remembered {
-	return &pb.Remembered{Id: entry.Request.Id, Digest: entry.Request.Digest, Receipt: entry.Receipt()}
+	room := page{items: unbounded, bytes: recallBytes}
+	base.Rest = v.requestsIn(h, stretch, func(entry *tesselv1.Entry) bool {
+		return !v.decides(h, entry) || gather(&room, &base.Requests, Remember(entry))
+	})
+	return &pb.Answer{Answer: &pb.Answer_Base{Base: base}}
 }

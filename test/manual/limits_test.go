@@ -95,10 +95,11 @@ var limitSources = map[string]string{
 	"Shards":                     "limits.Shards",
 	"Servers' names in its life": "placement.MaxServers",
 
-	"Lease":                           "limits.MinTractorLease limits.MaxTractorLease limits.TractorLease",
-	"Steps that wait to be synced":    "limits.SpoolBytes",
-	"Request ids, with their replies": "limits.TractorRequestMemory limits.TractorRequestBytes",
-	"Requests that it is forwarding":  "edge.maxForwards",
+	"Lease":                        "limits.MinTractorLease limits.MaxTractorLease limits.TractorLease",
+	"Steps that wait to be synced": "limits.SpoolBytes",
+	"Request ids in memory, with their replies":      "limits.TractorRequestBytes",
+	"Request ids on its disk":                        "limits.TractorRequestMarks",
+	"Requests that it is forwarding or asking about": "edge.maxForwards",
 
 	"Requests in flight":      "client.defaultMaxInFlight client.maxBytesInFlight",
 	"A call with no deadline": "client.defaultTimeout",
