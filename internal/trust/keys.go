@@ -60,7 +60,12 @@ func Load(machine env.Env, files Files) (*Keys, error) {
 		return nil, nil
 	}
 	k := &Keys{files: files, env: machine, open: map[*Conn]*x509.Certificate{}}
-	ring, err := k.read()
+	credential, credentialErr := k.readFile(files.Credential)
+	list, listErr := k.readFile(files.Revocations)
+	if err := errors.Join(credentialErr, listErr); err != nil {
+		return nil, err
+	}
+	ring, err := k.parse(credential, list)
 	if err != nil {
 		return nil, err
 	}
@@ -83,27 +88,21 @@ func (k *Keys) Check() error {
 	return ring.checkStanding(ring.own.Leaf, k.env.Clock.Now())
 }
 
+// readFile takes an empty path for an empty file.
 func (k *Keys) readFile(path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
 	file, err := k.env.FS.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the credential or revocations: %w", err)
 	}
 	defer file.Close()
 	return io.ReadAll(io.LimitReader(file, maxFileBytes))
 }
 
-// read returns the present keyring if the files have not changed.
-func (k *Keys) read() (_ *keyring, err error) {
-	ring := &keyring{authorities: x509.NewCertPool()}
-	if ring.credential, err = k.readFile(k.files.Credential); err == nil && k.files.Revocations != "" {
-		ring.list, err = k.readFile(k.files.Revocations)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the credential or revocations: %w", err)
-	}
-	if old := k.current.Load(); old != nil && bytes.Equal(ring.credential, old.credential) && bytes.Equal(ring.list, old.list) {
-		return old, nil
-	}
+func (k *Keys) parse(credential, revocations []byte) (*keyring, error) {
+	ring := &keyring{credential: credential, list: revocations, authorities: x509.NewCertPool()}
 	authorities, err := ring.parseCredential()
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", k.files.Credential, err)
@@ -156,7 +155,7 @@ func (r *keyring) checkStanding(certificate *x509.Certificate, now time.Time) er
 }
 
 // Follow takes up new files as they appear, until ctx ends, and closes the
-// connections of whoever is revoked or expires. Bad files change nothing.
+// connections of whoever is revoked or expires. A bad file changes nothing.
 func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var warned time.Time
@@ -165,7 +164,7 @@ func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
 			complaint = ""
 		} else if err.Error() != complaint {
 			complaint = err.Error()
-			log.Error("keeping the earlier credential and revocations", "error", err)
+			log.Error("keeping the earlier credential or revocations", "error", err)
 		}
 		now, expiry := k.env.Clock.Now(), k.current.Load().own.Leaf.NotAfter
 		if expiry.Sub(now) < warnBefore && now.Sub(warned) > 24*time.Hour {
@@ -176,19 +175,35 @@ func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
 	}
 }
 
+// reload takes up each file by itself, so that a bad credential holds up no revocation, and a bad list no renewal.
 func (k *Keys) reload(log *slog.Logger) error {
-	ring, err := k.read()
-	switch old := k.current.Load(); {
+	credential, credentialErr := k.readFile(k.files.Credential)
+	if credentialErr == nil {
+		credentialErr = k.adopt(log, credential, k.current.Load().list)
+	}
+	list, listErr := k.readFile(k.files.Revocations)
+	if listErr == nil {
+		listErr = k.adopt(log, k.current.Load().credential, list)
+	}
+	return errors.Join(credentialErr, listErr)
+}
+
+func (k *Keys) adopt(log *slog.Logger, credential, list []byte) error {
+	old := k.current.Load()
+	if bytes.Equal(credential, old.credential) && bytes.Equal(list, old.list) {
+		return nil
+	}
+	ring, err := k.parse(credential, list)
+	switch {
 	case err != nil:
 		return err
 	case ring.identity != old.identity:
 		return fmt.Errorf("credential %s is now that of %v, not %v", k.files.Credential, ring.identity, old.identity)
 	case ring.edition.Cmp(&old.edition) < 0:
 		return errors.New("the list of revocations is older than the one in use")
-	case ring != old:
-		k.current.Store(ring)
-		log.Info("took up a new credential or list of revocations", "expires", ring.own.Leaf.NotAfter, "revoked", len(ring.revoked))
 	}
+	k.current.Store(ring)
+	log.Info("took up a new credential or list of revocations", "expires", ring.own.Leaf.NotAfter, "revoked", len(ring.revoked))
 	return nil
 }
 

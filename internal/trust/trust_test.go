@@ -163,6 +163,47 @@ func TestCredentialIsReplacedWithoutARestart(t *testing.T) {
 	})
 }
 
+func TestABadCredentialFileHoldsUpNoRevocation(t *testing.T) {
+	withServer(t, func(s *server) {
+		s2 := s.Issue(trust.Identity{Role: trust.Server, Name: "s2", Site: "yard"})
+		for i, spoil := range []func(){
+			func() { s.Install(s.disk, []byte("text")) },
+			func() { s.Install(s.disk, s2) },
+			func() { s.Install(s.disk, trusttest.New(s.t).Issue(s1)) },
+			func() { require.NoError(s.t, s.disk.Remove(s.Install(s.disk, nil).Credential)) },
+		} {
+			lost := s.Issue(kim)
+			near, far := s.meet(lost)
+			s.Revoke(lost)
+			spoil()
+			time.Sleep(pastReload)
+			require.False(s.t, works(near, far), i)
+		}
+	})
+}
+
+func TestABadListHoldsUpNoNewCredential(t *testing.T) {
+	withServer(t, func(s *server) {
+		caller, lost, older := s.Issue(kim), s.Issue(kim), s.List()
+		lostKeys := s.Keys(lost)
+		s.Revoke(lost)
+		s.Install(s.disk, nil)
+		time.Sleep(pastReload)
+		for i, list := range [][]byte{older, nil, []byte("text"), trusttest.New(s.t).List()} {
+			next := s.Issue(s1)
+			summary, err := trust.Summarize(next)
+			require.NoError(s.t, err)
+			trusttest.Write(s.t, s.disk, s.files.Revocations, list)
+			trusttest.Write(s.t, s.disk, s.files.Credential, next)
+			time.Sleep(pastReload)
+			fresh, _ := s.meet(caller)
+			require.Equal(s.t, summary.Serial, serial(fresh), i)
+			_, far, _ := meet(s.t, lostKeys, s.door)
+			require.ErrorContains(s.t, doubt(far), "is revoked", i)
+		}
+	})
+}
+
 func TestHandshakesPastTheQueueAreRefusedAtOnce(t *testing.T) {
 	withServer(t, func(s *server) {
 		var crowd sync.WaitGroup
