@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/backup"
@@ -154,6 +156,28 @@ func TestABackupKeepsToItsRateAndFailsIfASourceIsLost(t *testing.T) {
 		require.True(t, refusal.Is(err, refusal.Unavailable), "%v", err)
 		delete(y.Disks, "yard2")
 		require.ErrorIs(t, y.TryRestore("yard2", file.Bytes()), backup.ErrCutShort)
+	})
+}
+
+func TestAReaderThatStopsHoldsUpNoLaterBackup(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().fill(4)
+		// The Go client would be free to ask another server.
+		conn, err := grpc.NewClient("passthrough:///yard1:2", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(y.Net.Boot("operator").Dial), grpc.WithStaticStreamWindowSize(64<<10))
+		require.NoError(t, err)
+		defer conn.Close()
+		admin := tesselv1.NewAdminClient(conn)
+		stalled, err := admin.Backup(t.Context(), new(tesselv1.BackupRequest))
+		require.NoError(t, err)
+		_, err = stalled.Recv()
+		require.NoError(t, err)
+		_, err = backup.Download(t.Context(), admin, time.Minute, 0, io.Discard)
+		require.ErrorContains(t, err, "taking a backup already")
+
+		time.Sleep(70 * time.Second)
+		_, err = backup.Download(t.Context(), admin, time.Minute, 0, io.Discard)
+		require.NoError(t, err)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -79,7 +80,8 @@ func (s *Service) Take(ctx context.Context, to io.Writer, mibPerSecond uint32) e
 	if s.taking.Swap(true) {
 		return refusal.New(refusal.Overloaded, "this server is taking a backup already")
 	}
-	defer s.taking.Store(false)
+	finish := sync.OnceFunc(func() { s.taking.Store(false) })
+	defer finish()
 	c, err := s.cut(ctx)
 	for try := 1; err != nil && try < cutTries && wait.Sleep(ctx, cutPause); try++ {
 		c, err = s.cut(ctx)
@@ -88,7 +90,11 @@ func (s *Service) Take(ctx context.Context, to io.Writer, mibPerSecond uint32) e
 		return refusal.New(refusal.Unavailable, "a backup needs every shard to keep its leader for a moment: %v", err)
 	}
 	defer c.close()
-	stalled := time.AfterFunc(stallTime, c.close)
+	// A write to a reader that has stopped never returns, so the timer makes way for the next backup.
+	stalled := time.AfterFunc(stallTime, func() {
+		c.close()
+		finish()
+	})
 	defer stalled.Stop()
 	pace := rate.NewLimiter(rate.Limit(cmp.Or(mibPerSecond, DefaultRate))*(1<<20), 2*frameBytes)
 	if err := c.write(newFrameWriter(pacedWriter{c.ctx, to, pace, stalled})); err != nil {
