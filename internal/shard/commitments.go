@@ -65,11 +65,12 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
 		e.after = &pb.CommitmentRow{
-			Commitment: Fold(e.after.GetCommitment(), d.head.subject, change, d.entry),
-			Ordinal:    e.after.GetOrdinal(),
-			Orphaned:   e.after.GetOrphaned(),
+			Commitment:  Fold(e.after.GetCommitment(), d.head.subject, change, d.entry),
+			Ordinal:     e.after.GetOrdinal(),
+			Orphaned:    e.after.GetOrphaned(),
+			RetryUnixMs: e.after.GetRetryUnixMs(),
 		}
-		e.after.RetryUnixMs = m.retryTime(e.before, e.after.Commitment)
+		m.draftRetry(d, change, e.after)
 		if change.GetOpen() != nil {
 			opened++
 			e.after.Ordinal = opened
@@ -89,7 +90,7 @@ func (m *Machine) checkNoticeHeeded(d *draft) *tesselv1.Refusal {
 			}
 		}
 	}
-	if retry := d.taken.GetHandlerRetry(); retry != nil {
+	if retry := d.taken.GetHandlerRetry(); retry != nil && retry.Commitment != d.retried {
 		if RetryIsDue(d.current(m.indexedCommitment(d.head.subject, []byte(retry.Commitment))).Commitment, retry) {
 			return wrongState("the handler of commitment %s must run again", retry.Commitment)
 		}
@@ -130,6 +131,7 @@ func (m *Machine) commitCommitments(d *draft) {
 	for _, e := range d.commitments.list {
 		m.write(commitmentKey(h.subject, e.name), e.after)
 		m.indexCommitment(h, e)
+		m.moveRetryAlarm(d, e)
 		floorLeft = floorLeft || e.after.Ordinal == h.UnsettledFloor+1 && !isUnsettled(e.after)
 	}
 	growth := d.commitments.growth(weighCommitment)
@@ -159,7 +161,6 @@ func (m *Machine) indexCommitment(h *head, e *edit[pb.CommitmentRow]) {
 	m.indexForLists(e)
 	m.reindex(releaseKey(e.before), releaseKey(e.after), nil)
 	m.moveAlarm(deadlineKey(e.before), deadlineKey(e.after), 0)
-	m.moveRetryAlarm(e.before, e.after)
 }
 
 // reindex moves an index row from one key to another. Either may be nil.

@@ -19,21 +19,24 @@ func RetryIsDue(c *tesselv1.Commitment, retry *tesselv1.HandlerRetry) bool {
 	return c.GetHandlerFailures() > 0 && c.Id == retry.GetCommitment() && c.HandlerFailures == retry.Failures
 }
 
-// retryTime goes by the leader's clock alone. By a host's that is behind, every try would be due at once.
-func (m *Machine) retryTime(before *pb.CommitmentRow, after *tesselv1.Commitment) int64 {
-	switch after.HandlerFailures {
-	case 0:
-		return 0
-	case before.GetCommitment().GetHandlerFailures():
-		return before.RetryUnixMs
+// draftRetry times the next try by the leader's clock alone. By a host's that is behind, every try would be due at once.
+func (m *Machine) draftRetry(d *draft, change *tesselv1.CommitmentChange, after *pb.CommitmentRow) {
+	if change.GetHandlerRetried() {
+		d.retried = change.Id
 	}
-	return m.wallUnixMS + min(firstRetry<<min(after.HandlerFailures-1, 10), lastRetry).Milliseconds()
+	switch failures := after.Commitment.HandlerFailures; {
+	case failures == 0:
+		after.RetryUnixMs = 0
+	case change.HandlerFailure != "":
+		after.RetryUnixMs = m.wallUnixMS + min(firstRetry<<min(failures-1, 10), lastRetry).Milliseconds()
+	}
 }
 
-func (m *Machine) moveRetryAlarm(before, after *pb.CommitmentRow) {
-	if failures := after.Commitment.HandlerFailures; failures != before.GetCommitment().GetHandlerFailures() {
-		m.moveAlarm(retryKey(before), nil, 0)
-		m.moveAlarm(nil, retryKey(after), uint64(failures))
+func (m *Machine) moveRetryAlarm(d *draft, e *edit[pb.CommitmentRow]) {
+	// A retry that succeeds may cancel, and the outcome handler then fail, which leaves the count as it was.
+	if failures := e.after.Commitment.HandlerFailures; e.name == d.retried || failures != e.before.GetCommitment().GetHandlerFailures() {
+		m.moveAlarm(retryKey(e.before), nil, 0)
+		m.moveAlarm(nil, retryKey(e.after), uint64(failures))
 	}
 }
 

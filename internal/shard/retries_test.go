@@ -63,6 +63,24 @@ func TestASettlementOvertakesTheRetryOfAnOverdueHandler(t *testing.T) {
 	r.ok(r.take(job))
 }
 
+// The count of failures goes from 1 to 0 and back to 1 within the step.
+func TestARetriedOverdueHandlerMayCancelThoughTheOutcomeHandlerFails(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, st.Open("c", &tesselv1.Promise{Action: "act", Deadline: timestamppb.New(time.UnixMilli(0))})))
+	r.now(r.take(job, &st.Change{Id: "c", HandlerFailure: "panic", Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}}))
+	r.wall += 1000
+	r.tick()
+	r.now(r.take(job, retried(""), cancelling("panic")))
+
+	r.wall += 999
+	r.tick()
+	require.Empty(t, r.inbox(job))
+	r.wall++
+	r.tick()
+	r.now(r.take(job, retried("")))
+	require.Empty(t, r.commitment("c").HandlerFailure)
+}
+
 func TestAnUploadIsSaidToBeListedOnlyIfAllOfItIs(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, firstBoot))

@@ -21,7 +21,9 @@ type draft struct {
 	// live has the runs that had not ended before this step.
 	live map[uint64]*pb.RunRow
 	// rebooted is the run that this step ends by beginning, or 0.
-	rebooted    uint64
+	rebooted uint64
+	// retried is the commitment whose failed handler this step runs again.
+	retried     string
 	taken       *tesselv1.InboxItem
 	request     memory
 	commitments edits[pb.CommitmentRow]
