@@ -140,13 +140,7 @@ func (g *Group) electionUnderWay() bool {
 }
 
 func (g *Group) quorumAlive() bool {
-	alive := 0
-	for _, id := range g.members.voters {
-		if !g.engine.silent(id) {
-			alive++
-		}
-	}
-	return alive >= g.members.quorum()
+	return len(g.members.voters)-g.countSilent(g.members.voters) >= g.members.quorum()
 }
 
 func (g *Group) onVoteRequest(m *raftpb.Message) {

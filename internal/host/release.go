@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // This file follows a release from the step that writes it to the step or
@@ -161,7 +162,7 @@ func (a *incarnation) drop(at *attempt) {
 // current reports whether the view shows an attempt's release as still open.
 func (a *incarnation) current(at *attempt) bool {
 	c := a.view.Commitment(at.commitment.Id)
-	return decide.Released(c) && decide.SameRelease(c.Release, at.commitment.Release)
+	return decide.Released(c) && shard.SameRelease(c.Release, at.commitment.Release)
 }
 
 func (a *incarnation) stepOutcome() bool {
@@ -209,7 +210,7 @@ func (a *incarnation) findOrphans() {
 
 func (a *incarnation) handBackOrphans() {
 	for _, orphan := range a.orphans {
-		if c := a.view.Commitment(orphan.Id); decide.Released(c) && decide.SameRelease(c.Release, orphan.Release) {
+		if c := a.view.Commitment(orphan.Id); decide.Released(c) && shard.SameRelease(c.Release, orphan.Release) {
 			a.draft.HandBack(c.Id)
 		}
 	}

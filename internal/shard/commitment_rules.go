@@ -141,6 +141,7 @@ func (d *draft) reportOn(c *tesselv1.Commitment) *tesselv1.Report {
 	return nil
 }
 
-func sameRelease(a, b *tesselv1.Release) bool {
+// SameRelease reports whether two releases are one.
+func SameRelease(a, b *tesselv1.Release) bool {
 	return a != nil && b != nil && a.Run == b.Run && a.Epoch == b.Epoch && a.Position == b.Position
 }

@@ -97,7 +97,7 @@ func (m *Machine) checkNoticeHeeded(d *draft) *tesselv1.Refusal {
 	}
 	if report := d.taken.GetReport(); report.GetUnstarted() {
 		c := d.current(m.indexedCommitment(d.head.subject, []byte(report.Commitment))).Commitment
-		if c.State == tesselv1.CommitmentState_OPEN && sameRelease(c.Release, report.Release) {
+		if c.State == tesselv1.CommitmentState_OPEN && SameRelease(c.Release, report.Release) {
 			return wrongState("commitment %s must be handed back or cancelled, since its run gave it up", c.Id)
 		}
 	}

@@ -34,7 +34,7 @@ func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) uint64 {
 // Concerns reports whether a report is on a commitment's present release, or says how an
 // action ended whose release was made after a backup. c may be nil.
 func Concerns(report *tesselv1.Report, c *tesselv1.Commitment) bool {
-	return sameRelease(report.Release, c.GetRelease()) ||
+	return SameRelease(report.Release, c.GetRelease()) ||
 		c.GetEchoMs() > 0 && report.Release != nil && report.GetSettled().GetBasis() == tesselv1.Basis_REPORT
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -28,10 +27,7 @@ type memory struct {
 	held  atomic.Int64
 	// crowded wakes a checkpointer.
 	crowded wait.Bell
-
-	mu sync.Mutex
-	// freed is closed when memory is next freed. It is nil unless someone waits.
-	freed chan struct{}
+	freed   wait.Signal
 }
 
 // shardBound keeps one busy shard's checkpoints small.
@@ -46,25 +42,14 @@ func (m *memory) take(more, size int64) {
 
 func (m *memory) free(size int64) {
 	m.held.Add(-size)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.freed != nil {
-		close(m.freed)
-		m.freed = nil
-	}
+	m.freed.Fire()
 }
 
 // awaitRoom holds up a writer while the disk is too far behind.
 func (m *memory) awaitRoom(ctx context.Context) {
 	full := func() bool { return m.held.Load() > m.bound+m.bound/2 && ctx.Err() == nil }
 	for full() {
-		m.mu.Lock()
-		if m.freed == nil {
-			m.freed = make(chan struct{})
-		}
-		freed := m.freed
-		m.mu.Unlock()
-		if full() {
+		if freed := m.freed.Next(); full() {
 			select {
 			case <-freed:
 			case <-ctx.Done():

@@ -58,6 +58,24 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// Insist repeats a try, with pauses, until it works. If ctx ends first, it
+// returns the last failure that was not merely that.
+func Insist(ctx context.Context, pause time.Duration, try func() error) error {
+	var failure error
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if failure == nil || ctx.Err() == nil {
+			failure = err
+		}
+		if !Sleep(ctx, pause) {
+			return failure
+		}
+	}
+}
+
 // Group is a set of goroutines that stop together.
 type Group struct {
 	ctx    context.Context

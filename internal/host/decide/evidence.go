@@ -5,11 +5,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// SameRelease reports whether two releases are one.
-func SameRelease(a, b *tesselv1.Release) bool {
-	return a != nil && b != nil && a.Run == b.Run && a.Epoch == b.Epoch && a.Position == b.Position
-}
-
 // Report records what a run did with its release. c is the commitment as it
 // stands, settled or not, and may be nil.
 func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {

@@ -33,7 +33,7 @@ func (f *fleet) inspect(ctx context.Context, cluster *reach.Cluster) (endings []
 	defer cancel()
 	for i, s := range f.sites {
 		e := &ending{site: s}
-		if err := insist(ctx, func() error { return e.look(ctx, cluster, i) }); err != nil {
+		if err := wait.Insist(ctx, lookEvery, func() error { return e.look(ctx, cluster, i) }); err != nil {
 			return nil, fmt.Errorf("%s did not recover: %w", s.name, err)
 		}
 		endings = append(endings, e)

@@ -64,23 +64,6 @@ func healthOf(ctx context.Context, at *reach.Site) (*tesselv1.SiteStatus, error)
 	return status, nil
 }
 
-// insist repeats something until it works. If ctx ends first, it returns the last failure.
-func insist(ctx context.Context, try func() error) error {
-	var failure error
-	for {
-		err := try()
-		if err == nil {
-			return nil
-		}
-		if failure == nil || ctx.Err() == nil {
-			failure = err
-		}
-		if !wait.Sleep(ctx, lookEvery) {
-			return failure
-		}
-	}
-}
-
 func (m *machine) request() *tesselv1.ServerRequest {
 	return &tesselv1.ServerRequest{Site: m.site.name, Server: m.cfg.Name}
 }

@@ -23,27 +23,10 @@ const (
 	undoPatience = scenario.Settling / 2
 )
 
-// insist repeats a request until it is accepted, and returns the last refusal if ctx ends first.
-func insist(ctx context.Context, request func(context.Context) error) error {
-	var refused error
-	for {
-		err := request(ctx)
-		if err == nil {
-			return nil
-		}
-		if refused == nil || ctx.Err() == nil {
-			refused = err
-		}
-		if !wait.Sleep(ctx, askAgainAfter) {
-			return refused
-		}
-	}
-}
-
 // insistOnAll does the same for some subjects, and warns if any is never accepted.
 func (t *Timeline) insistOnAll(ctx context.Context, what string, subjects []uint32, request func(context.Context, uint32) error) {
 	left := slices.Clone(subjects)
-	err := insist(ctx, func(ctx context.Context) (refused error) {
+	err := wait.Insist(ctx, askAgainAfter, func() (refused error) {
 		var mu sync.Mutex
 		accepted := map[uint32]bool{}
 		stopped := reach.Each(ctx, askers, left, func(ctx context.Context, _ int, subject uint32) error {
@@ -179,7 +162,7 @@ func (t *Timeline) drain(servers []uint32) act {
 func (t *Timeline) drainOne(ctx context.Context, server uint32, operator *reach.Operator, request *tesselv1.ServerRequest) {
 	t.drains[server].asked.Add(1)
 	var status *tesselv1.SiteStatus
-	if err := insist(ctx, func(ctx context.Context) (err error) {
+	if err := wait.Insist(ctx, askAgainAfter, func() (err error) {
 		status, err = reach.Ask(ctx, operator, tesselv1.AdminClient.DrainServer, request)
 		return err
 	}); err != nil {
@@ -202,7 +185,7 @@ func (t *Timeline) undrainOne(ctx context.Context, server uint32, operator *reac
 	ctx, cancel := context.WithTimeout(ctx, undoPatience)
 	defer cancel()
 	t.drains[server].asked.Add(-1)
-	if err := insist(ctx, func(ctx context.Context) (err error) {
+	if err := wait.Insist(ctx, askAgainAfter, func() (err error) {
 		if t.drains[server].asked.Load() == 0 {
 			_, err = reach.Ask(ctx, operator, tesselv1.AdminClient.UndrainServer, request)
 		}
