@@ -46,10 +46,13 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 	slices.SortFunc(calls, func(a, b placed) int { return cmp.Or(cmp.Compare(a.hash, b.hash), a.place-b.place) })
 	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, len(calls)), Tags: make([]uint64, len(calls))}
 	for i, k := range calls {
+		prefetch.Bytes(k.req.Data)
+		prefetch.Text(k.req.Subject)
 		if k.req.RequestId == "" && k.req.Sequence == 0 {
 			k.lane = c.lanes.Take(k.hash)
 			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
 		}
+		prefetch.Text(k.req.RequestId)
 		k.attempts++
 		k.tag, k.sentAt, k.waitsFrom = l.sent.Add(k.call), c.ticks, c.ticks
 		batch.Requests[i], batch.Tags[i] = k.req, k.tag
@@ -82,7 +85,6 @@ func (c *Client) takeQueued(l *link) []placed {
 			c.giveUp(k)
 		}
 		if !k.over {
-			prefetch.Bytes(k.req.Data)
 			calls, size = append(calls, placed{k, k.to.hash, len(calls)}), size+k.size
 		}
 	}

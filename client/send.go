@@ -80,7 +80,7 @@ func (c *Client) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1
 }
 
 // SendAsync is Send without the wait. A zero deadline means 30 s from now.
-// Requests that are in flight together may run in any order.
+// Requests that are in flight together may run in any order. req is copied, and may be reused at once.
 //
 // done is called once. It may send again, but must not block. If the client
 // itself refuses the request, done is called before SendAsync returns.

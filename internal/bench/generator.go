@@ -13,10 +13,17 @@ import (
 // An open loop wakes no more often than this, and sends all that has come due.
 const tick = 50 * time.Microsecond
 
+const ahead = 2
+
 // generator sends its part of the load from one goroutine.
 type generator struct {
 	load   *Load
 	random *rand.PCG
+	// The subjects of the next requests are picked, and those after them drawn. Both are rings that turn together.
+	drawn   [ahead]uint64
+	picked  [ahead]int
+	turn    uint
+	payload []byte
 	// slots holds one item for each request in flight.
 	slots  chan struct{}
 	failed atomic.Bool
@@ -26,7 +33,11 @@ type generator struct {
 }
 
 func (l *Load) newGenerator(stream, slots int) *generator {
-	return &generator{load: l, random: rand.NewPCG(l.Seed, uint64(stream)), slots: make(chan struct{}, slots)}
+	g := &generator{load: l, random: rand.NewPCG(l.Seed, uint64(stream)), slots: make(chan struct{}, slots)}
+	for range 2 * ahead {
+		g.nextSubject()
+	}
+	return g
 }
 
 // openLoop sends every stride-th request of an even schedule, whatever the answers do.
@@ -47,7 +58,7 @@ func (g *generator) openLoop(ctx context.Context, begin time.Duration, first, st
 		if due >= g.load.start {
 			g.lag = max(g.lag, now-due)
 		}
-		g.send(g.load.picker.pick(g.random.Uint64()), due)
+		g.send(g.nextSubject(), due)
 	}
 }
 
@@ -59,7 +70,7 @@ func (g *generator) closedLoop(ctx context.Context) {
 			<-g.slots
 			return
 		}
-		g.send(g.load.picker.pick(g.random.Uint64()), now)
+		g.send(g.nextSubject(), now)
 	}
 }
 
@@ -95,25 +106,41 @@ func (g *generator) drain(ctx context.Context) bool {
 type request struct {
 	generator *generator
 	claim     claim
-	payload   []byte
-	intended  time.Duration
+	// source gives its payload again, which is cheaper than to keep it.
+	source   rand.PCG
+	intended time.Duration
+}
+
+// nextSubject draws a subject some requests before it is used, so that what the ledger knows of it is at hand.
+func (g *generator) nextSubject() int {
+	picker := g.load.picker
+	subject := g.picked[g.turn%ahead]
+	g.picked[g.turn%ahead] = picker.pick(g.drawn[g.turn%ahead])
+	g.drawn[g.turn%ahead] = g.random.Uint64()
+	prefetch.Value(&g.load.ledger.accounts[g.picked[g.turn%ahead]])
+	picker.expect(g.drawn[g.turn%ahead])
+	g.turn++
+	return subject
 }
 
 // send needs a slot, which the answer gives back.
 func (g *generator) send(subject int, intended time.Duration) {
-	prefetch.Value(&g.load.ledger.accounts[subject])
-	payload := make([]byte, 0, g.load.Size+7)
-	for len(payload) < g.load.Size {
-		payload = binary.LittleEndian.AppendUint64(payload, g.random.Uint64())
-	}
-	r := &request{generator: g, payload: payload[:g.load.Size], intended: intended}
-	r.claim = g.load.ledger.open(subject, r.payload)
-	r.send()
+	r := &request{generator: g, source: *g.random, intended: intended}
+	g.payload = fill(g.payload[:0], g.load.Size, g.random)
+	r.claim = g.load.ledger.open(subject, g.payload)
+	r.send(g.payload)
 }
 
-func (r *request) send() {
+func fill(payload []byte, size int, source *rand.PCG) []byte {
+	for len(payload) < size {
+		payload = binary.LittleEndian.AppendUint64(payload, source.Uint64())
+	}
+	return payload[:size]
+}
+
+func (r *request) send(payload []byte) {
 	c := r.claim
-	r.generator.load.Store.Append(Append{Subject: c.subject, Payload: r.payload, Conditional: c.conditional, After: c.newest}, r.answered)
+	r.generator.load.Store.Append(Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest}, r.answered)
 }
 
 func (r *request) answered(answer Answer) {
@@ -121,7 +148,8 @@ func (r *request) answered(answer Answer) {
 	if answer.Conflict && g.load.ledger.overtaken(r.claim) {
 		// Requests in flight together have no order. This one goes again, and its wait goes on.
 		r.claim.conditional = false
-		go r.send()
+		source := r.source
+		go r.send(fill(nil, g.load.Size, &source))
 		return
 	}
 	saved := g.load.ledger.close(r.claim, answer)

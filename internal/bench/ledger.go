@@ -161,18 +161,32 @@ func (l *ledger) note(count *int64, subject int, problem error) {
 	}
 }
 
-type bitset []uint64
+// bitset keeps its highest word apart, since most numbers that are added fall in it.
+type bitset struct {
+	lower   []uint64
+	highest uint64
+}
 
-func (b bitset) has(n uint64) bool { return n/64 < uint64(len(b)) && b[n/64]&(1<<(n%64)) != 0 }
+// word is where n is, which must not be past the highest.
+func (b *bitset) word(n uint64) *uint64 {
+	if n/64 < uint64(len(b.lower)) {
+		return &b.lower[n/64]
+	}
+	return &b.highest
+}
+
+func (b *bitset) has(n uint64) bool {
+	return n/64 <= uint64(len(b.lower)) && *b.word(n)&(1<<(n%64)) != 0
+}
 
 // add reports false if n was there already.
 func (b *bitset) add(n uint64) bool {
 	if b.has(n) {
 		return false
 	}
-	for n/64 >= uint64(len(*b)) {
-		*b = append(*b, 0)
+	for n/64 > uint64(len(b.lower)) {
+		b.lower, b.highest = append(b.lower, b.highest), 0
 	}
-	(*b)[n/64] |= 1 << (n % 64)
+	*b.word(n) |= 1 << (n % 64)
 	return true
 }

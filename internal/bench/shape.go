@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
 // Shape describes a load.
@@ -105,6 +107,12 @@ func newPicker(shares []float64) picker {
 		file(t)
 	}
 	return p
+}
+
+// expect starts to fetch what pick will read.
+func (p picker) expect(random uint64) {
+	i, _ := bits.Mul64(random, uint64(len(p)))
+	prefetch.Value(&p[i])
 }
 
 func (p picker) pick(random uint64) int {

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -29,10 +31,15 @@ const (
 type tesselStore struct {
 	client *client.Client
 	prefix string
+	// requests are reused, since the client copies them.
+	requests sync.Pool
 }
 
 // name is quicker than a list of names, which would not fit the processor's cache.
-func (s *tesselStore) name(subject int) string { return s.prefix + strconv.Itoa(subject) }
+func (s *tesselStore) name(subject int) string {
+	var room [96]byte
+	return string(strconv.AppendInt(append(room[:0], s.prefix...), int64(subject), 10))
+}
 
 // dial connects to a cluster. run keeps this run's subjects apart from those of others.
 func dial(ctx context.Context, addresses []string, credential string, run uint64) (*tesselStore, error) {
@@ -41,6 +48,7 @@ func dial(ctx context.Context, addresses []string, credential string, run uint64
 		return nil, err
 	}
 	s := &tesselStore{prefix: fmt.Sprintf("%s/log/bench-%016x-", site, run)}
+	s.requests.New = func() any { return &tesselv1.SendRequest{Command: "append.proto"} }
 	s.client, err = client.New(addresses, client.WithMaxInFlight(MaxInFlight), client.WithCredential(credential))
 	return s, err
 }
@@ -81,12 +89,13 @@ func (s *tesselStore) Append(a Append, done func(Answer)) {
 	if a.Conditional {
 		command.ExpectedPosition = &a.After
 	}
-	data, err := command.MarshalVT()
-	if err != nil {
+	request, size := s.requests.Get().(*tesselv1.SendRequest), command.SizeVT()
+	defer s.requests.Put(request)
+	request.Subject, request.Data = s.name(a.Subject), slices.Grow(request.Data[:0], size)[:size]
+	if _, err := command.MarshalToSizedBufferVT(request.Data); err != nil {
 		done(Answer{Err: err})
 		return
 	}
-	request := &tesselv1.SendRequest{Subject: s.name(a.Subject), Command: "append.proto", Data: data}
 	s.client.SendAsync(request, time.Now().Add(patience), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
 }
 
