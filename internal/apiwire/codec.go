@@ -31,6 +31,9 @@ const (
 	WindowBytes = 4 << 20
 )
 
+// buffers has a size for each power of two. gRPC's own pool clears 1 MiB for any message over 32 KiB.
+var buffers, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20) // Only a huge exponent fails.
+
 // Codec is gRPC's "proto" codec on the generated fast paths. It is passed to
 // each server and connection, so that the rest of the program keeps its own.
 type Codec struct{}
@@ -54,10 +57,9 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 			_, err := m.MarshalToSizedBufferVT(buffer)
 			return mem.BufferSlice{buffer}, err
 		}
-		pool := mem.DefaultBufferPool()
-		buffer := pool.Get(size)
+		buffer := buffers.Get(size)
 		_, err := m.MarshalToSizedBufferVT(*buffer)
-		return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+		return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}, err
 	case proto.Message:
 		encoded, err := proto.Marshal(m)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
@@ -67,7 +69,7 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 
 // Unmarshal decodes into an empty message, which keeps no reference to data.
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free()
 	switch m := v.(type) {
 	case *tesselv1.SendBatch:

@@ -22,6 +22,8 @@ type outbox struct {
 	bytes    int
 	held     int
 	expected int
+	// usual is about how many receipts the larger batches have had of late.
+	usual    int
 	finished bool
 	err      error
 }
@@ -88,6 +90,7 @@ func (o *outbox) openBatch() *sizedBatch {
 		}
 	}
 	batch := new(sizedBatch)
+	batch.Receipts, batch.Tags = make([]*tesselv1.Receipt, 0, o.usual), make([]uint64, 0, o.usual)
 	o.batches = append(o.batches, batch)
 	o.ready.Ring()
 	return batch
@@ -108,7 +111,7 @@ func (o *outbox) take() (*tesselv1.ReceiptBatch, error) {
 	}
 	batch := o.batches[0]
 	o.batches[0], o.batches = nil, o.batches[1:]
-	o.bytes -= batch.bytes
+	o.bytes, o.usual = o.bytes-batch.bytes, max(len(batch.Tags), o.usual*3/4)
 	o.account()
 	o.drained.Signal()
 	if len(o.batches) > 0 || over {

@@ -29,6 +29,8 @@ type request struct {
 	// submitted means that a step for it was sent. A late copy of that step may
 	// yet be accepted, so only the journal can refuse the request.
 	submitted bool
+	// indexed means that it is in byID.
+	indexed bool
 }
 
 type requestID struct {

@@ -30,13 +30,16 @@ type requestIndex struct {
 
 // add returns the request that has r's id, which is r if there was none.
 func (x *requestIndex) add(r *request) *request {
-	if x.one == r || x.one != nil && x.one.id() == r.id() {
+	if r.indexed {
+		return r
+	}
+	if x.one != nil && x.one.id() == r.id() {
 		return x.one
 	}
 	if first := x.more[r.id()]; first != nil {
 		return first
 	}
-	switch {
+	switch r.indexed = true; {
 	case x.one == nil:
 		x.one = r
 	case x.more == nil:
@@ -56,7 +59,8 @@ func (x *requestIndex) replace(r *request) {
 func (x *requestIndex) remove(r *request) {
 	if x.one == r {
 		x.one = nil
-	} else if x.more[r.id()] == r {
+	} else if r.indexed {
 		delete(x.more, r.id())
 	}
+	r.indexed = false
 }
