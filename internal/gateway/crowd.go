@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,9 @@ const (
 	crowdRequests = 16 << 10
 	// A stream with under fewRequests in flight is never held back.
 	fewRequests = 256
-	// crowdPoll is how often the first in line looks for room.
+	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.
 	crowdPoll = time.Millisecond
+	longPoll  = 20 * time.Millisecond
 	// A crowd of which under leastAnswered are answered in stuckTime does not wait for this
 	// server's cores, but for a slow handler or a lost shard. It must keep nobody out.
 	stuckTime     = 250 * time.Millisecond
@@ -27,15 +29,17 @@ const (
 type crowd struct {
 	// counted is the requests in flight that came since the last were given up as stuck.
 	counted atomic.Pointer[tally]
-	// turn is held by the first of the streams that wait.
-	turn chan struct{}
-	// The first in line keeps these: when the answers were last counted, and how many there had been.
+	// waiting counts the streams that are held back.
+	waiting atomic.Int64
+
+	// mu guards when the answers were last counted, and how many there had been.
+	mu       sync.Mutex
 	lookedAt time.Time
 	answered int64
 }
 
 func newCrowd() *crowd {
-	c := &crowd{turn: make(chan struct{}, 1)}
+	c := new(crowd)
 	c.counted.Store(new(tally))
 	return c
 }
@@ -47,26 +51,30 @@ func (c *crowd) join() *tally {
 	return counted
 }
 
-func (c *crowd) full() bool { return c.counted.Load().open() >= crowdRequests }
+// holdsBack reports whether a stream must wait, with so many others waiting. It may always have its share
+// of the crowd, as if one more stream were busy. So a stream whose requests are slow cannot take all the room.
+func (c *crowd) holdsBack(stream *load, others int64) bool {
+	share := max(crowdRequests/(others+2), fewRequests)
+	return stream.requests.open() >= share && c.counted.Load().open() >= crowdRequests
+}
 
 // awaitRoom returns when a stream may start another batch, or ctx ends.
 func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) {
-	if stream.requests.open() < fewRequests || !c.full() && len(c.turn) == 0 {
+	if !c.holdsBack(stream, c.waiting.Load()) {
 		return
 	}
-	select {
-	case c.turn <- struct{}{}:
-	case <-ctx.Done():
-		return
-	}
-	defer func() { <-c.turn }()
-	for c.full() && wait.Sleep(ctx, crowdPoll) {
+	waiting := c.waiting.Add(1)
+	defer c.waiting.Add(-1)
+	for c.holdsBack(stream, waiting-1) && wait.Sleep(ctx, min(time.Duration(waiting)*crowdPoll, longPoll)) {
 		c.look(server.requests.ended.Load())
+		waiting = c.waiting.Load()
 	}
 }
 
 // look gives the crowd up if it is stuck.
 func (c *crowd) look(answered int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	since := time.Since(c.lookedAt)
 	if since < stuckTime {
 		return

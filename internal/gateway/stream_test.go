@@ -144,3 +144,32 @@ func TestABusyServerReadsNoFasterThanItAnswers(t *testing.T) {
 		require.Len(r, held, (batches-20)*perBatch+1, "requests that are stuck kept others out")
 	})
 }
+
+func TestAStreamOfSlowRequestsLeavesOthersTheirShare(t *testing.T) {
+	inRig(t, func(r *rig) {
+		const crowd, perBatch, batches = 16 << 10, 1024, 40
+		slow, quick := make(chan func(*tesselv1.Receipt), batches*perBatch), make(chan func(*tesselv1.Receipt), batches*perBatch)
+		r.backend.OnSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			if len(req.Data) == 0 {
+				slow <- done
+			} else {
+				quick <- done
+			}
+		})
+		for size := range 2 {
+			stream := r.openStream()
+			for range batches {
+				require.NoError(r, stream.Send(batchOf(perBatch, size)))
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		for range 5 {
+			require.Len(r, slow, crowd)
+			require.Len(r, quick, 6*perBatch, "it may start a batch while it has under a third of the crowd")
+			for range 6 * perBatch {
+				(<-quick)(&tesselv1.Receipt{Status: tesselv1.Status_SAVED})
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
