@@ -117,8 +117,11 @@ func (c *Client) Close() error {
 			c.evacuate(s.link)
 		}
 	}
-	for _, waiting := range slices.Concat(c.parked, c.retries) {
+	for _, waiting := range c.parked {
 		c.dispatch(waiting)
+	}
+	for _, waiting := range c.retries {
+		c.dispatch(waiting.call)
 	}
 	c.parked, c.retries = nil, nil
 	c.unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -64,5 +65,25 @@ func TestARequestBehindABacklogIsNotSentAgain(t *testing.T) {
 			require.Equal(c, tesselv1.Status_SAVED, (<-ends).Status)
 		}
 		require.EqualValues(c, requests, arrived.Load())
+	})
+}
+
+func TestDeadlinesAreKeptBehindALongBacklog(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const backlog, callers = 60_000, 40
+		cl := c.dial(addresses[:1], client.WithGivenAddressesOnly())
+		c.onSend(func(*tesselv1.SendRequest, func(*tesselv1.Receipt)) {})
+		for range backlog {
+			cl.SendAsync(request(), time.Time{}, func(*tesselv1.Receipt) {})
+		}
+		lateness := make(chan time.Duration, callers)
+		for i := range time.Duration(callers) {
+			deadline := time.Now().Add(10*time.Millisecond + i%4*300*time.Millisecond)
+			cl.SendAsync(request(), deadline, func(*tesselv1.Receipt) { lateness <- time.Since(deadline) })
+			time.Sleep(23 * time.Millisecond)
+		}
+		for range callers {
+			require.LessOrEqual(c, <-lateness, 50*time.Millisecond)
+		}
 	})
 }

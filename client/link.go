@@ -48,6 +48,8 @@ type link struct {
 	answerTicks int
 	// sweepAt is the tick at which its calls are next looked through.
 	sweepAt int
+	// unsweptUntil is a time by which that will have happened, or zero if it happens at every tick.
+	unsweptUntil time.Time
 	// withdrawn holds the calls whose attempts here were given up, until the server answers those.
 	withdrawn map[uint64]*call
 }

@@ -49,23 +49,32 @@ func lastStart(deadline time.Time, refused bool) time.Time {
 }
 
 func (c *Client) retryLater(k *call, pause time.Duration) {
-	if k.retryAt = time.Now().Add(pause); k.retryAt.After(k.deadline) {
-		k.retryAt = k.deadline
+	at := time.Now().Add(pause)
+	if at.After(k.deadline) {
+		at = k.deadline
 	}
-	heap.Push(&c.retries, k)
-	if c.retries[0] == k {
+	c.schedule(retry{call: k, at: at})
+}
+
+func (c *Client) schedule(r retry) {
+	if len(c.retries) == 0 || r.at.Before(c.retries[0].at) {
 		c.rescheduled.Ring()
 	}
+	heap.Push(&c.retries, r)
 }
 
 // retryDue starts the retries that are due, and sets next for the first of the rest.
 func (c *Client) retryDue(now time.Time, next *time.Timer) {
 	for len(c.retries) > 0 {
-		if left := c.retries[0].retryAt.Sub(now); left > 0 {
+		if left := c.retries[0].at.Sub(now); left > 0 {
 			next.Reset(left)
 			return
 		}
-		c.resume(heap.Pop(&c.retries).(*call), now)
+		if r := heap.Pop(&c.retries).(retry); r.ends {
+			c.giveUp(r.call)
+		} else {
+			c.resume(r.call, now)
+		}
 	}
 }
 
@@ -78,17 +87,24 @@ func (c *Client) resume(k *call, now time.Time) {
 	}
 }
 
+type retry struct {
+	call *call
+	at   time.Time
+	// ends means that the call is then out of time, wherever it is.
+	ends bool
+}
+
 // retryQueue is a heap with the earliest retry first.
-type retryQueue []*call
+type retryQueue []retry
 
 func (q retryQueue) Len() int           { return len(q) }
-func (q retryQueue) Less(i, j int) bool { return q[i].retryAt.Before(q[j].retryAt) }
+func (q retryQueue) Less(i, j int) bool { return q[i].at.Before(q[j].at) }
 func (q retryQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *retryQueue) Push(k any)        { *q = append(*q, k.(*call)) }
+func (q *retryQueue) Push(r any)        { *q = append(*q, r.(retry)) }
 
 func (q *retryQueue) Pop() any {
 	last := len(*q) - 1
-	k := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return k
+	r := (*q)[last]
+	(*q)[last], *q = retry{}, (*q)[:last]
+	return r
 }

@@ -36,9 +36,10 @@ type call struct {
 	// last is the latest answer, and in the end the caller's.
 	last *tesselv1.Receipt
 	over bool
+	// timed means that it will be ended at its deadline without a sweep.
+	timed bool
 	// avoid is a server that the next attempt should not use if there is another.
-	avoid   *server
-	retryAt time.Time
+	avoid *server
 
 	// The attempt under way. tag is 0 until the link's writer takes it.
 	link *link
@@ -166,6 +167,7 @@ func (c *Client) dispatch(k *call) {
 		k.req.Retry = true
 	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
+	c.timeIfUnswept(k)
 	if k.link.queue.Push(k); k.link.queue.Len() == 1 {
 		k.link.ready.Ring()
 	}

@@ -84,11 +84,17 @@ func (c *Client) checkSilence(l *link) {
 }
 
 func (c *Client) sweepLink(l *link, now time.Time) {
+	skipped := (l.sent.Len() + l.queue.Len()) / sweptPerTick
+	if l.sweepAt, l.unsweptUntil = c.ticks+1+skipped, (time.Time{}); skipped > 0 {
+		l.unsweptUntil = now.Add(2 * time.Duration(1+skipped) * tick) // A starved client's ticks come late.
+	}
 	var leaving []*call
 	check := func(k *call) {
 		if why := c.reasonToLeave(k, now); why != "" {
 			c.withdraw(k, why)
 			leaving = append(leaving, k)
+		} else {
+			c.timeIfUnswept(k)
 		}
 	}
 	for k := range l.sent.All {
@@ -100,9 +106,17 @@ func (c *Client) sweepLink(l *link, now time.Time) {
 		}
 		return k.link == nil
 	})
-	l.sweepAt = c.ticks + 1 + (l.sent.Len()+l.queue.Len())/sweptPerTick
 	for _, k := range leaving {
 		c.resume(k, now)
+	}
+}
+
+// timeIfUnswept sees to a deadline that may pass before the call's link is next swept.
+func (c *Client) timeIfUnswept(k *call) {
+	if until := k.link.unsweptUntil; !k.timed && k.deadline.Before(until) {
+		k.timed = true
+		// Those of one tick end together.
+		c.schedule(retry{call: k, at: until.Add(-until.Sub(k.deadline).Truncate(tick)), ends: true})
 	}
 }
 
