@@ -2,7 +2,7 @@
 
 ## Problem
 
-A server holds about 24 Raft groups. Together they must save 400,000 steps a second on three 4-core servers, answer in a few
+A server held about 24 Raft groups, until the default [fell to 12](fleet-cost.md#kept). Together they must save 400,000 steps a second on three 4-core servers, answer in a few
 milliseconds at 50,000, and have a new leader within 100 ms of noticing a dead one.
 
 ## Library
@@ -13,8 +13,8 @@ milliseconds at 50,000, and have a new leader within 100 ms of noticing a dead o
 | dragonboat v4, an untagged 2022 commit | p50 2.6 ms or more at 50,000/s |
 
 etcd/raft also does no I/O and keeps no clock. That lets one goroutine step every group, lets tests run on fake time, and lets the
-restart rule ([forgetful-disks.md](forgetful-disks.md)) filter messages without a fork. Its protobuf messages are sent as they are.
-They allocate for every field, and decoding was a quarter of the CPU in one message-heavy profile; no other encoding was tried.
+restart rule ([forgetful-disks.md](forgetful-disks.md)) filter messages without a fork. Its protobuf messages were at first sent as they are.
+They allocate for every field, and decoding was a quarter of the CPU in one message-heavy profile, so they [now have a plain codec](step-cost.md#kept).
 
 ## Batching
 

@@ -12,7 +12,7 @@ Two kinds of knowledge are kept apart.
 **Presence** is hearsay: each process tells the others which shards it leads, in which term, which kinds it runs and whom it hears.
 Routing and failover use nothing else. It may be wrong, because the shard checks every write anyway.
 
-**The site map** is decided by one Raft group. Each log entry is a whole map, adopted only if its version follows the current one, so
+**The site map** is decided by one Raft group. Each log entry is a whole map, adopted only if its version is above the current one, so
 the state machine is a comparison and the planner is a pure function that can be tested by property. A map of 20 servers is about a
 kilobyte. Commands that each edit the map were considered and not built: they would put the planner's rules into the stored format.
 

@@ -90,7 +90,7 @@ was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, a
 8. **Starved of CPU, sites with TLS stayed down after the cause had gone.** On two cores that other work also used, both saved nothing from 65 s to
    220 s, though the load and the cuts ended at 152 s. No answer was wrong. The likely cause is that a silent peer is redialled at a fixed gap,
    however many handshakes with it are under way: an earlier run counted 200 to 800 dials a second. The check's own proxies shared those cores,
-   and that was not separated out. The check now runs its clusters in turn on a small machine, which avoids this and does not mend it.
+   and that was not separated out. Running the clusters in turn only hid it. Slow handshakes are [now paced](peer-links.md#handshakes-that-kept-a-site-down).
 9. **After a restore, a tractor dropped requests that were queued in the backup.** It had run ten of them in the history that was lost. In the restored
    site each left the inbox as `wrong_state`, "answered at" a position that the journal had not reached, and so never ran. The tractor's memory of
    ids outlived the restore. An answer from an epoch before the restore now clears nothing from the inbox, and the rule for queued requests objects to such an entry.

@@ -81,6 +81,7 @@ that compress well would widen that. They are worse for a cold subject's history
 - I took it that a read cannot tell whether the disk already has the checkpoint that is still in memory. That holds for rows, but entries were seen twice.
   The test that compares a shard with a twin that keeps writing checkpoints found it.
 
-## Still to win
+## Won later
 
 Each shard keeps a row for each lane that reaches it. With 170 lanes a shard in place of 4,096, as if clients kept lanes by shard, a step took 4.0 µs against 4.5.
+The Go client [now does so](memory-waits.md#kept).

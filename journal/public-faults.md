@@ -37,4 +37,4 @@ Rows 5 and 11 found faults here too: see [sick-disks.md](sick-disks.md) and [twi
 - Row 4 cuts or delays each direction of each link during a takeover. It does not pick out single messages.
 - Row 13 starts 3,000 subjects, and 60,000 with the build tag `long`.
 - Row 14 flaps 12 workers, not 800 tractors.
-- Row 17 is tested on one journal. It does not cover a feed of a whole site.
+- Row 17's tests follow one journal. A whole site's feed has its own: node `AFeedHasNoGapOrRepeatThroughKillsCopiesAndMoves`.

@@ -37,7 +37,7 @@ far over that mark. The servers then used under 5 of their 16 cores while the st
 storm does not cause. So the mark is now the latency seen with the least credit out, and it follows a site that slows down for other reasons.
 `TestLatencyThatIsNotTheStormsDoesNotStarveIt` holds that.
 
-The price is that on a site which is slow anyway, the storm adds to the waits.
+The price is that on a site which is slow anyway, the storm adds to the waits. The mark was [later narrowed](fleet-cost.md#the-storm-and-the-drain) to 4 ms, with at least 2 credits.
 
 ## Memory
 

@@ -8,7 +8,7 @@ lookup that almost always finds nothing, on the path that is already the bottlen
 
 ## What we measured
 
-`BenchmarkApply` in `internal/store` applies 2 million steps with 200-byte events to 200,000 subjects in 24 shards,
+`BenchmarkApply` in `internal/store`, which went with [the first layout](journal-layout.md) in f3d697d, applied 2 million steps with 200-byte events to 200,000 subjects in 24 shards,
 in batches of 100 from one goroutine, with `GOMAXPROCS=4`. The machine was a shared 32-core AMD EPYC with a load
 average of 40 to 60, so only large ratios mean anything. Each figure is one run.
 
@@ -47,7 +47,7 @@ The shard makes the check itself, in log order. A host's own lookup only saves i
   of its own when it is handled. Handling it never moves the lane back.
 - **A tractor cannot know** which ids reached the shard while it was offline, and its steps may not be refused for
   that. The shard accepts such a step and keeps the first result. So a request that is sent both to the cluster and
-  to an offline tractor's own API can run twice.
+  to an offline tractor's own API can run twice. A copy that waits in the inbox [no longer does](review-findings.md#limits-that-turned-out-to-be-faults).
 
 ## Not tried
 

@@ -56,3 +56,25 @@ These had been written down as limits. Each got a test that failed, and then a f
 An id that the site handled over 15 minutes ago can still run again if it is then sent on board. A tractor that is offline cannot ask, and a day's ids do not fit on it.
 
 Nothing was found in the store's flushes, checkpoints and copies, in a tractor's releases and leases, in lazy followers, or in routing and placement. That was by reading alone.
+
+## A second reading, of consensus, the shard, the store and the mesh
+
+Those four were read line by line, with `wal`, `bulk`, `host/decide`, `backup`, `feed`, `verify`, `control`, `upkeep`, `rescue`, `jury`, `trust` and
+the console's scripts. Nothing was found that loses a saved step, or that turns a user's text into markup. Each fault has a test that fails without its fix.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A revoked credential stayed good on a server whose own credential file was damaged, missing or another's. A stale list of revocations likewise kept a renewed credential out, so the old one would have expired. | Both files were read as one, and an error in either kept both as they were. | Each is taken up by itself. |
+| The shard refused a valid step, and so those in flight behind it. | A failed overdue handler ran again and cancelled its commitment, and the outcome handler then failed. The count of failures went from 1 to 0 and back to 1, which looked like a retry that had not run. | The shard notes the retry itself, and sets the next alarm whatever the count. |
+| A server refused every backup after one whose reader had stopped reading, for as long as that connection lived. | The stall timer freed the copies, but the write to the reader never returned. | The timer also makes way for the next backup. |
+
+A tool that finds repeated runs of six lines listed 164 pairs outside generated code and protos. Nearly all were imports, constants or the arms of a switch. One was
+the same function twice, and reading found three more: comparing releases, counting silent voters, and a copy of `wait.Signal` in the store.
+
+The manual had one stale figure, the longest wait on a slow disk, and left out the fence that a leader makes alone and eight limits. Fifteen statements in this journal had been overtaken, and now say so.
+
+Seen and left:
+
+- A shard's copy is framed and checksummed by `store`, and again by `consensus` or `backup`. One framing could serve all three, but it would change two stored formats for no measured gain.
+- A takeover is known for a repeat by its host and reason. So if one epoch is taken over for A, for B and then for A again in the same words, the third is acknowledged and the pin stays with B.
+- A host checks only the last setting of each timer in a step for its size. An oversized one that the same step replaces is refused by the shard, which costs the steps behind it a second try.

@@ -10,7 +10,7 @@ subjects. The figures below are from tests of whole sites in memory, on simulate
 A fixed limit would drain every server when they share one busy disk, so a server compares its flush with the median of what the others
 report. An idle server has nothing to report, so it flushes a probe file while anyone else is slow. Only the log's flushes count: a
 store's large ones are slow on a sound disk. The longest wait for a step was 492 ms with a stalled disk, and 748 ms with flushes of
-250 ms, where a request can wait for three of them before the disk is condemned.
+250 ms, where a request could wait for three of them before the disk was condemned. That was [later cut](review-findings.md#faults) to 500 ms.
 
 ## Room
 

@@ -21,6 +21,8 @@ still had other tenants. Figures from one run are marked so, and show only large
 | JSON is checked once, not at each level | | A page of 100 entries: 9.6 to 3.1 ms (busy machine, one run each). |
 | A busy client leaves 250 µs between batches; dispatch reads no clock for a request that is answered promptly; no map for a subject's only request; the recency list moves once a sweep; a lone step is answered without a second turn | Each was 0.3 to 1 µs in the profile at peak, or several wake-ups a batch. | Not timed one by one. |
 
+Three choices here were [changed later](fleet-cost.md#kept). The heap has room for 10 s, the gap is 1 to 4 ms, and rounds do start early, now that a flush also waits for them.
+
 ## Tried and dropped
 
 - **`O_DIRECT`, with or without `O_DSYNC`.** A 4 KiB flush cost 90 to 135 µs of CPU against 118 to 128 µs buffered, and 128 KiB cost

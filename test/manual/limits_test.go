@@ -72,6 +72,7 @@ var limitSources = map[string]string{
 	"Its actions under way":                 "host.subjectActions",
 	"A performer's answer":                  "limits.RequestBytes",
 	"A [target's](log-kind.md#calls) reply": "builtin.replyBytes",
+	"Different takeovers of one epoch":      "shard.maxTakeovers",
 	"One `Check`":                           "host.checkTimeout",
 
 	"Requests that wait on a host":                                "host.hostQueueWeight",
@@ -94,6 +95,14 @@ var limitSources = map[string]string{
 	"Founding servers, at least": "config.minServers",
 	"Shards":                     "limits.Shards",
 	"Servers' names in its life": "placement.MaxServers",
+
+	"Connections to a peer port":                                         "mesh.maxInbound",
+	"A frame to a peer":                                                  "mesh.MaxFrame",
+	"Frames that wait for one peer":                                      "mesh.MaxQueued",
+	"Raft frames that a server has yet to handle":                        "consensus.maxInboxBytes",
+	"Commands that wait for a shard's next batch":                        "replica.maxQueuedBytes",
+	"Committed entries that a follower has yet to apply, for each shard": "consensus.maxBacklogBytes",
+	"Drains and removals that wait for the control group":                "control.maxCommands",
 
 	"Lease":                        "limits.MinTractorLease limits.MaxTractorLease limits.TractorLease",
 	"Steps that wait to be synced": "limits.SpoolBytes",
