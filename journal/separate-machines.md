@@ -115,8 +115,8 @@ At 50,000/s the median wait was 13 ms, and by their own count the machines were 
 How much of it is the tunnels, the shared machines or the servers was not traced. At 150,000/s the bystanders' p99 was 45 to 62 ms in four sites, and over 300 ms in sites 5 and 6,
 where the tractors' machines were full and the generator ran up to 1.7 s late.
 
-The storm's 1,343 unsaved steps were all for the offline tractors, and were sent between 21 and 92 s, during the cut. That fits the 20 a second that callers queue for them, which expire after 30 s,
-but they were not examined one by one. The generator on those tractors' machines ran up to 1.4 s late, and `answer` includes that. The storm was not run at three times its load.
+The storm's 1,343 unsaved steps were all for the offline tractors, and were sent between 21 and 92 s, during the cut. That fits the 20 a second that callers send them.
+They were first put down to expiry, but callers let only one in ten be queued. On a small copy of the scenario, 49 of 487 had expired, each by its own entry, and 438 were refused as `offline` until their callers gave up. Reports now say so. The generator on those tractors' machines ran up to 1.4 s late, and `answer` includes that. The storm was not run at three times its load.
 
 ## Throughput of one site
 

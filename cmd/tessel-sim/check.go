@@ -110,6 +110,9 @@ func summarise(w io.Writer, result *check.Result, outcome runner.Outcome) {
 	}
 	f := result.Figures
 	line("saved", "%d of %d steps, %.0f events/s; %d commitments, %d unsettled", f.SavedSteps, f.Steps, f.EventsPerSecond, f.Commitments, f.Unsettled)
+	if fates := f.Fates(); fates != "" {
+		line("unsaved", "%s", fates)
+	}
 	line("waits", "p50 %v, p99 %v, p99.9 %v, max %v", f.Waits.P50, f.Waits.P99, f.Waits.P999, f.Waits.Max)
 	if f.PeakBytes > 0 {
 		line("servers", "%v of CPU an event, peak memory %d MiB, disk flush %v", f.CPUPerEvent, f.PeakBytes>>20, f.DiskFlush)

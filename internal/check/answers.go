@@ -28,8 +28,12 @@ func flagIf(condition bool, f flags) flags {
 	return 0
 }
 
-// tooOld is the refusal of a retry that the runtime can no longer check. The request may have run.
-const tooOld = "superseded"
+const (
+	// tooOld is the refusal of a retry that the runtime can no longer check. The request may have run.
+	tooOld  = "superseded"
+	expired = "expired"
+	offline = "offline"
+)
 
 func (s *subject) loadAnswer(a *record.Answer) error {
 	in := s.stream(a.Step.Stream)
@@ -88,6 +92,8 @@ func (s *subject) loadRefusal(st *step, a *record.Answer) {
 		st.flags |= uncertain
 	case a.Status == record.Refused:
 		s.keep(a)
+	case a.Code == offline:
+		st.flags |= toldOffline
 	}
 }
 

@@ -49,7 +49,13 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 			r.receipt(q, e, record.Saved, ms)
 			r.receipt(q, e, record.Saved, sec).Position++
 		},
-		"state differs": func(r *run) { r.save(box, sec, ms); r.journals[box].tally = record.Tally{}; r.save(box, 2*sec, ms) },
+		"state differs":                   func(r *run) { r.save(box, sec, ms); r.journals[box].tally = record.Tally{}; r.save(box, 2*sec, ms) },
+		"a refusal is not in the journal": func(r *run) { r.toldExpired(r.expire(&v1.RequestID{Name: "another"})) },
+		"not in the journal at the position that it gave": func(r *run) {
+			one := r.expire(&v1.RequestID{Name: "lane", Sequence: 1})
+			r.toldExpired(one)
+			r.toldExpired(one)
+		},
 		"refusal is not in the journal": func(r *run) {
 			r.add(&record.Answer{Step: r.send(box, sec).Step, At: at(2 * sec), Status: record.Refused, Code: "expired", Position: 2})
 		},
@@ -189,6 +195,17 @@ func (r *run) queuedAndKilled() *request {
 	q := r.draft(tractor, sec, 1)
 	r.killed = append(r.killed, q.Sent, &record.Answer{Step: q.Step, At: at(sec + ms), Status: record.Queued})
 	return q
+}
+
+func (r *run) expire(id *v1.RequestID) *v1.Entry {
+	return r.append(box, &v1.Entry{Request: &v1.Handled{Id: id, Refusal: &v1.Refusal{Code: "expired"}}})
+}
+
+// toldExpired is a request whose caller is told that it is queued, and then that this entry refused it.
+func (r *run) toldExpired(e *v1.Entry) {
+	q := r.send(box, sec)
+	r.tell(q, record.Queued, "", ms)
+	r.receipt(q, e, record.Refused, sec)
 }
 
 func (r *run) refuse(id *v1.RequestID) *v1.Entry {

@@ -55,6 +55,21 @@ func TestAStepThatIsNeverSavedWaitsForEver(t *testing.T) {
 	r.measures("answer: 1h", "for ever", false)
 }
 
+func TestEachUnsavedStepHasItsFate(t *testing.T) {
+	r := newRun(t)
+	r.save(box, sec, ms)
+	for sequence := range uint64(2) {
+		r.toldExpired(r.expire(&v1.RequestID{Name: "lane", Sequence: sequence + 1}))
+	}
+	r.tell(r.send(box, sec), record.Retry, "offline", ms)
+	r.tell(r.send(box, sec), record.Retry, "overloaded", ms)
+	r.tell(r.send(box, sec), record.Refused, "too_large", ms)
+	r.tell(r.provisionalOnly(), record.Rejected, record.Listed, sec)
+	result := r.check()
+	require.Empty(t, result.Broken())
+	require.Equal(t, "2 expired, 1 given up, 1 refused as offline until given up, 1 refused as too_large, 1 rejected", result.Figures.Fates())
+}
+
 func TestScopes(t *testing.T) {
 	r := newRun(t)
 	r.save(box, sec, 900*ms)

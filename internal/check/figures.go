@@ -1,7 +1,10 @@
 package check
 
 import (
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,12 +58,15 @@ func (c *checker) bystandersOf(site scenario.Site) SiteWaits {
 func (c *checker) figures() (f Figures) {
 	var waits, lags distribution
 	var inTime int64
+	f.Unsaved = map[string]int64{}
 	for n := range c.subjects {
 		s := &c.subjects[n]
 		f.JournalEntries += int64(s.journal.position)
 		f.TractorPeakBytes = max(f.TractorPeakBytes, s.footprint)
 		for id, st := range s.steps() {
-			f.add(st)
+			if f.add(st); st.entry == 0 && !st.stillborn() {
+				f.Unsaved[s.fate(id, st)]++
+			}
 			if took, ok := s.syncTime(id, st); ok {
 				f.Sync = max(f.Sync, took)
 			}
@@ -94,6 +100,15 @@ func (f *Figures) add(st *step) {
 	f.RejectedEvents += count(st.is(rejected)) * events
 	f.Commitments += count(st.is(commits)) * saved
 	f.Unsettled += count(st.is(unsettled))
+}
+
+// Fates says in words what became of the unsaved steps, or returns "" if there are none.
+func (f Figures) Fates() string {
+	var parts []string
+	for _, fate := range slices.Sorted(maps.Keys(f.Unsaved)) {
+		parts = append(parts, fmt.Sprint(f.Unsaved[fate], " ", fate))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func (c *checker) timeline() []Interval {

@@ -39,6 +39,8 @@ type refusal struct {
 	id string
 	// claimed says that it is known or taken to be some step's.
 	claimed bool
+	// heardBy is the step whose caller was told of it, or nil.
+	heardBy *record.StepID
 }
 
 // auditor walks the journals of one part.

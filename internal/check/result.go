@@ -78,10 +78,12 @@ type Expectation struct {
 
 // Figures is what every report gives. Set-up is left out, except from JournalEntries.
 type Figures struct {
-	Steps          int64 `json:"steps"`
-	SavedSteps     int64 `json:"saved_steps"`
-	SavedEvents    int64 `json:"saved_events"`
-	JournalEntries int64 `json:"journal_entries"`
+	Steps      int64 `json:"steps"`
+	SavedSteps int64 `json:"saved_steps"`
+	// Unsaved counts the other steps by what became of them, such as "expired".
+	Unsaved        map[string]int64 `json:"unsaved_steps"`
+	SavedEvents    int64            `json:"saved_events"`
+	JournalEntries int64            `json:"journal_entries"`
 	// EventsPerSecond counts the events acknowledged during the timeline.
 	EventsPerSecond   float64 `json:"saved_events_per_second"`
 	ProvisionalEvents int64   `json:"provisional_events"`

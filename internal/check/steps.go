@@ -211,7 +211,7 @@ func (s *subject) judgeAbsent(id record.StepID, st *step) (Promise, string) {
 		case a.Status == record.Saved:
 			return SavedOnce, "an acknowledged step is not in the journal"
 		case a.Status != record.Refused || a.Position == 0:
-		case s.journal.refusals[a.Position].code == a.Code:
+		case s.journal.refusals[a.Position].answers(&a):
 			refusedInJournal = true
 		case !st.is(onboard): // a tractor's refusal may itself have been provisional
 			return TrueResults, "a refusal is not in the journal at the position that it gave"
@@ -233,14 +233,50 @@ func (s *subject) judgeAbsent(id record.StepID, st *step) (Promise, string) {
 
 // claimHeardRefusals marks the refusals that reached their callers.
 func (s *subject) claimHeardRefusals() {
-	for _, answers := range s.rare {
-		for _, a := range answers {
-			if entry, found := s.journal.refusals[a.Position]; found && a.Status == record.Refused && a.Code == entry.code {
-				entry.claimed = true
-				s.journal.refusals[a.Position] = entry
+	if len(s.journal.refusals) == 0 {
+		return
+	}
+	// A refusal on board may have been rejected, and its position used again, so those come last.
+	for _, last := range []bool{false, true} {
+		for id, st := range s.steps() {
+			for _, a := range s.rare[id] {
+				if entry := s.journal.refusals[a.Position]; st.is(onboard) == last && entry.answers(&a) {
+					entry.claimed, entry.heardBy = true, &id
+					s.journal.refusals[a.Position] = entry
+				}
 			}
 		}
 	}
+}
+
+// answers reports whether this entry can be the one that a caller was told of. An entry refuses one step.
+func (r refusal) answers(a *record.Answer) bool {
+	return a.Status == record.Refused && r.code != "" && r.code == a.Code && (r.id == "" || r.id == a.Step.String()) && (r.heardBy == nil || *r.heardBy == a.Step)
+}
+
+// fate says why the journal lacks a step.
+func (s *subject) fate(id record.StepID, st *step) string {
+	var refused string
+	for a := range s.answers(id, st) {
+		if s.journal.refusals[a.Position].answers(&a) {
+			return when(a.Code != expired, "refused in the journal as ") + a.Code
+		} else if a.Status == record.Refused {
+			refused = "refused as " + a.Code
+		}
+	}
+	switch {
+	case refused != "":
+		return refused
+	case st.is(rejected):
+		return "rejected"
+	case st.is(provisional) && s.lostDisk(st):
+		return "lost with a tractor's disk"
+	case st.is(orphaned):
+		return "left by a killed caller"
+	case st.is(toldOffline) && !st.is(queued):
+		return "refused as offline until given up"
+	}
+	return "given up"
 }
 
 // claimRefusal finds the refusal that a dead caller missed: one with its

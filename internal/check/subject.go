@@ -76,6 +76,7 @@ const (
 	uncertain       // an attempt ended with no word on whether it ran
 	heard           // it got an answer of some kind, or saw its connection fail
 	unsettled       // its commitment was open or in doubt at the audit
+	toldOffline     // an attempt was refused because a tractor was offline
 )
 
 func (st *step) is(f flags) bool { return st.flags&f != 0 }

@@ -72,9 +72,12 @@ func outcome(r *check.Result) string {
 		return fmt.Sprintf("MISSED: every promise held, but %d of %d expectations did not; line %d: %s of %s is %s, against %s",
 			len(r.Missed()), len(r.Expectations), e.Line, e.Figure, e.Of, e.Measured, e.Limit)
 	}
-	f := r.Figures
-	return fmt.Sprintf("PASSED: every promise held, and %d of %[1]d expectations; %d of %d steps saved, %.0f events/s, p99 wait %v",
-		len(r.Expectations), f.SavedSteps, f.Steps, f.EventsPerSecond, f.Waits.P99)
+	f, fates := r.Figures, r.Figures.Fates()
+	if fates != "" {
+		fates = " (" + fates + ")"
+	}
+	return fmt.Sprintf("PASSED: every promise held, and %d of %[1]d expectations; %d of %d steps saved%s, %.0f events/s, p99 wait %v",
+		len(r.Expectations), f.SavedSteps, f.Steps, fates, f.EventsPerSecond, f.Waits.P99)
 }
 
 // WriteJSON writes the full report.

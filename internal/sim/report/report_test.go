@@ -50,6 +50,8 @@ func TestTheWorstFindingDecides(t *testing.T) {
 		require.Equal(t, verdict, report.Verdict(r))
 	}
 	is(0, "PASSED: every promise held, and 1 of 1 expectations; 3000000 of 3000000 steps saved, 50000 events/s, p99 wait 4ms")
+	r.Figures.SavedSteps, r.Figures.Unsaved = 2_999_997, map[string]int64{"rejected": 1, "expired": 2}
+	is(0, "PASSED: every promise held, and 1 of 1 expectations; 2999997 of 3000000 steps saved (2 expired, 1 rejected), 50000 events/s, p99 wait 4ms")
 	r.Expectations[0].Met = false
 	is(1, "MISSED: every promise held, but 1 of 1 expectations did not; line 9: p99 of lane is 31ms, against 20ms")
 	r.Incomplete = []string{"the audit did not finish"}
