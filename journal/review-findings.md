@@ -65,6 +65,7 @@ the console's scripts. Nothing was found that loses a saved step, or that turns 
 | fault | cause | fix |
 | --- | --- | --- |
 | A revoked credential stayed good on a server whose own credential file was damaged, missing or another's. A stale list of revocations likewise kept a renewed credential out, so the old one would have expired. | Both files were read as one, and an error in either kept both as they were. | Each is taken up by itself. |
+| Only its shard's leader could load a subject that had 8,000 commitments in doubt for long reasons. A subject that only workers run would never have taken the rulings to settle them. | Only a commitment's promise counts toward a subject's limit. With two reasons of 4 KiB each its image could reach 108 MiB, and the mesh drops a frame over 32 MiB. | Past its first MiB of reasons an image keeps 64 bytes of each, since no host reads them. That left 32.4 MiB, so a frame may now have 48. |
 | The shard refused a valid step, and so those in flight behind it. | A failed overdue handler ran again and cancelled its commitment, and the outcome handler then failed. The count of failures went from 1 to 0 and back to 1, which looked like a retry that had not run. | The shard notes the retry itself, and sets the next alarm whatever the count. |
 | A server refused every backup after one whose reader had stopped reading, for as long as that connection lived. | The stall timer freed the copies, but the write to the reader never returned. | The timer also makes way for the next backup. |
 

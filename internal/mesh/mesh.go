@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// MaxFrame is the largest frame that Send takes, in bytes.
-	MaxFrame = 32 << 20
+	// MaxFrame is the largest frame that Send takes, in bytes. It has room for the image of a subject at all its limits.
+	MaxFrame = 48 << 20
 	// MaxQueued is how many bytes may wait to be written to one peer.
 	MaxQueued = 128 << 20
 	// MaxStatus is the largest status that SetStatus takes, in bytes.

@@ -11,10 +11,12 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/uplink"
 )
 
 func TestWhatASubjectMayHaveWaiting(t *testing.T) {
@@ -61,6 +63,36 @@ func TestWhatASubjectMayHaveWaiting(t *testing.T) {
 			require.Equal(t, c.unknowable, r.do(more(1)) == pb.Accepted)
 		})
 	}
+}
+
+// A worker that cannot be sent the image can never take the rulings that would shrink it.
+func TestTheImageOfASubjectAtItsLimitsReachesAnyHost(t *testing.T) {
+	const perStep = 200
+	subject := job + strings.Repeat("x", limits.SubjectBytes-len(job))
+	reason := strings.Repeat("港", limits.ReasonBytes/len("港"))
+	promise := &tesselv1.Promise{Data: make([]byte, limits.UnsettledBytes/limits.Unsettled-10), Deadline: at(1)}
+	r := newRig(t)
+	r.ok(r.begin(subject, runA))
+	for step := range limits.Unsettled / perStep {
+		var list changes
+		for i := range perStep {
+			id := fmt.Sprintf("%064d", step*perStep+i)
+			doubt, overdue := &st.Change{Id: id, Change: &tesselv1.CommitmentChange_Doubt{Doubt: reason}}, st.Overdue(id)
+			overdue.HandlerFailure = reason
+			list = append(list, st.Open(id, promise), st.Release(id), doubt, overdue)
+		}
+		r.ok(r.change(subject, list...))
+	}
+
+	image := r.image(subject)
+	const absent = limits.SnapshotBytes + limits.TimerBytes + 2*limits.PageBytes // a snapshot, timers and an inbox
+	require.Less(t, image.SizeVT()+absent, min(mesh.MaxFrame, uplink.MaxCallBytes))
+	require.Len(t, image.Commitments, limits.Unsettled)
+	first, last := image.Commitments[0], image.Commitments[limits.Unsettled-1]
+	require.Equal(t, []string{reason, reason}, []string{first.Doubt, first.HandlerFailure})
+	require.Equal(t, strings.Repeat("港", 21), last.Doubt)
+	asked := &tesselv1.GetCommitmentRequest{Subject: subject, Id: last.Id}
+	require.Equal(t, reason, r.Query(&pb.Query{Query: &pb.Query_Commitment{Commitment: asked}}).GetCommitment().Doubt)
 }
 
 func TestSettlingMakesRoom(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -157,8 +158,14 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	}
 	v.noteRestoration(h, image)
 	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)
+	// An image must fit in one message, and no host decides anything by a reason.
+	reasons := page{items: unbounded, bytes: limits.PageBytes}
 	v.unsettled(h, func(row *pb.CommitmentRow) bool {
-		image.Commitments = append(image.Commitments, row.Commitment)
+		c := row.Commitment
+		if !reasons.fits(len(c.Doubt) + len(c.HandlerFailure)) {
+			c.Doubt, c.HandlerFailure = brief(c.Doubt), brief(c.HandlerFailure)
+		}
+		image.Commitments = append(image.Commitments, c)
 		return true
 	})
 	v.timers(h, func(set *tesselv1.SetTimer) bool {
@@ -166,6 +173,13 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		return true
 	})
 	return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}
+}
+
+// briefBytes is what an image keeps of a reason, once it holds a page of them.
+const briefBytes = 64
+
+func brief(reason string) string {
+	return strings.Clone(strings.ToValidUTF8(reason[:min(len(reason), briefBytes)], ""))
 }
 
 func (v *view) readInbox(h *head, q *pb.ReadInbox) *pb.Answer {
