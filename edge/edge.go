@@ -18,10 +18,11 @@ import (
 	"errors"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/launch"
+	"github.com/tessel-freight/tessel/internal/launch/hosted"
 )
 
 type (
@@ -49,14 +50,16 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 	}
 	return edge.Start(edge.Config{
 		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen,
-		Kinds: launch.Hosted(launch.WithLog(cfg.Targets, kinds)), Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
+		Kinds: hosted.Kinds(hosted.WithLog(cfg.Targets, kinds)), Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
 		TLS: cfg.TLSFiles(), Env: env.Real(), Log: cfg.Logger(),
 	})
 }
 
 // Run runs a tractor until ctx ends, and then returns nil. The tractor keeps its
 // subject. Run returns an error if the tractor cannot start or go on.
+// It has Go collect garbage sooner, unless GOGC is set or the program has chosen a percentage.
 func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
+	collector.KeepSmall()
 	tractor, err := Start(cfg, kinds...)
 	if err != nil {
 		return err

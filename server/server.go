@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/launch"
+	"github.com/tessel-freight/tessel/internal/launch/hosted"
 	"github.com/tessel-freight/tessel/internal/node"
 )
 
@@ -48,5 +49,5 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	for name, site := range cfg.Sites {
 		own.Others[name] = node.OtherSite{Servers: launch.Members(site.Servers), Contacts: launch.Members(site.Contacts), Shards: site.Shards, Host: site.Host}
 	}
-	return launch.Run(ctx, cfg.Process, own, launch.WithLog(cfg.Targets, kinds))
+	return launch.Run(ctx, cfg.Process, own, hosted.WithLog(cfg.Targets, kinds))
 }

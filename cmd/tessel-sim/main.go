@@ -38,7 +38,9 @@ func execute(ctx context.Context, args []string, out, errOut io.Writer) int {
 	}
 	root.AddCommand(runCommand(), checkCommand(), serverCommand(), outsideCommand(), setupCommand(), loadCommand(), tractorsCommand(), auditCommand(), &cobra.Command{
 		Use: process.ChildCommand, Hidden: true, Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return process.Serve(cmd.Context(), args[0]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return process.Serve(cmd.Context(), args[0], startSteered)
+		},
 	})
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetOut(out)

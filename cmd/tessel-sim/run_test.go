@@ -138,6 +138,13 @@ expect: [{saved: 100%, rejected: 0%}]
 	}
 }
 
+func TestTractorsRunTheProgramThatIsGiven(t *testing.T) {
+	t.Parallel()
+	file := scenarioFile(t, "seed: 1\nduration: 1s\nfleet: {sites: 1, servers: 3, tractors: 1, subjects: 1}\nload: [{to: tractors, rate: 20, onboard: true}]\n")
+	missing := filepath.Join(t.TempDir(), "tractors")
+	require.Contains(t, start(t, "run", file, "--tractor-program", missing).exits(report.ExitNoRun).errOut(), missing)
+}
+
 func TestARunWithTLS(t *testing.T) {
 	t.Parallel()
 	file := scenarioFile(t, `seed: 1

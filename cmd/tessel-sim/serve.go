@@ -11,8 +11,9 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
+	"github.com/tessel-freight/tessel/internal/sim/process"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
@@ -74,7 +75,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 	case f.data == "":
 		return errors.New("--data is empty")
 	}
-	cfg := behaviour.ServerConfig(plan, number, f.peers)
+	cfg := serving.Config(plan, number, f.peers)
 	if f.founders > 0 && f.founders < len(cfg.Servers) {
 		cfg.Servers, cfg.Contacts = cfg.Servers[:f.founders], cfg.Servers[f.founders:]
 	}
@@ -82,7 +83,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 	cfg.PeerListen, cfg.Rack, cfg.Shards = cmp.Or(f.peerListen, cfg.PeerListen), f.rack, f.shards
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	go collector.Tune(cmd.Context())
-	server, err := behaviour.StartServer(cfg, plan, f.outside)
+	server, err := serving.Start(cfg, plan, f.outside)
 	if err != nil {
 		return err
 	}
@@ -111,4 +112,15 @@ func outsideCommand() *cobra.Command {
 	cmd.Flags().StringVar(&recordDir, "record", "", "the `folder` of the record")
 	needs(cmd, "listen", "record")
 	return cmd
+}
+
+// startSteered is a process.StartServer.
+func startSteered(at process.Berth) (<-chan error, error) {
+	cfg := serving.Config(at.Plan, at.Number, at.Peers)
+	cfg.DataDir, cfg.APIListen, cfg.Env, cfg.Log, cfg.TLS = at.DataDir, at.APIListen, at.Env, at.Log, at.TLS
+	server, err := serving.Start(cfg, at.Plan, at.OutsideAddress)
+	if err != nil {
+		return nil, err
+	}
+	return server.Failed(), nil
 }

@@ -19,18 +19,19 @@ import (
 
 // tractorFlags are for the commands that run tractors.
 type tractorFlags struct {
-	spools       string
-	ownProcesses bool
+	spools, program string
+	ownProcesses    bool
 }
 
 func (f *tractorFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.spools, "spools", "/dev/shm", "put the tractors' disks under this `folder`, which should be in memory")
 	cmd.Flags().BoolVar(&f.ownProcesses, "process-per-tractor", false, "give every tractor a process of its own")
+	cmd.Flags().StringVar(&f.program, "tractor-program", "", "run the tractors with this `build` of tessel-sim-tractors, so that their memory holds no server's code")
 }
 
 // place makes a folder for the spools, if there are tractors. The caller removes it.
 func (f *tractorFlags) place(plan *scenario.Plan, recordDir string) (tractors process.Tractors, err error) {
-	tractors = process.Tractors{Record: recordDir, OwnProcesses: f.ownProcesses}
+	tractors = process.Tractors{Record: recordDir, OwnProcesses: f.ownProcesses, Program: f.program}
 	if plan.Tractors == 0 {
 		return tractors, nil
 	}

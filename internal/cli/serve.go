@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"os"
+	"runtime"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/edge"
-	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/server"
 )
@@ -33,7 +35,9 @@ func edgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		collector.KeepSmall()
+		if os.Getenv("GOMAXPROCS") == "" { // Each core takes memory, and one subject has no use for many.
+			runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
+		}
 		return edge.Run(cmd.Context(), settings)
 	})
 	return cmd

@@ -9,7 +9,6 @@ import (
 	"context"
 	"math"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -69,13 +68,11 @@ func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
 	}
 }
 
-// KeepSmall trades some speed, which a tractor's one subject has no use for, for memory.
+// KeepSmall trades some speed, which a tractor's one subject has no use for, for memory,
+// unless GOGC is set or the program has chosen a percentage.
 func KeepSmall() {
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && read().percent == goDefault {
 		debug.SetGCPercent(50)
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
 	}
 }
 

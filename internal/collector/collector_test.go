@@ -57,3 +57,14 @@ func TestTheUsersSettingStands(t *testing.T) {
 	during, _ = busyPercent(t, 100)
 	require.Equal(t, 100, during)
 }
+
+func TestATractorCollectsSoonerUnlessToldOtherwise(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	after := func(variable string, percent int) int {
+		t.Setenv("GOGC", variable)
+		debug.SetGCPercent(percent)
+		KeepSmall()
+		return read().percent
+	}
+	require.Equal(t, []int{50, 100, 300}, []int{after("", 100), after("100", 100), after("", 300)})
+}

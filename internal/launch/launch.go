@@ -9,11 +9,10 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/builtin"
 	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/launch/hosted"
 	"github.com/tessel-freight/tessel/internal/node"
 )
 
@@ -28,30 +27,13 @@ func Members(listed []config.Member) (members []node.Member) {
 	return members
 }
 
-// WithLog puts the built-in kind before the application's.
-func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.Hostable {
-	targets := map[string]builtin.Target{}
-	for name, target := range listed {
-		targets[name] = builtin.Target(target)
-	}
-	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
-}
-
-// Hosted converts a list of kinds.
-func Hosted(kinds []tessel.Hostable) (hosted []kind.Hosted) {
-	for _, k := range kinds {
-		hosted = append(hosted, k.Hosted())
-	}
-	return hosted
-}
-
 // Run runs a node until it fails, or until ctx ends and it has handed over.
 // cfg holds what only a server sets.
 func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []tessel.Hostable) error {
 	cfg.Cluster, cfg.Site, cfg.Name, cfg.Shards = process.Cluster, process.Site, process.Name, process.Shards
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
-	cfg.Kinds, cfg.TLS = Hosted(kinds), process.TLSFiles()
+	cfg.Kinds, cfg.TLS = hosted.Kinds(kinds), process.TLSFiles()
 	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

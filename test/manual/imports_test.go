@@ -3,7 +3,9 @@ package manual
 import (
 	"go/parser"
 	"go/token"
+	"os/exec"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -86,10 +88,24 @@ func TestImportsPointDownTheList(t *testing.T) {
 
 // The checker comes last in the list, so it cannot import the runtime. This is the other direction.
 func TestOnlyTheSimulatorImportsTheChecker(t *testing.T) {
-	simulator := []string{"cmd/tessel-sim", "internal/sim", "internal/check"}
+	simulator := []string{"cmd/tessel-sim", "cmd/tessel-sim-tractors", "internal/sim", "internal/check"}
 	for pkg, imports := range ownImports(t) {
 		for _, imported := range imports {
 			assert.False(t, within(imported, simulator...) && !within(pkg, simulator...), "%s imports %s", pkg, imported)
+		}
+	}
+}
+
+// What a tractor links is in its memory. The simulator's tractors are there to measure that.
+func TestATractorLinksNoServer(t *testing.T) {
+	serverOnly := regexp.MustCompile(`/pebble/v2$|/raft/|/client_golang/|/cobra$|` +
+		`/tessel/internal/(node|store|consensus|wal|replica|mesh|dispatch|control|backup|relay|metrics)$`)
+	for _, program := range []string{"edge", "cmd/tessel-edge", "cmd/tessel-sim-tractors"} {
+		linked, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+"/"+program).Output()
+		require.NoError(t, err)
+		require.Contains(t, string(linked), "/tessel/internal/spool\n")
+		for pkg := range strings.FieldsSeq(string(linked)) {
+			assert.NotRegexp(t, serverOnly, pkg, "%s links it", program)
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 
 const stepCommand = "step"
 
-// hosted returns the kind, with the state sizes of a plan. Its commitments are carried out on system.
-func hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) {
+// Hosted returns the kind, with the state sizes of a plan. Its commitments are carried out on system.
+func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) {
 	kind := tessel.Define[state](scenario.Kind)
 	noted := tessel.Event(kind, "noted", func(s *state, payload blob) {
 		id, _ := record.Tag(payload)

@@ -25,7 +25,7 @@ func TractorConfig(plan *scenario.Plan, number uint32, apis []string) edge.Confi
 // StartTractor adds the kind to cfg, and starts a tractor.
 func StartTractor(cfg edge.Config, plan *scenario.Plan, outsideAddress string) (*Tractor, error) {
 	system := outside.NewClient(cfg.Env.Net, outsideAddress)
-	kind, err := hosted(plan, system)
+	kind, err := Hosted(plan, system)
 	if err != nil {
 		return nil, err
 	}

@@ -14,11 +14,11 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 // ChildCommand is the first argument of a child process. The second is its folder.
@@ -73,8 +73,23 @@ type child struct {
 	hosts    map[string]*steered
 }
 
-// Serve is a child process. It runs until it fails, or its standard input or ctx ends.
-func Serve(ctx context.Context, dir string) error {
+// Berth is all that a child knows of the server that it is to run.
+type Berth struct {
+	Plan   *scenario.Plan
+	Number uint32
+	// Peers has the peer address of each of the plan's servers.
+	Peers                              []string
+	DataDir, APIListen, OutsideAddress string
+	Env                                env.Env
+	Log                                *slog.Logger
+	TLS                                trust.Files
+}
+
+// StartServer starts a server, whose failure it delivers. The program brings it, so that one for tractors need link no server.
+type StartServer func(Berth) (failed <-chan error, _ error)
+
+// Serve is a child process. It runs until it fails, or its standard input or ctx ends. start may be nil if it runs tractors.
+func Serve(ctx context.Context, dir string, start StartServer) error {
 	c := &child{
 		dir: dir, log: slog.New(slog.NewTextHandler(os.Stderr, nil)), messages: json.NewDecoder(os.Stdin),
 		wiring: timeline.Wiring{Cuts: new(fault.Cuts)}, hosts: map[string]*steered{},
@@ -87,7 +102,7 @@ func Serve(ctx context.Context, dir string) error {
 		return err
 	}
 	runtime.GOMAXPROCS(c.Threads)
-	if len(c.Tractors) == 1 { // Its memory is measured, so it collects as `tessel edge` does.
+	if len(c.Tractors) == 1 { // Its memory is measured, so it collects as edge.Run does.
 		collector.KeepSmall()
 	}
 	if c.plan, err = scenario.Parse(c.Scenario); err != nil {
@@ -104,24 +119,26 @@ func Serve(ctx context.Context, dir string) error {
 	if len(c.Tractors) > 0 {
 		return c.serveCrew(ctx, machine)
 	}
-	return c.serveServer(ctx, machine)
+	return c.serveServer(ctx, machine, start)
 }
 
-func (c *child) serveServer(ctx context.Context, machine env.Env) error {
+func (c *child) serveServer(ctx context.Context, machine env.Env, start StartServer) error {
 	go collector.Tune(ctx)
 	timeline.SetDistances(c.plan, c.wiring.Cuts)
-	cfg := behaviour.ServerConfig(c.plan, c.Number, c.Peers)
-	cfg.DataDir, cfg.APIListen = filepath.Join(c.dir, dataDir), c.APIs[c.Number]
-	cfg.Env, cfg.Log, cfg.TLS = c.addHost(machine, cfg.Name), c.log, c.files(cfg.Name)
+	name := c.plan.ServerName(c.Number)
+	berth := Berth{
+		Plan: c.plan, Number: c.Number, Peers: c.Peers, DataDir: filepath.Join(c.dir, dataDir), APIListen: c.APIs[c.Number],
+		OutsideAddress: c.OutsideAddress, Env: c.addHost(machine, name), Log: c.log, TLS: c.files(name),
+	}
 	first, err := c.obey()
 	if err != nil {
 		return err
 	}
-	server, err := behaviour.StartServer(cfg, c.plan, c.OutsideAddress)
+	failed, err := start(berth)
 	if err != nil {
 		return err
 	}
-	return c.keepObeying(ctx, first, server.Failed(), func(steering) error { return nil })
+	return c.keepObeying(ctx, first, failed, func(steering) error { return nil })
 }
 
 // keepObeying also shows each message to then, from the one that was obeyed last.

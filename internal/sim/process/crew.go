@@ -27,6 +27,8 @@ type Tractors struct {
 	Spools, Record string
 	// OwnProcesses gives every tractor one.
 	OwnProcesses bool
+	// Program, if set, is the executable of their processes, in place of the running one.
+	Program string
 }
 
 // NewTractors prepares a share of a job's tractors, for servers and an outside system that someone else runs.
@@ -84,7 +86,7 @@ func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, 
 			return err
 		}
 		c := &crewProcess{machine: m}
-		m.listen, fleet.Crews = c.hear, append(fleet.Crews, c)
+		m.program, m.listen, fleet.Crews = t.Program, c.hear, append(fleet.Crews, c)
 		for _, tractor := range tractors {
 			fleet.Tractors[tractor] = wires.connect(m, plan.TractorName(tractor))
 		}

@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ const (
 type machine struct {
 	process *local.Process
 	dir     string
+	// program is empty for the running executable.
+	program string
 	// listen, if set, is given the pipe on which each life reports, and closes it.
 	listen func(life int, reports *os.File)
 
@@ -75,7 +78,7 @@ func (s *machine) Start(disk scenario.Disk) error {
 		extra = append(extra, theirs)
 		go s.listen(s.lives, reports)
 	}
-	s.process.Prepare = func(cmd *exec.Cmd) { cmd.Stdin, cmd.ExtraFiles = orders, extra }
+	s.process.Prepare = func(cmd *exec.Cmd) { cmd.Path, cmd.Stdin, cmd.ExtraFiles = cmp.Or(s.program, cmd.Path), orders, extra }
 	if err := s.process.Start(); err != nil {
 		return errors.Join(err, pipe.Close())
 	}

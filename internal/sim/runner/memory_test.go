@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/check"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/report"
@@ -29,12 +29,12 @@ type memoryServer struct {
 	cfg     node.Config
 	plan    *scenario.Plan
 	network *fault.MemNetwork
-	running *behaviour.Server
+	running *serving.Server
 }
 
 func (s *memoryServer) Start(scenario.Disk) (err error) {
 	s.cfg.Env.Net = s.network.Boot(s.cfg.Name)
-	s.running, err = behaviour.StartServer(s.cfg, s.plan, outsideAddress)
+	s.running, err = serving.Start(s.cfg, s.plan, outsideAddress)
 	return err
 }
 
@@ -59,7 +59,7 @@ func memoryFleet(plan *scenario.Plan) runner.Fleet {
 		Outside: machine(timeline.Outside), OutsideAddress: outsideAddress,
 	}
 	for number := range uint32(plan.Servers) {
-		cfg := behaviour.ServerConfig(plan, number, []string{"server1:1", "server2:1", "server3:1"})
+		cfg := serving.Config(plan, number, []string{"server1:1", "server2:1", "server3:1"})
 		cfg.DataDir, cfg.APIListen, cfg.Shards = "/data", cfg.Name+":2", 3
 		cfg.Env, cfg.Log = machine(cfg.Name), slog.New(slog.DiscardHandler)
 		fleet.Servers, fleet.APIs = append(fleet.Servers, &memoryServer{cfg: cfg, plan: plan, network: network}), append(fleet.APIs, cfg.APIListen)

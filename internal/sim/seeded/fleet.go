@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -51,7 +51,7 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 		s := &site{name: planned.Name}
 		var founders []node.Member
 		for _, number := range planned.Servers {
-			m := f.newMachine(behaviour.ServerConfig(plan, number, peers), number, s)
+			m := f.newMachine(serving.Config(plan, number, peers), number, s)
 			if m.installed && m.stores() {
 				founders = append(founders, node.Member{Name: m.cfg.Name, Address: peers[number]})
 			}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/sim/behaviour"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/crew"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/record"
@@ -54,7 +54,7 @@ type life struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	// server, or a tractor's crew, is nil until it has started. The machine's mutex guards them.
-	server *behaviour.Server
+	server *serving.Server
 	crew   *crew.Crew
 }
 
@@ -220,7 +220,7 @@ func (m *machine) live(l *life, work func() error) {
 // serve is the program of a server or a worker.
 func (m *machine) serve(l *life, cfg node.Config) func() error {
 	return func() error {
-		server, err := behaviour.StartServer(cfg, m.plan, outsideAddress)
+		server, err := serving.Start(cfg, m.plan, outsideAddress)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
-package behaviour
+// Package serving runs a scenario's kind on a server. It is apart from behaviour so that a simulated tractor links no server.
+package serving
 
 import (
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
@@ -12,9 +14,9 @@ type Server struct {
 	system *outside.Client
 }
 
-// ServerConfig says who one of a plan's servers is, given the peer addresses
+// Config says who one of a plan's servers is, given the peer addresses
 // of all. The caller adds its data folder, API address, machine and log.
-func ServerConfig(plan *scenario.Plan, number uint32, peers []string) node.Config {
+func Config(plan *scenario.Plan, number uint32, peers []string) node.Config {
 	site := plan.Sites[plan.SiteOfServer(number)]
 	cfg := node.Config{Cluster: scenario.Kind, Site: site.Name, Name: plan.ServerName(number), PeerListen: peers[number]}
 	for _, server := range site.Servers {
@@ -23,10 +25,10 @@ func ServerConfig(plan *scenario.Plan, number uint32, peers []string) node.Confi
 	return cfg
 }
 
-// StartServer adds the kind to cfg, and starts a node.
-func StartServer(cfg node.Config, plan *scenario.Plan, outsideAddress string) (*Server, error) {
+// Start adds the kind to cfg, and starts a node.
+func Start(cfg node.Config, plan *scenario.Plan, outsideAddress string) (*Server, error) {
 	system := outside.NewClient(cfg.Env.Net, outsideAddress)
-	kind, err := hosted(plan, system)
+	kind, err := behaviour.Hosted(plan, system)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,26 @@
+// Package hosted lists the kinds that a process runs. It is apart from launch so that a tractor links no server.
+package hosted
+
+import (
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/builtin"
+	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/kind"
+)
+
+// WithLog puts the built-in kind before the application's.
+func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.Hostable {
+	targets := map[string]builtin.Target{}
+	for name, target := range listed {
+		targets[name] = builtin.Target(target)
+	}
+	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
+}
+
+// Kinds converts a list of kinds.
+func Kinds(kinds []tessel.Hostable) (hosted []kind.Hosted) {
+	for _, k := range kinds {
+		hosted = append(hosted, k.Hosted())
+	}
+	return hosted
+}
