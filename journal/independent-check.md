@@ -96,6 +96,7 @@ was rehearsed on loopback, with kills for power cuts and no partitions: 208 s, a
    ids outlived the restore. An answer from an epoch before the restore now clears nothing from the inbox, and the rule for queued requests objects to such an entry.
    An earlier failure of that rule had been put down to expiry, and teaching the check to match such entries hid this fault for a time.
    The same reading found another: the tractor fetched only the ids past its own last position, which a restored journal uses again. So a request that a server had run could run again on board.
+   A retry on board still got its result from the lost history, until [the tractor stopped vouching for that](tractor-ids.md#after-a-restore).
 
 ### Mistakes in the check
 

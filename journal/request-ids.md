@@ -46,8 +46,7 @@ The shard makes the check itself, in log order. A host's own lookup only saves i
   queued request is therefore known by its inbox item for as long as it waits, however long that is, and gets a row
   of its own when it is handled. Handling it never moves the lane back.
 - **A tractor cannot know** which ids reached the shard while it was offline, and its steps may not be refused for
-  that. The shard accepts such a step and keeps the first result. So a request that is sent both to the cluster and
-  to an offline tractor's own API can run twice. A copy that waits in the inbox [no longer does](review-findings.md#limits-that-turned-out-to-be-faults).
+  that. The shard accepts such a step and keeps the first result. So it is [the tractor](tractor-ids.md) that must not run an id twice. A copy that waits in the inbox [no longer does](review-findings.md#limits-that-turned-out-to-be-faults).
 
 ## Not tried
 

@@ -18,6 +18,18 @@ expires a ten-minute request. Leaving the gap out was tried. A request with 20 s
 An early expiry is a true refusal that needs a second fault, and a late action cannot be taken back, so the gap counts.
 Hosts and tractors time what they have fetched by their uptime.
 
+That early expiry cannot be closed. Take a request with ten minutes left. In one history the power is off for an hour, and the clocks are right. In another
+it is off for a minute, and they come back 59 minutes ahead. Every disk, uptime and wall clock of the site reads the same in both, so any rule runs the request in both or in neither.
+Three ways to narrow it were weighed, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Believe the median of the replicas' clocks | It outvotes one wrong clock, but a shard comes back on two replicas. Waiting for a third holds up its inboxes, and servers that share a time source are wrong together. |
+| Measure the gap once, when the shard is first led again | A later jump would no longer count. But a clock is likeliest to be wrong just after a boot, and one that is put right before the request is fetched does no harm today. |
+| Time the gap by the kernel's uptime, if only the processes restarted | That is exact, but it is not a power cut. |
+
+The same two histories show the opposite fault: clocks that come back behind make the outage look shorter, and a request may then run after its time. The manual had claimed that none does.
+
 **Overload.** The first guess was that retries piled up lookups in the host. Counters showed at most 3,332 waiting on one server, about a
 second's worth, while hosts took in thousands of requests a second and callers heard of none. One pair of runs followed, with the race
 detector, three servers on two cores of a busy machine, 1,500 steps a second for 10 s, and kills:

@@ -116,7 +116,17 @@ How much of it is the tunnels, the shared machines or the servers was not traced
 where the tractors' machines were full and the generator ran up to 1.7 s late.
 
 The storm's 1,343 unsaved steps were all for the offline tractors, and were sent between 21 and 92 s, during the cut. That fits the 20 a second that callers send them.
-They were first put down to expiry, but callers let only one in ten be queued. On a small copy of the scenario, 49 of 487 had expired, each by its own entry, and 438 were refused as `offline` until their callers gave up. Reports now say so. The generator on those tractors' machines ran up to 1.4 s late, and `answer` includes that. The storm was not run at three times its load.
+They were first put down to expiry, but callers let only one in ten be queued. On a small copy of the scenario, 49 of 487 had expired, each by its own entry, and 438 were refused as `offline` until their callers gave up. Reports now say so. The storm was not run at three times its load.
+
+The generator on those tractors' machines ran up to 1.4 s late, and `answer` includes that. The miss was then reproduced on one machine, with each wait split at the moment of sending:
+
+| Longest first answer during the cut | 41 tractors on 14 shared cores | 161 tractors, the servers and the callers on one shared core |
+| --- | --- | --- |
+| On board | 100 ms | 1.8 s, of which 1.0 s passed before it was sent |
+| Through a server | 32 ms | 0.36 s |
+
+So it is the on-board requests that wait, and for a processor. Offline, one meets no timer and no network: the host decides it, and it is answered when the spool is flushed.
+The scenario makes ten minutes' steps in 100 s, on cores that hundreds of tractors share. Nothing was changed. The split was not made for the run on separate machines.
 
 ## Throughput of one site
 
