@@ -19,23 +19,26 @@ const maxCallerBytes = 16 << 20
 // commandOverhead is roughly what a waiting command costs beyond its bytes.
 const commandOverhead = 512
 
+// roomBytes are allocated at a time for commands. They are answered in order, so none keeps much more alive.
+const roomBytes = 32 << 10
+
 // Submit repeats a command until its shard answers. The commands for one shard
 // are sent, and their done functions called, in order. The caller bounds how
 // many it has waiting.
 func (r *Router) Submit(shard uint32, c *pb.Command, done func(*pb.Result)) {
-	r.queues[shard].add(pb.Encode(c), done)
+	r.queues[shard].add(c, done)
 }
 
 // Command submits a command and waits. After an error it may still take effect.
 func (r *Router) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
-	q, command := r.queues[shard], pb.Encode(c)
-	cost := int64(len(command) + commandOverhead)
+	q := r.queues[shard]
+	cost := int64(c.SizeVT() + commandOverhead)
 	if q.callerBytes.Add(cost) > maxCallerBytes {
 		q.callerBytes.Add(-cost)
 		return nil, refusal.New(refusal.Overloaded, "too many commands are waiting for shard %d", shard)
 	}
 	results := make(chan *pb.Result, 1)
-	q.add(command, func(result *pb.Result) {
+	q.add(c, func(result *pb.Result) {
 		q.callerBytes.Add(-cost)
 		results <- result
 	})
@@ -58,8 +61,10 @@ type queue struct {
 	mu      sync.Mutex
 	waiting fifo.Queue[waiting]
 	first   uint64 // the tag of the first that waits
-	leader  roster.Leader
-	round   uint32
+	// room is where the next commands are encoded.
+	room   []byte
+	leader roster.Leader
+	round  uint32
 	// paused says that the leader turned a command down, so later ones would overtake it.
 	paused     bool
 	delivering bool
@@ -71,11 +76,26 @@ type waiting struct {
 	result  *pb.Result
 }
 
-func (q *queue) add(command []byte, done func(*pb.Result)) {
+func (q *queue) add(c *pb.Command, done func(*pb.Result)) {
+	command := q.allot(c.SizeVT())
+	_, _ = c.MarshalToSizedBufferVT(command) // It cannot fail.
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting.Push(waiting{command: command, done: done})
 	q.send(q.waiting.Len() - 1)
+}
+
+func (q *queue) allot(size int) (command []byte) {
+	if size > roomBytes/8 {
+		return make([]byte, size)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if size > len(q.room) {
+		q.room = make([]byte, roomBytes)
+	}
+	command, q.room = q.room[:size:size], q.room[size:]
+	return command
 }
 
 func (q *queue) follow(leader roster.Leader) {
