@@ -105,6 +105,9 @@ func (m *Map[V]) Reserve(keys int) {
 func (p *part[V]) resize(slots int) {
 	old := p.slots
 	p.slots = make([]slot[V], max(slots, leastSlots))
+	// Fresh memory that is first read gets the kernel's page of zeros. Writing to it then interrupts
+	// every core for each 4 KiB, and leaves it without huge pages.
+	clear(p.slots)
 	for i := range old {
 		if old[i].key != (Print{}) {
 			p.slots[p.find(old[i].key)] = old[i]
