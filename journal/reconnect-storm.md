@@ -44,3 +44,4 @@ The price is that on a site which is slow anyway, the storm adds to the waits. T
 Each further tractor in a process took 0.17 MiB and 21 goroutines when idle, and 1.7 MiB beside its spool with 6,400 request ids remembered.
 `tessel edge` alone peaked at 47 MiB with Go's defaults on 32 cores. With `GOGC=50` on two, which it now sets, it peaked at 42 to 44 MiB.
 Writing the request ids to a checkpoint without decoding them took that to 40 to 42 MiB, of which 30 MiB are the executable's pages.
+[Later work](tractor-memory.md) cut those.
