@@ -18,8 +18,6 @@ const (
 	// tolerance is how much longer than in calm times the slowest twentieth of commands may take.
 	tolerance = 4 * time.Millisecond
 	slowShare = 20
-	// jittersTolerated widens the tolerance on a site whose calm latency varies by more than that.
-	jittersTolerated = 3
 	// calmWeight is the number of reviews over which the calm latency is averaged.
 	calmWeight = 8
 	maxSamples = 1024
@@ -36,8 +34,6 @@ type budget struct {
 	// calm is the latency with the least credit out. Backing off cannot get below
 	// it, so a slow disk or a busy machine does not starve the tractors.
 	calm time.Duration
-	// jitter is how far that latency strays from calm on average. Backing off cannot cure that either.
-	jitter time.Duration
 }
 
 // account is a link's share of the budget.
@@ -72,17 +68,11 @@ func (b *budget) review() {
 	slices.Sort(b.samples)
 	latency := b.samples[len(b.samples)-1-len(b.samples)/slowShare]
 	b.samples = b.samples[:0]
-	b.calm = cmp.Or(b.calm, latency)
-	room := max(tolerance, jittersTolerated*b.jitter)
-	// One stall, such as an election, must not pass for calm.
-	excess := min(latency-b.calm, 2*room)
-	if b.limit == minCredits {
-		b.jitter += (min(excess.Abs(), 2*room) - b.jitter) / calmWeight
+	if b.calm = cmp.Or(b.calm, latency); b.limit == minCredits || latency < b.calm {
+		// One stall, such as an election, must not pass for calm.
+		b.calm += (min(latency, b.calm+2*tolerance) - b.calm) / calmWeight
 	}
-	if b.limit == minCredits || excess < 0 {
-		b.calm += excess / calmWeight
-	}
-	if latency > b.calm+room {
+	if latency > b.calm+tolerance {
 		b.limit = max(minCredits, b.limit*3/4)
 	} else if b.out >= b.limit {
 		b.limit = min(maxCredits, b.limit+max(1, b.limit/4))

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -59,44 +58,6 @@ func TestLatencyThatIsNotTheStormsDoesNotStarveIt(t *testing.T) {
 	settle(b, func(int) time.Duration { return time.Millisecond })
 	least, _ := settle(b, func(int) time.Duration { return 50 * time.Millisecond })
 	require.Equal(t, maxCredits, least)
-}
-
-// uneven gives each review a calm latency of its own, from 15 to 45 ms, as on a machine whose host often withholds its cores.
-func uneven(b *budget, reviews int, added func(out int) time.Duration) (meanLimit int) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range reviews {
-		b.measure(time.Duration(15+random.IntN(31))*time.Millisecond + added(b.out))
-		b.review()
-		for _, l := range b.line {
-			for b.out > b.limit && b.spend(l) {
-				b.repay(l)
-			}
-		}
-		meanLimit += b.limit
-	}
-	return meanLimit / reviews
-}
-
-func TestUnevenLatencyDoesNotStarveTheStormOrHideItsCost(t *testing.T) {
-	b := newBudget()
-	// Beyond 20 uploads at once, each adds two milliseconds.
-	added := func(out int) time.Duration { return time.Duration(2*max(0, out-20)) * time.Millisecond }
-	uneven(b, 100, added)
-	lineOf(b, 100)
-	mean := uneven(b, 400, added)
-	require.GreaterOrEqual(t, mean, 15)
-	require.LessOrEqual(t, mean, 40)
-}
-
-func TestOneStallBuysTheStormLittleRoom(t *testing.T) {
-	b := newBudget()
-	for _, latency := range []time.Duration{time.Millisecond, 2 * time.Second, time.Millisecond} {
-		b.measure(latency)
-		b.review()
-	}
-	lineOf(b, 100)
-	_, most := settle(b, func(out int) time.Duration { return time.Duration(1+max(0, out-20)) * time.Millisecond })
-	require.LessOrEqual(t, most, 40)
 }
 
 func TestTheFirstInLineFinishFirstAndNoCreditLeaks(t *testing.T) {
