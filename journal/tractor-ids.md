@@ -41,3 +41,8 @@ A rejection does not say in a field that a restore caused it, so any lost chain 
 offline again, therefore refuses a retry that it used to answer.
 
 Until it has reached the restored site, a tractor cannot know.
+
+## Evidence
+
+The tests in `internal/edge/ids_test.go`, and the two on a lost history, failed before the change. Ordinary simulations never fill the memory of ids,
+so it was cut to 1 KiB for one trial, and a base to 300 bytes. 200 seeded days and one run of the black-box check then broke no promise.
