@@ -15,25 +15,16 @@ import (
 
 // Expect says that these requests are about to be offered or handled.
 func (h *Host) Expect(requests []*tesselv1.SendRequest) {
-	h.eachTable(requests, func(t *table, id string) { t.subjects.Expect(fingerprint.OfString(id)) })
-	h.eachTable(requests, func(t *table, id string) { prefetch.Value(t.find(id)) })
-}
-
-// eachTable visits each request's subject under its table's lock, which neighbours share.
-func (h *Host) eachTable(requests []*tesselv1.SendRequest, visit func(t *table, id string)) {
-	var locked *table
-	for _, req := range requests {
-		if t := h.table(req.Subject); t != locked {
-			if locked != nil {
-				locked.mu.Unlock()
-			}
-			locked = t
-			t.mu.Lock()
+	var room [32]fingerprint.Print
+	for len(requests) > 0 {
+		// Neighbours mostly share a table.
+		t, ids := h.table(requests[0].Subject), room[:0]
+		for ; len(requests) > 0 && h.table(requests[0].Subject) == t; requests = requests[1:] {
+			ids = append(ids, fingerprint.OfString(requests[0].Subject))
 		}
-		visit(locked, req.Subject)
-	}
-	if locked != nil {
-		locked.mu.Unlock()
+		t.mu.Lock()
+		t.subjects.expect(ids)
+		t.mu.Unlock()
 	}
 }
 

@@ -1,10 +1,6 @@
 package host
 
-import (
-	"time"
-
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-)
+import "time"
 
 const (
 	sweepEvery = 5 * time.Second
@@ -15,42 +11,13 @@ const (
 	incarnationBytes = 2 * 400
 )
 
-// recency lists the subjects of a table by when they last became idle. Some may be busy again.
-type recency struct{ oldest, newest *incarnation }
-
-func (l *recency) add(a *incarnation, now time.Duration) {
-	a.older, a.idleSince = l.newest, now
-	if l.newest == nil {
-		l.oldest = a
-	} else {
-		l.newest.newer = a
-	}
-	l.newest = a
-}
-
-// remove does nothing if the subject is not listed.
-func (l *recency) remove(a *incarnation) {
-	if a.older != nil {
-		a.older.newer = a.newer
-	} else if l.oldest == a {
-		l.oldest = a.newer
-	}
-	if a.newer != nil {
-		a.newer.older = a.older
-	} else if l.newest == a {
-		l.newest = a.older
-	}
-	a.older, a.newer = nil, nil
-}
-
 // noteIdle lists a subject as the newest. While memory is plentiful its order within
-// one sweep's time does not matter, and moving it would touch three cold neighbours.
+// one sweep's time does not matter, and moving it would touch cold neighbours.
 func (t *table) noteIdle(a *incarnation) {
 	a.idle = true
-	listed := a.older != nil || t.recency.oldest == a
-	if !listed || a.idleSince != t.sweptAt || t.host.nearBudget() {
-		t.recency.remove(a)
-		t.recency.add(a, t.sweptAt)
+	if !a.listed || a.idleSince != t.sweptAt || t.host.nearBudget() {
+		a.idleSince = t.sweptAt
+		t.subjects.list(a)
 	}
 }
 
@@ -74,15 +41,15 @@ func (h *Host) nearBudget() bool { return h.bytes.Load() > h.memory.Bytes/4*3 }
 // evictOverBudget drops a few of this table's subjects. Subjects spread evenly
 // over the tables, so these are among the host's longest idle.
 func (t *table) evictOverBudget() {
-	for n := 0; n < 4 && t.recency.oldest != nil && t.host.overBudget(); n++ {
-		t.evict(t.recency.oldest)
+	for n := 0; n < 4 && t.host.overBudget() && t.subjects.oldest() != nil; n++ {
+		t.evict(t.subjects.oldest())
 	}
 }
 
 // evict drops a subject from memory if it is idle, and else only from the list. The host stays its holder.
 func (t *table) evict(a *incarnation) {
 	if !a.idle {
-		t.recency.remove(a)
+		t.subjects.unlist(a)
 		return
 	}
 	if a.work != nil && a.duties != nil {
@@ -93,8 +60,7 @@ func (t *table) evict(a *incarnation) {
 
 func (t *table) remove(a *incarnation) {
 	a.gone = true
-	t.recency.remove(a)
-	t.subjects.Delete(fingerprint.OfString(a.id))
+	t.subjects.remove(a)
 	t.host.awake.Add(-1)
 	t.host.bytes.Add(-a.bytes)
 }
@@ -125,7 +91,7 @@ func (t *table) sweep() bool {
 	t.sweptAt, t.spareWork, t.spareDuties = t.host.clock.Uptime(), nil, nil
 	since := t.sweptAt - t.host.memory.Idle
 	for range sweepBatch {
-		a := t.recency.oldest
+		a := t.subjects.oldest()
 		if a == nil || a.idle && a.idleSince > since && a.run == t.run.Load() && !t.host.overBudget() {
 			return false
 		}

@@ -19,10 +19,10 @@ type incarnation struct {
 	heldBy atomic.Uint64
 
 	// Guarded by table.mu.
-	older, newer             *incarnation
+	number                   uint32
 	idleSince                time.Duration
 	scheduled, stirred, gone bool
-	idle                     bool
+	idle, listed             bool
 
 	// The rest belongs to the turn.
 

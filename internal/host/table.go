@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -24,11 +23,10 @@ type table struct {
 	airborne     airborne
 
 	mu          sync.Mutex
-	subjects    fingerprint.Map[*incarnation]
+	subjects    roll
 	crew        crew
 	spareWork   spares[work]
 	spareDuties spares[duties]
-	recency     recency
 	// sweptAt is a clock that is good enough for idle times, and costs no system call.
 	sweptAt time.Duration
 	closed  bool
@@ -46,7 +44,7 @@ type mail struct {
 
 func newTable(h *Host, shard uint32, shards int) *table {
 	t := &table{
-		host: h, shard: shard, sweptAt: h.clock.Uptime(),
+		host: h, shard: shard, sweptAt: h.clock.Uptime(), subjects: newRoll(),
 		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
 		reads: newPool(maxShardReads, &h.goroutines),
 	}
@@ -84,7 +82,7 @@ func (t *table) handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) 
 func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (held bool, _ *tesselv1.Refusal) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	a := t.find(req.Subject)
+	a := t.subjects.find(req.Subject)
 	if a == nil || t.closed || a.heldBy.Load() != t.run.Load() {
 		return false, nil
 	}
@@ -94,7 +92,7 @@ func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (
 func (t *table) wake(id string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.find(id) == nil && t.loads.backlog() >= maxWakeBacklog {
+	if t.subjects.find(id) == nil && t.loads.backlog() >= maxWakeBacklog {
 		return // The leader will ask again.
 	}
 	if a, refused := t.open(id); refused == nil {
@@ -115,20 +113,12 @@ func (t *table) visit(id string, note func(*incarnation)) *tesselv1.Refusal {
 	return refused
 }
 
-// find returns nil unless the subject is in memory.
-func (t *table) find(id string) *incarnation {
-	if a := t.subjects.Get(fingerprint.OfString(id)); a != nil {
-		return *a
-	}
-	return nil
-}
-
 // open finds a subject or adds it. The caller must schedule it.
 func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	if t.closed {
 		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.host.self.Name)
 	}
-	if a := t.find(id); a != nil {
+	if a := t.subjects.find(id); a != nil {
 		return a, nil
 	}
 	parsed, err := subject.Parse(id)
@@ -141,7 +131,7 @@ func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	}
 	// The id may point into a whole batch of requests.
 	a := &incarnation{table: t, kind: hosted, id: strings.Clone(id)}
-	*t.subjects.Add(fingerprint.OfString(id)) = a
+	t.subjects.add(a)
 	t.host.awake.Add(1)
 	return a, nil
 }
@@ -159,11 +149,11 @@ func (t *table) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
-	for t.recency.oldest != nil {
-		t.evict(t.recency.oldest)
+	for t.subjects.oldest() != nil {
+		t.evict(t.subjects.oldest())
 	}
-	for _, a := range t.subjects.From(fingerprint.Print{}) {
-		t.schedule(*a)
+	for a := range t.subjects.all() {
+		t.schedule(a)
 	}
 	t.dismissCrew()
 	t.loads.close()
