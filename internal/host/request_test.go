@@ -264,3 +264,24 @@ func TestSlowHandlersStallNoOtherSubject(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowHandlersDelayTheirShardOnlyBriefly(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const slow = 256
+		a := s.start("a")
+		for i := range slow + 1 {
+			a.save(fmt.Sprint(box, i), script{})
+		}
+		// The second time shows that those who helped were given back.
+		for range 2 {
+			synctest.Wait()
+			began := time.Now()
+			for i := range slow {
+				a.begin(script{Sleep: time.Second}.to(fmt.Sprint(box, i)))
+			}
+			a.save(fmt.Sprint(box, slow), script{})
+			require.LessOrEqual(t, time.Since(began), 10*time.Millisecond)
+			pass(2 * time.Second)
+		}
+	})
+}
