@@ -37,7 +37,7 @@ There were three causes, and each hid the next.
 | Cause | Cure |
 | --- | --- |
 | A server read every stream as fast as it could, up to 262,144 requests, and the client sent again whatever had waited for 3 s. | With 16,384 in flight a server reads busy streams only as it answers. The client does not count the time in which earlier requests are answered, and takes a lane only when it sends. |
-| The client walked every waiting request each 50 ms, under its lock. Once a walk took that long, one batch of answers got in between two walks, so the backlog grew and the walks with it. | Walks of a link are 50 ms further apart for each 8,192 requests that it holds. So with a long backlog, a deadline of `SendAsync` is noticed late. |
+| The client walked every waiting request each 50 ms, under its lock. Once a walk took that long, one batch of answers got in between two walks, so the backlog grew and the walks with it. | Walks of a link are 50 ms further apart for each 8,192 requests that it holds. A deadline that may pass before the next walk gets a place in the queue of retries; without that, `SendAsync` answered late by the same time. |
 | Callers with a deadline of 1 s were served oldest first, so all that was sent had expired or was about to. | If the oldest cannot be answered in time, the newest goes first. |
 
 | Load | Result |
@@ -54,8 +54,13 @@ Holding streams back must not let a slow handler or a lost shard keep everyone o
 The first form subtracted a number for it, which only fell when the load fell below it, so each stall would have raised the limit for good. Now those very requests stop counting.
 I blamed that flaw for the first run that still collapsed. A trace of the client's queues showed that it was the walk.
 
+A slow subject that was sent 16,384 requests, and answered over 4,000 a second, still slowed the server's other busy streams to its own pace.
+Now each stream may always have its share of the 16,384, as if one more were waiting. In a scripted test, a second stream went from 1,024 in flight to 6,144.
+Counting only so many of each subject's requests was not built: it would turn a flooder's wait into refusals and retries.
+Offered 1,200,000/s on three streams with the data in memory, the servers then saved 412,000/s and one peaked at 868 MiB. Hundreds of busy streams were not tried.
+
 Still open:
 
-- A slow subject that is sent 16,384 requests, and answers over 4,000 a second, slows the server's other busy streams to about its own pace.
+- Such a subject still slows the other requests on its own stream.
 - In one overloaded run the client saw leaders change. The cause was not looked for; the disk was shared with other work.
 - The simulator's callers use a goroutine for each retry. On 4 cores shared with the servers they took three, and little was saved. That was not run again after the third cure.
