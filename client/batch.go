@@ -10,17 +10,20 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
 	// A link with busyLink requests unanswered leaves sendGap between batches. Its server
 	// is letting work gather anyway, and each batch costs that server several wake-ups.
 	busyLink = 16
-	sendGap  = 250 * time.Microsecond
+	sendGap  = 150 * time.Microsecond
 )
 
 // write sends whatever has gathered since it last sent. An idle link adds no wait.
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
+	pauser := wait.NewPauser()
+	defer pauser.Close()
 	for {
 		select {
 		case <-l.ready:
@@ -33,7 +36,7 @@ func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 			return
 		}
 		if pause {
-			time.Sleep(sendGap)
+			pauser.Pause(sendGap)
 		}
 	}
 }

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package wait
+
+import "time"
+
+type alarm struct{}
+
+func newAlarm() alarm           { return alarm{} }
+func (alarm) set(time.Duration) {}
+func (alarm) close()            {}
