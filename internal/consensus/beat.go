@@ -6,12 +6,16 @@ import (
 	"time"
 )
 
-// fewestToAwait is how many peers make it worth holding a flush. With two, the wait costs more than the flushes that it saves.
-const fewestToAwait = 3
+const (
+	// fewestToAwait is how many peers make it worth holding a flush. With two, the wait costs more than the flushes that it saves.
+	fewestToAwait = 3
+	// A flush is held for half a gap at most, or for minPatience if that is longer.
+	minPatience = time.Millisecond
+)
 
 // beat keeps the rounds of busy servers in step, so that one flush on each serves them all.
 //
-// A busy server numbers its rounds, and tells the number to those that it shares groups
+// Such a server numbers its rounds, and tells the number to those that it shares groups
 // with. Whoever hears a higher number than its own begins that round at once. Each then holds
 // its flush until it has heard from all who took part in the last. It only saves work: nothing relies on it.
 type beat struct {
@@ -59,7 +63,7 @@ func (b *beat) holds() bool {
 
 // announceRound follows the round's entries into the outbox.
 func (e *Engine) announceRound() {
-	patience := max(minGap, e.pacer.gap()/2)
+	patience := max(minPatience, e.pacer.gap()/2)
 	e.pacer.timer.Reset(patience)
 	tell := e.pacer.beat.begin(patience, make([]NodeID, 0, 64))
 	for _, g := range e.ordered {

@@ -37,13 +37,16 @@ func TestAFlushWaitsForThoseWhoTookPartInTheLastRound(t *testing.T) {
 	})
 }
 
-func TestOnlyABusyServerIsCalledToARound(t *testing.T) {
+func TestOnlyAServerThatProposesForSeveralGroupsIsCalledToARound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &pacer{timer: time.NewTimer(time.Hour)}
 		p.beat.hear(2, 1)
 		require.False(t, p.called())
 
-		p.begin(1, true)
+		p.begin(1, 1, true)
+		require.False(t, p.called(), "it is busy, but with one group")
+
+		p.begin(1, 2, false)
 		p.beat.begin(minGap, nil)
 		require.False(t, p.open(1), "the gap has not passed")
 		p.beat.hear(2, 2)

@@ -160,7 +160,7 @@ func (e *Engine) advance() {
 		g.handleReady()
 	}
 	if pulled > 0 || noted || mayPull && e.pacer.called() {
-		if e.pacer.begin(e.store.wal.End(), pulled > 1 || pulled > 0 && overlaps); e.pacer.busy() {
+		if e.pacer.begin(e.store.wal.End(), pulled, overlaps); e.pacer.keepsStep() {
 			e.announceRound()
 		}
 	}

@@ -11,9 +11,11 @@ import (
 // and dozens of wake-ups, however little it holds. Slow flushes say that the disk
 // or the cores are short, and then fewer rounds get steps saved sooner.
 const (
-	minGap        = time.Millisecond
-	maxGap        = 4 * time.Millisecond
-	flushesPerGap = 2
+	minGap = 400 * time.Microsecond
+	maxGap = 4 * time.Millisecond
+	// The gap is this many times what a round's flush takes beyond quickFlush.
+	gapPerDelay = 3
+	quickFlush  = 400 * time.Microsecond
 	// pacedRounds is how long one crowded round marks the server as busy.
 	pacedRounds = 16
 	// maxHold is the longest that a round waits for the flush of the last one. That may be queued
@@ -40,21 +42,32 @@ type pacer struct {
 	flushTime time.Duration
 	// toPace is how many more rounds count as busy.
 	toPace int
-	beat   beat
+	// toKeepStep is how many more it keeps in step with other servers.
+	toKeepStep int
+	beat       beat
 }
 
-func (p *pacer) gap() time.Duration { return min(max(flushesPerGap*p.flushTime, minGap), maxGap) }
+func (p *pacer) gap() time.Duration {
+	return min(max(gapPerDelay*(p.flushTime-quickFlush), minGap), maxGap)
+}
 
 func (p *pacer) busy() bool { return p.toPace > 0 }
 
-// called reports whether a round is due because other servers have begun theirs.
-func (p *pacer) called() bool { return p.busy() && p.beat.called() }
+// keepsStep is true for a busy server that proposes for several groups. Where there are about as many
+// servers as groups, they have few flushes to share, and would only wait for each other's messages.
+func (p *pacer) keepsStep() bool { return p.toKeepStep > 0 }
 
-// begin notes a round whose records end at a position, and whether it is crowded: it has
-// several groups, or an earlier one is unfinished.
-func (p *pacer) begin(end wal.Position, crowded bool) {
-	if p.toPace = max(p.toPace-1, 0); crowded {
+// called reports whether a round is due because other servers have begun theirs.
+func (p *pacer) called() bool { return p.keepsStep() && p.beat.called() }
+
+// begin notes a round whose records end at a position. It is crowded if it has
+// several groups, or has one while an earlier round is unfinished.
+func (p *pacer) begin(end wal.Position, groups int, overlaps bool) {
+	if p.toPace = max(p.toPace-1, 0); groups > 1 || groups > 0 && overlaps {
 		p.toPace = pacedRounds
+	}
+	if p.toKeepStep = max(p.toKeepStep-1, 0); groups > 1 {
+		p.toKeepStep = pacedRounds
 	}
 	p.began, p.end = time.Now(), end
 	p.closed.Store(true)

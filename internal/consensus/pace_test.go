@@ -11,7 +11,7 @@ import (
 // round plays one whose flush takes that long, and returns how soon after it began the next may.
 func (p *pacer) round(t *testing.T, flush time.Duration, overlaps bool) time.Duration {
 	end := p.end + 1
-	p.begin(end, overlaps)
+	p.begin(end, 1, overlaps)
 	time.Sleep(flush)
 	require.False(t, p.open(end-1), "the round is not flushed")
 	if !p.open(end) {

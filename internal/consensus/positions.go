@@ -76,8 +76,8 @@ func (g *Group) releaseAcks() {
 	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.noted) {
 		return
 	}
-	// On a busy site a witness is about to flush for the next round anyway.
-	if l.noteWaits = g.engine.pacer.busy(); !l.noteWaits {
+	// Where servers keep step, a witness is about to flush for the next round anyway.
+	if l.noteWaits = g.engine.pacer.keepsStep(); !l.noteWaits {
 		g.sendNotes()
 	}
 }
