@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +17,9 @@ import (
 const (
 	minSegmentSize = 64 << 10
 	// zeroChunk bounds the dirty data that preparing a segment puts in the way of a flush.
-	zeroChunk = 256 << 10
+	zeroChunk = 128 << 10
+	// zeroPause leaves the disk to flushes between chunks, while there is time.
+	zeroPause = time.Millisecond
 	// zeroPiece bounds one write. Linux caches it as one unit, all of whose blocks each later flush looks at.
 	zeroPiece = 32 << 10
 	// maxRecyclable is how many trimmed segments wait to be used again.
@@ -51,6 +54,8 @@ type segments struct {
 	used    []*segment
 	next    *segment
 	trimmed Position
+	// ample says that more than a quarter of the last used segment is free.
+	ample bool
 }
 
 func (ss *segments) pathOf(sequence uint64) string {
@@ -68,6 +73,7 @@ func (ss *segments) roomFor(b batch) *segment {
 		current.first = b.at
 		ss.used = append(ss.used, current)
 	}
+	ss.ample = current.offset(b.end()) < current.size/4*3
 	if ss.next == nil && current.offset(b.end()) > current.size/2 {
 		ss.chores.Ring()
 	}
@@ -192,11 +198,24 @@ func (ss *segments) writeZeros(path string, size int64) error {
 	zeros := make([]byte, zeroPiece)
 	for at := int64(0); at < size && err == nil; at += zeroPiece {
 		_, err = file.WriteAt(zeros[:min(size-at, zeroPiece)], at)
-		if end := at + zeroPiece; err == nil && (end >= size || end%zeroChunk == 0) {
-			err = file.SyncData()
+		if end := at + zeroPiece; err == nil && end < size && end%zeroChunk == 0 {
+			_, err = file.SyncTo(end)
+			ss.pauseIfAmple()
 		}
 	}
+	if err == nil {
+		err = file.SyncData()
+	}
 	return errors.Join(err, file.Close())
+}
+
+func (ss *segments) pauseIfAmple() {
+	ss.mu.Lock()
+	ample := ss.ample
+	ss.mu.Unlock()
+	if ample {
+		time.Sleep(zeroPause)
+	}
 }
 
 func writeFlushed(file vfs.File, data []byte, offset int64) error {
