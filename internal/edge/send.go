@@ -115,7 +115,7 @@ func (t *Tractor) route(r *trip) {
 		defer r.refuse(errUnsyncedID)
 	case l.spoolFull():
 		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, and records no more until they are", l.backlog()))
-	case req.RequestId != "" && l.seen.Full():
+	case req.RequestId != "" && l.seen.Full(t.cfg.Env.Clock.Uptime()):
 		defer r.refuse(refusal.New(refusal.Overloaded, "this tractor remembers as many request ids as it can"))
 	default:
 		l.onHost++

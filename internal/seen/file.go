@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/limits"
 )
 
 const (
@@ -41,6 +42,8 @@ type file struct {
 }
 
 func (f *file) name() string { return fmt.Sprintf("%016x%s", f.number, suffix) }
+
+func (f *file) expired(now time.Duration) bool { return now-f.written > limits.RequestMemory }
 
 type buffer [blockBytes]byte
 

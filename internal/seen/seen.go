@@ -70,13 +70,16 @@ func (s *Set) Has(m Mark) bool {
 	return slices.ContainsFunc(s.files, func(f *file) bool { return f.has(m, &s.scratch) })
 }
 
-// Full reports whether the set has as many marks as it may.
-func (s *Set) Full() bool {
+// Full reports whether the set has as many marks as it may. Those that have expired
+// do not count, since a tractor that refuses every request writes nothing, and so drops none.
+func (s *Set) Full(now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	marks := 0
 	for _, f := range s.files {
-		marks += f.marks
+		if !f.expired(now) {
+			marks += f.marks
+		}
 	}
 	return marks >= limits.TractorRequestMarks
 }
@@ -109,7 +112,7 @@ func (s *Set) Add(marks []Mark, now time.Duration) error {
 func (s *Set) Expire(now time.Duration) (dropped bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.files) > 0 && now-s.files[0].written > limits.RequestMemory {
+	for len(s.files) > 0 && s.files[0].expired(now) {
 		dropped, err = true, errors.Join(err, s.files[0].handle.Close())
 		s.files = s.files[1:]
 	}

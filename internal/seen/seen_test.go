@@ -96,9 +96,11 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 	require.ErrorIs(t, err, folder.ErrDamaged)
 }
 
-func TestASetIsFullAtItsLimit(t *testing.T) {
-	s := &Set{files: []*file{{marks: limits.TractorRequestMarks - 2}, {marks: 1}}}
-	require.False(t, s.Full())
+func TestASetIsFullAtItsLimitUntilItsOldestAreADayOld(t *testing.T) {
+	s := &Set{files: []*file{{marks: 1}, {marks: limits.TractorRequestMarks - 2, written: time.Hour}}}
+	require.False(t, s.Full(time.Hour))
 	s.files[1].marks++
-	require.True(t, s.Full())
+	require.True(t, s.Full(time.Hour))
+	require.True(t, s.Full(limits.RequestMemory))
+	require.False(t, s.Full(limits.RequestMemory+time.Second), "though nobody has called Expire")
 }
