@@ -91,3 +91,12 @@ Seen and left:
 - A shard's copy is framed and checksummed by `store`, and again by `consensus` or `backup`. One framing could serve all three, but it would change two stored formats for no measured gain.
 - A takeover is known for a repeat by its host and reason. So if one epoch is taken over for A, for B and then for A again in the same words, the third is acknowledged and the pin stays with B.
 - A host checks only the last setting of each timer in a step for its size. An oversized one that the same step replaces is refused by the shard, which costs the steps behind it a second try.
+
+## A reading of the changes that followed
+
+Each change made after that reading was read by someone who had not written it. Nothing was found that loses a step or gives a wrong answer.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A tractor that reached its limit of request ids refused every id from then on, until something else wrote to its spool. | Old marks were dropped only in a flush, and a refused request writes nothing. | Marks that are a day old no longer count toward the limit. |
+| A handler that ended its goroutine, as a failed assertion in an application's test does, ended the process with a fatal error. | A shard's goroutine lets go of its lock for each turn, but had deferred an unlock. | It defers none, so only that subject stops. |

@@ -73,9 +73,9 @@ func (t *table) sendHelp() {
 
 // work runs the turns that are due, and then parks unless another goroutine has.
 func (t *table) work() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for c := &t.crew; ; {
+	// No unlock is deferred, since a handler that ends this goroutine does so without the lock.
+	for c := &t.crew; ; <-c.wake {
+		t.mu.Lock()
 		t.runDueTurns()
 		if c.working--; c.working > 0 {
 			t.host.helpers.Add(-1)
@@ -84,12 +84,11 @@ func (t *table) work() {
 			c.watch.Stop()
 		}
 		if c.parked || t.closed {
+			t.mu.Unlock()
 			return
 		}
 		c.parked = true
 		t.mu.Unlock()
-		<-c.wake
-		t.mu.Lock()
 	}
 }
 

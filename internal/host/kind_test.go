@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,6 +28,7 @@ type script struct {
 	Pad      int                 `json:",omitempty"`
 	Refuse   string              `json:",omitempty"`
 	Panic    bool                `json:",omitempty"`
+	Exit     bool                `json:",omitempty"`
 	Sleep    time.Duration       `json:",omitempty"`
 	Opens    []*tesselv1.Promise `json:",omitempty"`
 	Cancels  []string            `json:",omitempty"`
@@ -105,6 +107,9 @@ func (c *counter) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		s.Note = "overdue"
 	case json.Unmarshal(in.Data, &s) != nil:
 		return &tesselv1.Refusal{Code: "unknown_command"}
+	}
+	if s.Exit {
+		runtime.Goexit()
 	}
 	if s.Panic {
 		panic("as scripted")

@@ -285,3 +285,15 @@ func TestSlowHandlersDelayTheirShardOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+// An application's test ends a handler's goroutine when an assertion in it fails.
+func TestAHandlerThatEndsItsGoroutineStopsOnlyItsSubject(t *testing.T) {
+	run(t, func(_ *testing.T, s *site) {
+		a := s.start("a")
+		a.begin(script{Exit: true}.to(box))
+		synctest.Wait()
+		for i := range 20 {
+			a.save(fmt.Sprint(box, i), script{})
+		}
+	})
+}
