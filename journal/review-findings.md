@@ -94,7 +94,7 @@ Seen and left:
 
 ## A reading of the changes that followed
 
-Each change made after that reading was read by someone who had not written it. Nothing was found that loses a step or gives a wrong answer.
+Each change made after that reading was read in turn. Nothing was found that loses a step or gives a wrong answer.
 
 | fault | cause | fix |
 | --- | --- | --- |

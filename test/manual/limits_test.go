@@ -76,6 +76,7 @@ var limitSources = map[string]string{
 	"One `Check`":                           "host.checkTimeout",
 
 	"Requests that wait on a host":                                "host.hostQueueWeight",
+	"Subjects in memory":                                          "launch.mostDefaultCache",
 	"Handlers that are slow at once":                              "host.maxHelpers",
 	"Actions under way, for each action of a kind":                "host.actionSlots",
 	"Checks under way, for each action of a kind":                 "host.checkSlots",
