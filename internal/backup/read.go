@@ -85,7 +85,7 @@ func (r *Reader) unpack(ctx context.Context, into *store.Store, id uint32) error
 	if err := state.Import(store.Mark{Index: r.copies[id].GetIndex(), Term: r.copies[id].GetTerm()}, r.frames); err != nil {
 		return err
 	}
-	return state.Inspect(func(tables shard.Catalogue) error { return shard.Census(tables, r.Summary, ctx.Err) })
+	return state.Inspect(func(tables shard.Reader) error { return shard.Census(tables, r.Summary, ctx.Err) })
 }
 
 // Restore verifies the backup and fills an empty store from it, for the site of a

@@ -24,24 +24,17 @@ const (
 	sliceGrowth = 4
 )
 
-// Catalogue is a shard's state at one moment, with a way to find its subjects.
-type Catalogue interface {
-	Reader
-	// SubjectAfter returns the next subject in order, or "". It may miss one that is not on disk yet.
-	SubjectAfter(subject string) (string, error)
-}
-
 func endOfRows() rowKey { return rowKey{'z' + 1} }
 
 // NextSlice chooses what to compare after a bookmark, which is nil at first.
 // A scan may miss rows that are only ever looked up, so the slice names those that it met.
-func NextSlice(tables Catalogue, from *pb.Bookmark) (*pb.Slice, error) {
+func NextSlice(tables Reader, from *pb.Bookmark) (*pb.Slice, error) {
 	from = cmp.Or(from, new(pb.Bookmark))
 	slice := &pb.Slice{From: from, To: from.CloneVT()}
 	err := guard(func() {
 		v := newView(tables)
 		v.sliceRows(slice)
-		sliceEntriesOf(tables, slice)
+		v.sliceEntries(slice)
 	})
 	if to := slice.To; to.RowsLapped && to.JournalsLapped {
 		to.Lap, to.RowsLapped, to.JournalsLapped = to.Lap+1, false, false
@@ -69,19 +62,19 @@ func (v *view) sliceRows(slice *pb.Slice) {
 	slice.To.RowsLapped = slice.To.RowsLapped || slice.To.Row == nil
 }
 
-// sliceEntriesOf reads a journal only as far as it went at first, or a busy one would never end.
-func sliceEntriesOf(tables Catalogue, slice *pb.Slice) {
+// sliceEntries reads a journal only as far as it went at first, or a busy one would never end.
+func (v *view) sliceEntries(slice *pb.Slice) {
 	left := cmp.Or(slice.To.Journal, new(pb.Stretch))
 	for entries, size, journals := 0, 0, 0; entries < sliceEntries && size < sliceBytes && journals < sliceJournals; journals++ {
 		if left.After >= left.Through {
-			if left = journalAfter(tables, left.Subject); left == nil {
+			if left = v.journalAfter(left.Subject); left == nil {
 				slice.To.JournalsLapped = true
 				break
 			}
 			slice.Keys = append(slice.Keys, subjectTable.key().last(left.Subject))
 		}
 		stretch := &pb.Stretch{Subject: left.Subject, After: left.After, Through: left.Through}
-		must(tables.Links(left.Subject, left.After, func(link Link) bool {
+		must(v.tables.Links(left.Subject, left.After, func(link Link) bool {
 			entries, size, stretch.Through = entries+1, size+len(link.Entry), link.Position
 			return link.Position < left.Through && entries < sliceEntries && size < sliceBytes
 		}))
@@ -90,14 +83,14 @@ func sliceEntriesOf(tables Catalogue, slice *pb.Slice) {
 	slice.To.Journal = left
 }
 
-func journalAfter(tables Catalogue, subject string) *pb.Stretch {
-	next, err := tables.SubjectAfter(subject)
-	if must(err); next == "" {
+func (v *view) journalAfter(subject string) *pb.Stretch {
+	next, _ := v.subjectsUnder(nameTable.key(), subject, page{items: 1, bytes: unbounded})
+	if len(next) == 0 {
 		return nil
 	}
-	head, _, err := tables.Head(next)
+	head, _, err := v.tables.Head(next[0])
 	must(err)
-	return &pb.Stretch{Subject: next, Through: head}
+	return &pb.Stretch{Subject: next[0], Through: head}
 }
 
 // Digest sums up a slice, and checks its entries against their chains. Replicas

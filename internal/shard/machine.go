@@ -96,6 +96,11 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 // Clock is the shard's clock, in milliseconds.
 func (m *Machine) Clock() uint64 { return m.clock }
 
+// HeadBytes is about how much memory the cached heads take.
+func (m *Machine) HeadBytes() int {
+	return m.heads.cached.rows.Len() * m.heads.cached.rows.BytesPerKey()
+}
+
 func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	if batch.GetFormat() > BatchFormat {
 		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", batch.Format, BatchFormat))

@@ -54,7 +54,7 @@ func BenchmarkLayout(b *testing.B) {
 }
 
 func openBench(b *testing.B, dir string) *Store {
-	store, err := Open(Config{FS: vfs.Default, Dir: dir, Site: "site"})
+	store, err := Open(Config{FS: vfs.Default, Dir: dir, Site: "site", CacheBytes: 2 << 30})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, store.Close()) })
 	return store

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	benchShards = 24
-	benchLanes  = 4096
+	benchShards = 12
+	benchLanes  = 700
 	benchBatch  = 50
 	// benchTail is how many entries a host lets pass between snapshots.
 	benchTail = 256

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/slip"
 )
 
 // Durable is the index of the mark that a crash would leave. The log may be trimmed up to there.
@@ -40,15 +41,19 @@ func (s *Shard) flush() error {
 	if last == nil {
 		return nil
 	}
-	saved, err := s.save(last)
+	before := s.saved
+	saved, slips, err := s.save(last)
 	if err != nil {
 		return err
 	}
 	s.saved = saved
 	s.durable.Store(last.mark.Index)
-	s.change(func(next *state) { next.frozen = recent.View{} })
+	s.change(func(next *state) { next.frozen, next.slips = recent.View{}, slips })
 	last.active.Table.Release()
 	s.store.memory.free(size)
+	if saved.slips.edition != before.slips.edition {
+		return s.slipTape(before).Delete()
+	}
 	return nil
 }
 
@@ -65,14 +70,20 @@ func (s *Shard) freeze() (last *state, size int64) {
 	return last, size
 }
 
-// save puts the active table's entries on the tape, and then all else in the database, at once.
-func (s *Shard) save(last *state) (checkpoint, error) {
-	t := last.tape
-	w := &saver{shard: s.id, old: &disk{store: s.store, tape: t}, tape: t.Extend(s.saved.tapeEnd), draft: s.store.newDraft()}
-	if err := errors.Join(w.write(last.active, last.beforeActive), w.tape.Close(), w.old.close()); err != nil {
-		return checkpoint{}, errors.Join(err, w.draft.abandon())
+// save puts the active table's entries on the tape and its amendments on a slip, and then all else in the database, at once.
+func (s *Shard) save(last *state) (saved checkpoint, slips slip.Stack, err error) {
+	saved = s.saved
+	w := &saver{shard: s.id, old: s.store.diskOf(last), tape: last.tape.Extend(saved.tape.end), draft: s.store.newDraft()}
+	subjects, rows := splitRows(last.active.Table.Rows())
+	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active, subjects))
+	if err == nil {
+		w.order(last.beforeActive, saved.tape.end)
+		err = w.rows(last.active.Table.Discarded(), rows)
 	}
-	saved := checkpoint{mark: last.mark, edition: t.Edition, tapeEnd: w.tape.End()}
+	if err = errors.Join(err, w.tape.Close(), w.old.close()); err != nil {
+		return checkpoint{}, nil, errors.Join(err, w.draft.abandon())
+	}
+	saved.mark, saved.tape.end = last.mark, w.tape.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
-	return saved, w.draft.ingest(pebble.KeyRange{})
+	return saved, slips, w.draft.ingest(pebble.KeyRange{})
 }

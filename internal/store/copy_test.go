@@ -21,8 +21,13 @@ func TestAnImportedShardGoesOnLikeItsSource(t *testing.T) {
 	source, target := open(t, vfs.NewMem()), open(t, fs)
 	st.NewWorld(t, target, 2).Run(50)
 	world := st.NewWorld(t, source, 1)
-	for range 3 {
+	for round := range 3 {
 		world.Run(80)
+		// The first copy has its heads only on slips, and the others in the database too.
+		if round == 1 {
+			source.fileSlips(func() { world.Run(2) })
+			world.Run(20)
+		}
 		mark, stream, err := source.Export()
 		require.NoError(t, err)
 		world.Run(30)
@@ -33,7 +38,7 @@ func TestAnImportedShardGoesOnLikeItsSource(t *testing.T) {
 			require.Equal(t, mark, r.Mark())
 			r.replay(source.log)
 			r.requireSame(source)
-			require.Len(t, r.files(), 1)
+			require.Len(t, r.files(), 1+min(1, r.slips()))
 		}
 	}
 }

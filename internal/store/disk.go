@@ -3,20 +3,24 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
 // disk reads a shard as of one checkpoint, for one goroutine. The checkpoint is
-// whichever is the newest when it is pinned or first read.
+// whichever is the newest when it is pinned or first read. Its slips may be those of the
+// one before, whose table the reader then has too.
 type disk struct {
 	store *Store
 	tape  *tape.Tape
+	slips slip.Stack
 	// points serves lookups. Each scan has a clone, since its visitor may read too.
 	points *pebble.Iterator
 	key    []byte
@@ -28,6 +32,8 @@ type disk struct {
 	place   tape.Place
 	chunk   tape.Chunk
 }
+
+func (s *Store) diskOf(now *state) *disk { return &disk{store: s, tape: now.tape, slips: now.slips} }
 
 func (d *disk) pin() (err error) {
 	if d.points == nil {
@@ -122,9 +128,10 @@ func (d *disk) readHead(subject string) (*head, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := new(head)
-	if err := h.decode(value); err != nil {
-		return nil, err
+	h := &head{stretch: stretch{chunks: make([]chunk, 0, stretchChunks)}}
+	var found [mostSlips][]byte
+	if err := errors.Join(h.decode(value), h.amend(d.slips.Find(found[:0], subject), new(amendment))); err != nil {
+		return nil, fmt.Errorf("the head of %q: %w", subject, err)
 	}
 	d.subject, d.head, h.row = subject, h, bytes.Clone(h.row)
 	return h, nil
@@ -146,7 +153,7 @@ func (d *disk) Links(subject string, after uint64, visit func(shard.Link) bool) 
 	more := true
 	if id := d.tape.Shard; after < h.after {
 		var full stretch
-		failed := d.scan(stretchKey(id, subject, after+1), stretchKey(id, subject, math.MaxUint64), func(_, value []byte) bool {
+		failed := d.scan(stretchKey(nil, id, subject, after+1), stretchKey(nil, id, subject, math.MaxUint64), func(_, value []byte) bool {
 			if err = full.decode(value); err == nil {
 				more, err = d.stretchLinks(subject, &full, after, visit)
 			}
@@ -161,7 +168,7 @@ func (d *disk) Links(subject string, after uint64, visit func(shard.Link) bool) 
 }
 
 func (d *disk) stretchLinks(subject string, s *stretch, after uint64, visit func(shard.Link) bool) (more bool, err error) {
-	last, chunks, expected := s.after, s.chunks[:s.count], false
+	last, chunks, expected := s.after, s.chunks, false
 	for i, c := range chunks {
 		first := last + 1
 		if last += c.entries; last <= after {

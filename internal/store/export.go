@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -12,6 +13,7 @@ import (
 // The kinds of record in a copy.
 const (
 	chunkRecord = 'c' // a chunk, in the order of the tape
+	slipRecord  = 's' // a part of a slip, or nothing at a slip's end
 	rowRecord   = 'r' // a key without the shard's prefix, in order, and its value
 )
 
@@ -32,7 +34,7 @@ func (s *Shard) Export() (Mark, io.ReadCloser, error) {
 		if err := s.flush(); err != nil {
 			return err
 		}
-		saved, d = s.saved, &disk{store: s.store, tape: s.state.Load().tape}
+		saved, d = s.saved, s.store.diskOf(s.state.Load())
 		return d.hold()
 	}); err != nil {
 		s.store.leave()
@@ -44,7 +46,7 @@ func (s *Shard) Export() (Mark, io.ReadCloser, error) {
 		defer s.store.leave()
 		defer unwatch()
 		frames := &frameWriter{to: w, payload: copyTitle(s.id, saved.mark)}
-		if err := errors.Join(d.copyTo(frames, saved.tapeEnd), d.release()); err != nil {
+		if err := errors.Join(d.copyTo(frames, saved.tape.end), d.release()); err != nil {
 			w.CloseWithError(s.fail(err))
 			return
 		}
@@ -58,6 +60,12 @@ func (d *disk) copyTo(frames *frameWriter, tapeEnd int64) error {
 	frames.emit()
 	if err := d.tape.Walk(tapeEnd, func(c tape.Chunk) bool { return frames.record(chunkRecord, c) }); err != nil {
 		return err
+	}
+	for _, kept := range d.slips {
+		for part := range slices.Chunk(kept.Records(), frameBytes) {
+			frames.record(slipRecord, part)
+		}
+		frames.record(slipRecord, nil)
 	}
 	return d.scan(shardPrefix(nil, d.tape.Shard), markArea.of(nil, d.tape.Shard), func(key, value []byte) bool {
 		return frames.record(rowRecord, key[shardPrefixBytes:], value)

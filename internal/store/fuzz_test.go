@@ -15,6 +15,7 @@ import (
 func FuzzImport(f *testing.F) {
 	f.Add([]byte("r\x01a\x01v" + "r\x01b\x00"))
 	f.Add([]byte("c\x08\x00\x00\x00\x00\x00\x00\x00\x08"))
+	f.Add([]byte("s\x02\x01a" + "s\x02\x01v" + "s\x00" + "s\x01x"))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		var framed bytes.Buffer
 		frames := &frameWriter{to: &framed, payload: copyTitle(shardID, markAt(5))}

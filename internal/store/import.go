@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
@@ -16,27 +17,37 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 		return fmt.Errorf("store: shard %d is importing a copy already", s.id)
 	}
 	defer s.importing.Store(false)
-	t := s.store.tapes.Open(tape.ID{Shard: s.id, Edition: s.store.serial.Add(1)})
-	in := &intake{Shard: s, tape: t.Extend(0), draft: s.store.newDraft()}
+	saved := s.store.newEdition()
+	t := s.store.tapes.Open(tape.ID{Shard: s.id, Edition: saved.tape.edition})
+	slips := s.slipTape(saved)
+	in := &intake{Shard: s, tape: t.Extend(0), slips: slips.Extend(0), draft: s.store.newDraft()}
 	refused := in.receive(mark, &frameReader{from: from})
-	failed := in.tape.Close()
+	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
-		return in.install(checkpoint{mark: mark, edition: t.Edition, tapeEnd: in.tape.End()}, t)
+		saved.mark, saved.tape.end, saved.slips.end = mark, in.tape.End(), in.slips.End()
+		return in.install(saved, t)
 	}
 	// A bad copy is the sender's fault, and must not fail the store.
-	if failed = errors.Join(failed, in.draft.abandon(), t.Delete()); failed != nil {
+	if failed = errors.Join(failed, in.abandon(saved, t)); failed != nil {
 		return s.fail(failed)
 	}
 	return fmt.Errorf("store: import shard %d: %w", s.id, refused)
 }
 
-// intake writes a copy beside the shard, as a new tape and a draft.
+// intake writes a copy beside the shard, as new tapes and a draft.
 type intake struct {
 	*Shard
-	tape *tape.Writer
+	tape, slips *tape.Writer
+	// slip is the part of one that has come so far, after slipCount whole ones.
+	slip      slip.Records
+	slipCount int
 	// key is the last that draft was given.
 	draft *draft
 	key   []byte
+}
+
+func (in *intake) abandon(saved checkpoint, t *tape.Tape) error {
+	return errors.Join(in.draft.abandon(), t.Delete(), in.slipTape(saved).Delete())
 }
 
 // receive holds no lock while it waits for the sender.
@@ -50,7 +61,10 @@ func (in *intake) receive(mark Mark, frames *frameReader) error {
 	}
 	for {
 		payload, err := frames.next()
-		if err != nil || len(payload) == 0 {
+		switch {
+		case err == nil && len(payload) == 0 && len(in.slip) > 0:
+			return fmt.Errorf("%w: a slip has no end", errDamagedCopy)
+		case err != nil || len(payload) == 0:
 			return err
 		}
 		if err := in.frame(payload); err != nil {
@@ -67,7 +81,7 @@ func (in *intake) frame(payload []byte) (err error) {
 	for len(payload) > 0 && err == nil {
 		payload, err = in.record(payload)
 	}
-	return errors.Join(err, in.tape.Err(), in.draft.err)
+	return errors.Join(err, in.tape.Err(), in.slips.Err(), in.draft.err)
 }
 
 func (in *intake) record(payload []byte) (rest []byte, err error) {
@@ -76,6 +90,10 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 	case chunkRecord:
 		if rest, err = cutFields(payload[1:], f[:1]); err == nil && tape.Chunk(f[0]).Sound() {
 			in.tape.Copy(f[0])
+			return rest, nil
+		}
+	case slipRecord:
+		if rest, err = cutFields(payload[1:], f[:1]); err == nil && in.takeSlipPart(f[0]) {
 			return rest, nil
 		}
 	case rowRecord:
@@ -88,6 +106,17 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 	return nil, fmt.Errorf("%w: a record is unsound, out of order or of no known kind", errDamagedCopy)
 }
 
+// takeSlipPart reports whether the slips are sound and within their bounds so far.
+func (in *intake) takeSlipPart(part []byte) bool {
+	if in.slip = append(in.slip, part...); len(part) > 0 {
+		return len(in.slip) <= mostSlipBytes
+	}
+	_, err := slip.New(in.slip)
+	in.slips.AddBlob(in.slip)
+	in.slip, in.slipCount = in.slip[:0], in.slipCount+1
+	return err == nil && in.slipCount <= mostSlips
+}
+
 func (in *intake) follows(key []byte) bool {
 	return len(key) > 0 && area(key[0]) < markArea && (in.key == nil || bytes.Compare(key, in.key[shardPrefixBytes:]) > 0)
 }
@@ -98,6 +127,7 @@ func (in *intake) install(saved checkpoint, t *tape.Tape) error {
 	in.draft.endTable()
 	var old state
 	err := in.inTurn(func() (err error) {
+		before := in.saved
 		in.change(func(next *state) {
 			old = *next
 			if err = in.draft.ingest(shardSpan(in.id)); err == nil {
@@ -113,10 +143,10 @@ func (in *intake) install(saved checkpoint, t *tape.Tape) error {
 		if err != nil {
 			return err
 		}
-		return old.tape.Delete()
+		return errors.Join(old.tape.Delete(), in.slipTape(before).Delete())
 	})
 	if errors.Is(err, ErrClosed) {
-		return errors.Join(err, in.draft.abandon(), t.Delete())
+		return errors.Join(err, in.abandon(saved, t))
 	}
 	return err
 }

@@ -25,27 +25,7 @@ func Damaged(err error) bool {
 
 // Inspect runs look on the shard as it stands when look is called, while Apply
 // goes on. An error from look fails the store.
-func (s *Shard) Inspect(look func(shard.Catalogue) error) error {
-	now, d, err := s.pin()
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(look(catalogue{now.active.Over(now.frozen.Over(d)), d}), s.unpin(now, d)); err != nil {
-		return s.fail(err)
-	}
-	return nil
-}
-
-type catalogue struct {
-	shard.Reader
-	disk *disk
-}
-
-func (c catalogue) SubjectAfter(subject string) (next string, err error) {
-	id := c.disk.tape.Shard
-	err = c.disk.scan(append(append(headArea.of(nil, id), subject...), 0), (headArea+1).of(nil, id), func(key, _ []byte) bool {
-		next = string(key[areaPrefixBytes:])
-		return false
-	})
-	return next, err
+func (s *Shard) Inspect(look func(shard.Reader) error) error {
+	_, err := read(s, func(tables shard.Reader) (struct{}, error) { return struct{}{}, look(tables) })
+	return err
 }

@@ -39,7 +39,7 @@ func TestALapOfSlicesReadsEveryEntryAndIgnoresCheckpoints(t *testing.T) {
 	var at *pb.Bookmark
 	read, slices, broken := map[string]uint64{}, 0, map[string]bool{}
 	for ; at.GetLap() == 0; slices++ {
-		require.NoError(t, flushed.Inspect(func(tables shard.Catalogue) error {
+		require.NoError(t, flushed.Inspect(func(tables shard.Reader) error {
 			slice, err := shard.NextSlice(tables, at)
 			require.NoError(t, err)
 			for _, stretch := range slice.Stretches {
@@ -50,7 +50,7 @@ func TestALapOfSlicesReadsEveryEntryAndIgnoresCheckpoints(t *testing.T) {
 			ours, err := shard.Digest(tables, slice)
 			require.NoError(t, err)
 			require.Empty(t, ours.Broken)
-			return unflushed.Inspect(func(tables shard.Catalogue) error {
+			return unflushed.Inspect(func(tables shard.Reader) error {
 				theirs, err := shard.Digest(tables, slice)
 				require.NoError(t, err)
 				require.Equal(t, ours.Sum, theirs.Sum)

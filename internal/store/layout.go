@@ -14,7 +14,7 @@ import (
 )
 
 // format versions the database and the tapes, the state machine's rows included.
-const format = 4
+const format = 5
 
 // The first byte of a key.
 const (
@@ -58,15 +58,26 @@ type Mark struct {
 
 // checkpoint describes a shard as it is on disk.
 type checkpoint struct {
-	mark    Mark
-	edition uint64
-	tapeEnd int64
+	mark        Mark
+	tape, slips extent
 }
 
-const checkpointHeaderBytes = 32
+// extent is the part of a tape that a checkpoint counts on.
+type extent struct {
+	edition uint64
+	end     int64
+}
+
+// newEdition is the checkpoint of a shard that starts afresh.
+func (s *Store) newEdition() checkpoint {
+	empty := extent{edition: s.serial.Add(1)}
+	return checkpoint{tape: empty, slips: empty}
+}
+
+const checkpointHeaderBytes = 48
 
 func (c checkpoint) encode() (value []byte) {
-	for _, n := range []uint64{c.mark.Index, c.mark.Term, c.edition, uint64(c.tapeEnd)} {
+	for _, n := range []uint64{c.mark.Index, c.mark.Term, c.tape.edition, uint64(c.tape.end), c.slips.edition, uint64(c.slips.end)} {
 		value = binary.BigEndian.AppendUint64(value, n)
 	}
 	return append(value, c.mark.Members...)
@@ -78,7 +89,7 @@ func decodeCheckpoint(value []byte) (checkpoint, error) {
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
 	mark := Mark{Index: number(0), Term: number(1), Members: append([]byte(nil), value[checkpointHeaderBytes:]...)}
-	return checkpoint{mark: mark, edition: number(2), tapeEnd: int64(number(3))}, nil
+	return checkpoint{mark, extent{number(2), int64(number(3))}, extent{number(4), int64(number(5))}}, nil
 }
 
 // readCheckpoints finds every shard of the database.
@@ -106,6 +117,7 @@ func readCheckpoints(db *pebble.DB) (_ map[uint32]checkpoint, err error) {
 
 const (
 	tapesDir = "tapes"
+	slipsDir = "slips"
 	// draftsDir holds tables until Pebble takes them in.
 	draftsDir = "drafts"
 )
@@ -125,18 +137,19 @@ func (s *Store) recover() (err error) {
 	if err := s.makeFolders(); err != nil {
 		return err
 	}
-	ends := make(map[tape.ID]int64)
+	tapeEnds, slipEnds := make(map[tape.ID]int64), make(map[tape.ID]int64)
 	for id, c := range s.found {
-		ends[tape.ID{Shard: id, Edition: c.edition}] = c.tapeEnd
-		s.serial.Store(max(s.serial.Load(), c.edition))
+		tapeEnds[tape.ID{Shard: id, Edition: c.tape.edition}] = c.tape.end
+		slipEnds[tape.ID{Shard: id, Edition: c.slips.edition}] = c.slips.end
+		s.serial.Store(max(s.serial.Load(), c.tape.edition, c.slips.edition))
 	}
-	return s.tapes.Sweep(ends)
+	return errors.Join(s.tapes.Sweep(tapeEnds), s.slips.Sweep(slipEnds))
 }
 
 func (s *Store) makeFolders() error {
 	fs := s.config.FS
 	drafts := fs.PathJoin(s.config.Dir, draftsDir)
-	if err := errors.Join(fs.MkdirAll(s.tapes.Dir, 0o755), fs.MkdirAll(drafts, 0o755)); err != nil {
+	if err := errors.Join(fs.MkdirAll(s.tapes.Dir, 0o755), fs.MkdirAll(s.slips.Dir, 0o755), fs.MkdirAll(drafts, 0o755)); err != nil {
 		return err
 	}
 	names, err := fs.List(drafts)

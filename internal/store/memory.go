@@ -13,9 +13,26 @@ type bounds struct {
 	// writes a checkpoint. As each then starts from nothing, a round of checkpoints
 	// covers twice as much. Apply waits at one and a half times as much.
 	recent int64
-	// cache is for the heads and lanes of all shards together.
-	cache    int64
+	// cache is for the heads, lanes and slips of all shards together.
+	cache int64
+	// slips is how much they may take together however few heads are cached.
+	slips    int64
 	tapeFile int64
+}
+
+// headsPerSlipByte is how many bytes of cached heads earn a shard one for slips.
+const headsPerSlipByte = 2
+
+func (s *Store) shareOf(bytes int64) int64 { return bytes / max(1, s.count.Load()) }
+
+// headRoom is how much each shard's machine may cache.
+func (s *Store) headRoom() int64 {
+	return s.shareOf(s.bounds.cache) * headsPerSlipByte / (headsPerSlipByte + 1)
+}
+
+// slipRoom grows with a shard's subjects, as the cost of filing does, so each step's share of that cost stays the same.
+func (s *Store) slipRoom(headBytes int) int64 {
+	return max(s.shareOf(s.bounds.slips), int64(headBytes)/headsPerSlipByte)
 }
 
 // checkpointers is how many checkpoints may be written at a time, if one is not enough.

@@ -35,8 +35,9 @@ func (s *Store) options() *pebble.Options {
 		// A shard's checkpoints are merged once about half this many have gathered.
 		L0CompactionThreshold: 8,
 		// A stalled write stalls every shard, so reads pay for a backlog instead.
-		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              256 << 20,
+		L0StopWritesThreshold: 1000,
+		// Most checkpoints are small, and must not be merged with all of a shard's old rows.
+		LBaseMaxBytes:              32 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLog{s},
 		EventListener: &pebble.EventListener{

@@ -20,7 +20,7 @@ func (s *Shard) pin() (*state, *disk, error) {
 		return nil, nil, err
 	}
 	now := s.state.Load()
-	d := &disk{store: s.store, tape: now.tape}
+	d := s.store.diskOf(now)
 	if err := d.hold(); err != nil {
 		s.store.leave()
 		return nil, nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,8 +35,8 @@ type rig struct {
 
 // With roomy bounds a test's shard writes only when it is told to, and with tight ones all the time.
 var (
-	roomy = bounds{recent: recentBytes, cache: cacheBytes, tapeFile: 1 << 20}
-	tight = bounds{recent: 300 << 10, cache: 1000, tapeFile: 10_000}
+	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, tapeFile: 1 << 20}
+	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, tapeFile: 10_000}
 )
 
 func open(t testing.TB, fs vfs.FS) *rig { return openRig(t, fs, roomy) }
@@ -101,12 +102,16 @@ func (r *rig) content() []string {
 	return content
 }
 
-// rowKeys flushes, so that the database has them all.
+// rowKeys flushes, so that the database and the slips have them all.
 func (r *rig) rowKeys() (keys []string) {
 	require.NoError(r, r.Flush())
+	for subject := range r.state.Load().slips.All() {
+		keys = append(keys, "s"+string(subject))
+	}
 	r.scanKeys(rowArea.of(nil, r.id), (rowArea+1).of(nil, r.id), func(key []byte) { keys = append(keys, string(key[areaPrefixBytes:])) })
 	r.scanKeys(headArea.of(nil, r.id), (headArea+1).of(nil, r.id), func(key []byte) { keys = append(keys, "s"+string(key[areaPrefixBytes:])) })
-	return keys
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 func (r *rig) scanKeys(from, to []byte, visit func(key []byte)) {
@@ -135,16 +140,16 @@ func (r *rig) keys() (count int) {
 	return count
 }
 
-// files gives the size of each tape file and draft.
+// files gives the size of each file of a tape or of slips, and of each draft.
 func (r *rig) files() map[string]int64 {
 	fs, sizes := r.store.config.FS, make(map[string]int64)
-	for _, folder := range []string{tapesDir, draftsDir} {
+	for _, folder := range []string{tapesDir, slipsDir, draftsDir} {
 		names, err := fs.List(fs.PathJoin(dir, folder))
 		require.NoError(r, err)
 		for _, name := range names {
 			info, err := fs.Stat(fs.PathJoin(dir, folder, name))
 			require.NoError(r, err)
-			sizes[name] = info.Size()
+			sizes[fs.PathJoin(folder, name)] = info.Size()
 		}
 	}
 	return sizes

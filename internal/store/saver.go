@@ -2,16 +2,16 @@ package store
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
+
+// usualAmendmentBytes sizes a slip, so that it seldom has to grow.
+const usualAmendmentBytes = 96
 
 // saver writes one checkpoint.
 type saver struct {
@@ -21,112 +21,62 @@ type saver struct {
 	draft      *draft
 	key, value []byte
 
-	// oldHeads moves along with the subjects.
-	oldHeads *pebble.Iterator
-	head     head
-	// filled holds stretches until their turn, which is after the heads.
-	filled []recent.Row
+	amendment amendment
+	records   slip.Records
 	// spots says where each entry went, in the order of their saving.
 	spots []tape.Spot
 }
 
-// write saves a table whose entries follow a number.
-func (w *saver) write(view recent.View, before uint64) (err error) {
-	frozen, start := view.Table, w.tape.End()
-	w.spots = make([]tape.Spot, view.Count())
-	w.oldHeads, err = w.old.store.db.NewIter(&pebble.IterOptions{LowerBound: headArea.of(nil, w.shard), UpperBound: (headArea + 1).of(nil, w.shard)})
-	if err != nil {
-		return err
-	}
-	w.oldHeads.First()
-	var subjects []recent.Row
-	rows := slices.DeleteFunc(frozen.Rows(), func(row recent.Row) bool {
+// splitRows parts the subjects' own rows, whose keys become the subjects, from the others.
+func splitRows(all []recent.Row) (subjects, others []recent.Row) {
+	others = slices.DeleteFunc(all, func(row recent.Row) bool {
 		subject, ok := shard.SubjectOf(row.Key)
 		if ok {
 			subjects = append(subjects, recent.Row{Key: subject, Value: row.Value})
 		}
 		return ok
 	})
-	if err := errors.Join(w.heads(frozen, subjects), w.oldHeads.Close()); err != nil {
-		return err
-	}
-	for _, row := range w.filled {
-		w.draft.set(row.Key, row.Value)
-	}
-	w.order(before, start)
-	return w.rows(frozen.Discarded(), rows)
+	return subjects, others
 }
 
-// heads writes the head of each subject that has new entries, a new row or both.
-func (w *saver) heads(frozen *recent.Table, rows []recent.Row) (err error) {
-	for subject, journal := range frozen.Journals() {
+// journals puts a table's entries on the tape. It returns an amendment for each subject that has new entries, a new row or both.
+func (w *saver) journals(view recent.View, rows []recent.Row) slip.Records {
+	w.spots = make([]tape.Spot, view.Count())
+	w.records = make(slip.Records, 0, usualAmendmentBytes*max(view.Table.Subjects(), len(rows)))
+	for subject, journal := range view.Table.Journals() {
 		var row *recent.Row
-		for ; err == nil && len(rows) > 0 && bytes.Compare(rows[0].Key, subject) <= 0; rows = rows[1:] {
+		for ; len(rows) > 0 && bytes.Compare(rows[0].Key, subject) <= 0; rows = rows[1:] {
 			if bytes.Equal(rows[0].Key, subject) {
 				row = &rows[0]
 			} else {
-				err = w.update(rows[0].Key, &rows[0], recent.Journal{})
+				w.amend(rows[0].Key, &rows[0], recent.Journal{})
 			}
 		}
-		if err != nil {
-			return err
-		}
-		err = w.update(subject, row, journal)
+		w.amend(subject, row, journal)
 	}
-	for ; err == nil && len(rows) > 0; rows = rows[1:] {
-		err = w.update(rows[0].Key, &rows[0], recent.Journal{})
+	for i := range rows {
+		w.amend(rows[i].Key, &rows[i], recent.Journal{})
 	}
-	return err
+	return slices.Clone(w.records)
 }
 
-func (w *saver) update(subject []byte, row *recent.Row, journal recent.Journal) error {
-	h := &w.head
-	w.key = append(headArea.of(w.key[:0], w.shard), subject...)
-	value, err := advance(w.oldHeads, w.key)
-	if err = errors.Join(err, h.decode(value), w.tape.Err()); err != nil {
-		return err
-	}
+func (w *saver) amend(subject []byte, row *recent.Row, journal recent.Journal) {
+	a := &w.amendment
+	*a = amendment{head: head{stretch: stretch{chunks: a.chunks[:0]}}}
 	if row != nil {
-		h.row = row.Value
+		a.row, a.setsRow = row.Value, true
 	}
-	if links := journal.Links; len(links) > 0 {
-		if h.last+1 != links[0].Position {
-			return fmt.Errorf("%w: entry %d of %q would follow entry %d", shard.ErrDamaged, links[0].Position, subject, h.last)
-		}
-		w.extend(h, subject, links, journal.Ranks)
+	if len(journal.Links) > 0 {
+		w.extend(&a.head, subject, journal.Links, journal.Ranks)
 	}
-	w.value = h.encode(w.value[:0])
-	w.draft.set(w.key, w.value)
-	return nil
-}
-
-// stepsPerSeek is how many steps of an iterator cost about as much as a seek.
-const stepsPerSeek = 4
-
-// advance moves an iterator forward to a key, and returns its value, or nil if it has none.
-func advance(iter *pebble.Iterator, key []byte) ([]byte, error) {
-	for steps := 0; iter.Valid(); steps++ {
-		switch order := bytes.Compare(iter.Key(), key); {
-		case order == 0:
-			return iter.ValueAndErr()
-		case order > 0:
-			return nil, nil
-		case steps < stepsPerSeek:
-			iter.Next()
-		default:
-			iter.SeekGE(key)
-		}
-	}
-	return nil, iter.Error()
+	w.value = a.encode(w.value[:0])
+	w.records = w.records.Add(subject, w.value)
 }
 
 func (w *saver) extend(h *head, subject []byte, links []shard.Link, ranks []uint32) {
 	h.hash = links[len(links)-1].Hash
+	h.restart(links[0].Position - 1)
 	for len(links) > 0 {
-		if h.count == stretchChunks {
-			w.filled = append(w.filled, recent.Row{Key: stretchKey(w.shard, subject, h.last), Value: h.stretch.encode(nil)})
-			h.restart()
-		}
 		place, count := w.tape.Add(subject, links)
 		h.add(chunk{place, uint64(count)})
 		for i, rank := range ranks[:count] {

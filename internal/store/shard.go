@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
@@ -51,18 +52,21 @@ type state struct {
 	runs    []*pb.Run
 	nextDue int64
 	anyDue  bool
+	// headBytes is what the machine's cached heads take.
+	headBytes int
 
 	// active lies over frozen, which lies over the disk. Frozen is there while its
 	// checkpoint is written, and it makes no difference whether the disk has it yet.
 	active, frozen recent.View
 	tape           *tape.Tape
+	slips          slip.Stack
 	// beforeActive counts the entries that are older than the active table.
 	beforeActive uint64
 }
 
 func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1)}
-	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.edition}), new(state)
+	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.tape.edition}), new(state)
 	if err := s.start(first, saved, t); err != nil {
 		return nil, errors.Join(err, t.Release())
 	}
@@ -72,7 +76,11 @@ func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 
 // start makes the shard what the disk holds.
 func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
-	d := &disk{store: s.store, tape: t}
+	slips, err := s.readSlips(saved)
+	if err != nil {
+		return err
+	}
+	d := &disk{store: s.store, tape: t, slips: slips}
 	machine, err := shard.Open(d)
 	count, failed := d.count()
 	if err = errors.Join(err, failed, d.close()); err != nil {
@@ -80,7 +88,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	}
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
-	next.active, next.tape, next.beforeActive = recent.New(&s.store.pool).View(), t, count
+	next.active, next.tape, next.slips, next.beforeActive = recent.New(&s.store.pool).View(), t, slips, count
 	s.summarize(next, saved.mark)
 	return nil
 }
@@ -89,6 +97,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
 	next.clock, next.runs = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
+	next.headBytes = s.machine.HeadBytes()
 }
 
 // change replaces the state between two calls of Apply, while no reader is pinning it.
@@ -142,9 +151,8 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 	defer s.writing.Unlock()
 	err = s.unlessGone(func() error {
 		next := *s.state.Load()
-		d, active := &disk{store: s.store, tape: next.tape}, next.active.Table
-		cacheBytes := s.store.bounds.cache / max(1, s.store.count.Load())
-		result, err := s.machine.Apply(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(cacheBytes))
+		d, active := s.store.diskOf(&next), next.active.Table
+		result, err := s.machine.Apply(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(s.store.headRoom()))
 		if err = errors.Join(err, d.close()); err != nil {
 			return err
 		}

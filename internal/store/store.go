@@ -1,8 +1,9 @@
 // Package store keeps the state of all of a server's shards. Apply writes only to
 // memory. Now and then a shard writes a checkpoint: its new entries go to the end of
-// its tape, and its rows and the entries' index into a Pebble database that all
-// shards share. The Raft log is the only log: after a crash a shard is as it was at
-// its last checkpoint, and is replayed from that Mark.
+// its tape, their index onto a slip, and its rows into a Pebble database that all
+// shards share. Slips are filed in that database once they have gathered. The Raft
+// log is the only log: after a crash a shard is as it was at its last checkpoint,
+// and is replayed from that Mark.
 package store
 
 import (
@@ -35,7 +36,8 @@ var ErrStuck = errors.New("store: left open, since a write is stuck")
 
 const (
 	recentBytes = 112 << 20
-	cacheBytes  = 80 << 20
+	cacheBytes  = 120 << 20
+	slipBytes   = 48 << 20
 )
 
 // stuckWait is how long Close waits for a write that a failed disk may hold for ever.
@@ -46,7 +48,7 @@ type Config struct {
 	FS vfs.FS
 	// Site is recorded in a new store. One of another site is refused.
 	Dir, Site string
-	// CacheBytes bounds the heads and lanes that are kept in memory. Zero means 80 MiB.
+	// CacheBytes bounds the heads, lanes and slips that are kept in memory. Zero means 120 MiB.
 	CacheBytes int64
 	Log        *slog.Logger
 	// Fatal is called once if the disk fails or is damaged, after which every
@@ -62,8 +64,8 @@ type Store struct {
 	db           *pebble.DB
 	tableOptions sstable.WriterOptions
 	// small says that the database is within smallBytes.
-	small atomic.Bool
-	tapes tape.Folder
+	small        atomic.Bool
+	tapes, slips tape.Folder
 	// serial numbers drafts and the editions of tapes.
 	serial atomic.Uint64
 
@@ -92,7 +94,8 @@ type Store struct {
 
 // Open opens the store in a folder, or makes one there.
 func Open(config Config) (*Store, error) {
-	return openWithin(config, bounds{recent: recentBytes, cache: cmp.Or(config.CacheBytes, cacheBytes), tapeFile: tape.FileBytes})
+	cache := cmp.Or(config.CacheBytes, cacheBytes)
+	return openWithin(config, bounds{recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), tapeFile: tape.FileBytes})
 }
 
 func openWithin(config Config, b bounds) (*Store, error) {
@@ -102,6 +105,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	s := &Store{
 		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
 		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile},
+		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.tapeFile},
 		memory: memory{bound: b.recent, crowded: wait.NewBell()},
 	}
 	s.ended, s.end = context.WithCancelCause(context.Background())
@@ -144,11 +148,11 @@ func (s *Store) withShard(id uint32, use func(*Shard) error) error {
 	}
 	saved, found := s.found[id]
 	if !found {
-		saved.edition = s.serial.Add(1)
+		saved = s.newEdition()
 	}
 	opened, err := openShard(s, id, saved)
 	if err != nil {
-		return fmt.Errorf("store: open shard %d: %w", id, err)
+		return s.fail(fmt.Errorf("open shard %d: %w", id, err))
 	}
 	delete(s.found, id)
 	s.list(func() { s.shards[id] = opened })
@@ -174,7 +178,7 @@ func (s *Store) Drop(id uint32) error {
 			if err := errors.Join(s.db.Excise(context.Background(), shardSpan(id)), s.failure()); err != nil {
 				return err
 			}
-			return doomed.state.Load().tape.Delete()
+			return errors.Join(doomed.state.Load().tape.Delete(), doomed.slipTape(doomed.saved).Delete())
 		})
 	})
 }

@@ -73,10 +73,13 @@ func TestACrashBeforeAnyWriteLeavesAWholeCheckpoint(t *testing.T) {
 	})), tight)
 	running.Store(r)
 	w := newWriter(job)
-	for range 5 {
+	var slips []int
+	for range 7 {
 		r.record(w, 3, 2500)
 		require.NoError(t, r.Flush())
+		slips = append(slips, r.slips())
 	}
+	require.Subset(t, slips, []int{0, 1, 2}, "the crashes must meet both slips and their filing")
 	mu.Lock()
 	running.Store(nil)
 	mu.Unlock()
@@ -221,7 +224,12 @@ func TestAFailedFlushIsFatal(t *testing.T) {
 func damaged(t *testing.T, folder, suffix string, spoil func(fs vfs.FS, path string)) vfs.FS {
 	fs := vfs.NewMem()
 	r := open(t, fs)
-	for i := range 2000 {
+	for i := range 3000 {
+		// The first 2,000 heads are in the database, and the rest on a slip.
+		if i == 2000 {
+			filler := newWriter("site/job/filler")
+			r.fileSlips(func() { r.record(filler, 1, 1) })
+		}
 		r.record(newWriter(fmt.Sprint("site/job/", i)), 1, 100)
 	}
 	require.NoError(t, r.store.Close())
@@ -272,7 +280,9 @@ func TestAStoreWithoutItsWholeTapeIsRefused(t *testing.T) {
 			require.NoError(t, errors.Join(err, empty.Close()))
 		},
 	} {
-		_, err := Open(Config{FS: damaged(t, tapesDir, ".tape", spoil), Dir: dir, Site: "site"})
-		require.ErrorIs(t, err, shard.ErrDamaged)
+		for _, folder := range []string{tapesDir, slipsDir} {
+			_, err := Open(Config{FS: damaged(t, folder, ".tape", spoil), Dir: dir, Site: "site"})
+			require.ErrorIs(t, err, shard.ErrDamaged)
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -12,15 +11,12 @@ import (
 // stretchChunks is how many chunks one row of the index lists.
 const stretchChunks = 16
 
-const hashBytes = len(chain.Hash{})
-
 // stretch says where some consecutive entries of a subject are. The newest one is
-// kept in the subject's head, so a checkpoint adds a row only when that is full.
+// kept in the subject's head, so the index gains a row only when that is full.
 type stretch struct {
 	// Its entries are those after one position, through another.
 	after, last uint64
-	count       int
-	chunks      [stretchChunks]chunk
+	chunks      []chunk
 }
 
 type chunk struct {
@@ -28,18 +24,24 @@ type chunk struct {
 	entries uint64
 }
 
-func (s *stretch) add(c chunk) {
-	s.chunks[s.count] = c
-	s.count, s.last = s.count+1, s.last+c.entries
-}
+func (s *stretch) add(c chunk) { s.chunks, s.last = append(s.chunks, c), s.last+c.entries }
 
-// restart empties the stretch, to list the entries that follow it.
-func (s *stretch) restart() { s.after, s.count = s.last, 0 }
+// restart empties the stretch, to list the entries after a position.
+func (s *stretch) restart(after uint64) { s.after, s.last, s.chunks = after, after, s.chunks[:0] }
+
+// split returns the stretch's first chunks, and the rest.
+func (s *stretch) split(count int) (front, rest stretch) {
+	last := s.after
+	for _, c := range s.chunks[:count] {
+		last += c.entries
+	}
+	return stretch{s.after, last, s.chunks[:count]}, stretch{last, s.last, s.chunks[count:]}
+}
 
 func (s *stretch) encode(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, s.after)
 	end := int64(0)
-	for _, c := range s.chunks[:s.count] {
+	for _, c := range s.chunks {
 		dst = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.At-end)), uint64(c.Size)), c.entries)
 		end = c.At + int64(c.Size)
 	}
@@ -57,46 +59,18 @@ func (s *stretch) decode(value []byte) error {
 		}
 		return number
 	}
-	s.last = next()
-	s.restart()
-	for end := int64(0); sound && len(value) > 0 && s.count < stretchChunks; {
+	s.restart(next())
+	for end := int64(0); sound && len(value) > 0; {
 		place := tape.Place{At: end + int64(next()), Size: int(next())}
 		s.add(chunk{place, next()})
 		end = place.At + int64(place.Size)
 	}
-	if !sound || len(value) > 0 {
+	if !sound {
 		return errBadStretch
 	}
 	return nil
 }
 
-// head is the end of a subject's journal on disk, and its row, so that one lookup finds both.
-type head struct {
-	hash chain.Hash
-	row  []byte
-	stretch
-}
-
-func (h *head) encode(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, h.hash[:]...), uint64(len(h.row)))
-	return h.stretch.encode(append(dst, h.row...))
-}
-
-// decode takes nil for a subject without a head. The row points into value.
-func (h *head) decode(value []byte) error {
-	if value == nil {
-		h.hash, h.row, h.after, h.last, h.count = chain.Hash{}, nil, 0, 0, 0
-		return nil
-	}
-	var row [1][]byte
-	rest, err := cutFields(value[min(hashBytes, len(value)):], row[:])
-	if err != nil {
-		return errBadStretch
-	}
-	h.hash, h.row = chain.Hash(value), row[0]
-	return h.stretch.decode(rest)
-}
-
-func stretchKey[S string | []byte](id uint32, subject S, last uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append(stretchArea.of(nil, id), subject...), 0), last)
+func stretchKey[S string | []byte](dst []byte, id uint32, subject S, last uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(stretchArea.of(dst, id), subject...), 0), last)
 }

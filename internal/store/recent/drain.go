@@ -57,6 +57,9 @@ type Journal struct {
 	Ranks []uint32
 }
 
+// Subjects is how many subjects have entries in the table.
+func (t *Table) Subjects() int { return t.links.Len() }
+
 // Journals yields each subject, in order, with its entries, which are good until the next.
 func (t *Table) Journals() iter.Seq2[[]byte, Journal] {
 	return func(yield func([]byte, Journal) bool) {

@@ -110,7 +110,11 @@ func (t *Tape) Release() (err error) {
 		err = errors.Join(err, file.Close())
 	}
 	for number := int64(0); t.doomed.Load() && err == nil; number++ {
-		err = t.folder.FS.Remove(t.folder.path(t.ID, number))
+		path := t.folder.path(t.ID, number)
+		// Not every file system's Remove says that a file is missing.
+		if _, err = t.folder.FS.Stat(path); err == nil {
+			err = t.folder.FS.Remove(path)
+		}
 	}
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/shard"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+func (r *rig) slips() int { return len(r.state.Load().slips) }
+
+// fileSlips writes a checkpoint after each change, until one files the slips.
+func (r *rig) fileSlips(change func()) {
+	for require.NoError(r, r.Flush()); r.slips() > 0; {
+		change()
+		require.NoError(r, r.Flush())
+	}
+}
+
+func TestSlipsAreFiledOnceTheyHaveGatheredAndLeaveNoFile(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	r, w := open(t, fs), newWriter(job)
+	for round := 1; round <= 2*(mostSlips+1); round++ {
+		r.record(w, 2, 1)
+		require.NoError(t, r.Flush())
+		for _, r := range []*rig{r, open(t, crash(fs, 0))} {
+			require.Equal(t, round%(mostSlips+1), r.slips())
+			require.Len(t, r.files(), 1+min(1, r.slips()))
+			require.Len(t, r.journal(job, 0, 0), 2*round)
+		}
+	}
+}
+
+// filingsAmong counts the filings in checkpoints that each amend 50 of some subjects.
+func filingsAmong(t *testing.T, subjects int) (filings int) {
+	r := openRig(t, vfs.NewMem(), bounds{recent: recentBytes, cache: cacheBytes, tapeFile: 1 << 20})
+	writers := make([]*writer, subjects)
+	for i := range writers {
+		writers[i] = newWriter(fmt.Sprint("site/job/", i))
+		r.record(writers[i], 1, 1)
+	}
+	for round := range 60 {
+		for i := range 50 {
+			r.record(writers[(50*round+i)%subjects], 1, 1)
+		}
+		require.NoError(t, r.Flush())
+		if r.slips() == 0 {
+			filings++
+		}
+	}
+	return filings
+}
+
+func TestMoreSubjectsAreFiledLessOften(t *testing.T) {
+	few, many := filingsAmong(t, 50), filingsAmong(t, 500)
+	require.Positive(t, many)
+	require.Greater(t, few, 7*many)
+}
+
+func TestAReaderMayFindTheDatabaseAheadOfItsSlips(t *testing.T) {
+	r, w := open(t, vfs.NewMem()), newWriter(job)
+	for range mostSlips {
+		r.record(w, 2, 1)
+		require.NoError(t, r.Flush())
+	}
+	r.record(w, 1, 1)
+	want := r.Query(st.Load(job)).String()
+	// This is a checkpoint up to the moment before the shard's state is replaced.
+	last, _ := r.freeze()
+	_, left, err := r.save(last)
+	require.NoError(t, err)
+	require.Empty(t, left)
+	require.Equal(t, mostSlips, r.slips())
+	require.Equal(t, want, r.Query(st.Load(job)).String())
+}
+
+func TestADamagedSlipFailsTheStore(t *testing.T) {
+	fatals := make(chan error, 1)
+	store, err := Open(Config{Dir: dir, Site: "site", Fatal: func(err error) { fatals <- err }, FS: damaged(t, slipsDir, ".tape", func(fs vfs.FS, path string) {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), 40_000)
+		require.NoError(t, errors.Join(err, file.Close()))
+	})})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Shard(shardID)
+	require.ErrorIs(t, err, shard.ErrDamaged)
+	require.True(t, Damaged(<-fatals))
+}
