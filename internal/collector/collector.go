@@ -20,6 +20,10 @@ const (
 	// The heap gets room for this much time's garbage, up to maxRoom.
 	spacing = 10 * time.Second
 	maxRoom = 256 << 20
+	// A collection costs in proportion to the awake subjects, so a heap that has outgrown 1 GiB with
+	// its room earns a multiple of the excess. Go's count of scanned bytes would not do: it includes garbage.
+	usualLive   = 1<<30 - maxRoom
+	roomPerLive = 2
 	// smallestHeap is the heap below which Go counts its percentage from this size instead.
 	smallestHeap = 4 << 20
 	lookEvery    = 250 * time.Millisecond
@@ -32,11 +36,28 @@ var hugePages sync.Once
 
 // Tune asks for huge pages, and spaces collections out until ctx ends, unless GOGC
 // is set or the program has chosen a percentage. GOMEMLIMIT still bounds the heap.
-func Tune(ctx context.Context) { TuneWithin(ctx, spacing, maxRoom) }
+func Tune(ctx context.Context) { TuneWithCache(ctx, 0) }
+
+// TuneWithCache is Tune for a heap that caches may enlarge by some bytes. It may then get half as many more in room.
+func TuneWithCache(ctx context.Context, cacheBytes int64) {
+	hugePages.Do(func() { askForHugePages(cacheBytes + cacheBytes/2) })
+	tune(ctx, spacing, roomBounds{usual: maxRoom, large: maxRoom + float64(cacheBytes/2)})
+}
 
 // TuneWithin is Tune with room for another time's garbage, up to another size.
 func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
-	hugePages.Do(askForHugePages)
+	hugePages.Do(func() { askForHugePages(0) })
+	tune(ctx, spacing, roomBounds{maxRoom, maxRoom})
+}
+
+// roomBounds are the most room that a heap of the usual size gets, and that a large one does.
+type roomBounds struct{ usual, large float64 }
+
+func (b roomBounds) of(heap reading) float64 {
+	return min(b.usual+roomPerLive*max(0, float64(heap.live)-usualLive), b.large)
+}
+
+func tune(ctx context.Context, spacing time.Duration, bounds roomBounds) {
 	if os.Getenv("GOGC") != "" || !owner.TryLock() {
 		return
 	}
@@ -57,6 +78,7 @@ func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
 		if now.percent != chosen {
 			return
 		}
+		maxRoom := bounds.of(now)
 		// It shrinks slowly, so that a lull does not bring on a collection.
 		room = max(float64(now.allocated-last.allocated)*float64(spacing/lookEvery), min(room, maxRoom)*0.98)
 		last = now

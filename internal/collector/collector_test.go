@@ -21,6 +21,13 @@ func TestRoomFollowsTheGarbageWithinBounds(t *testing.T) {
 	require.Equal(t, 25, percent(reading{live: 1 << 30}, 10<<30, maxRoom), "plain bytes need no more room")
 }
 
+func TestALargeHeapEarnsRoomUpToABound(t *testing.T) {
+	bounds := roomBounds{usual: maxRoom, large: 2 << 30}
+	require.EqualValues(t, maxRoom, bounds.of(reading{live: 768 << 20, scanned: 1 << 30}))
+	require.EqualValues(t, 1256<<20, bounds.of(reading{live: 1268 << 20}))
+	require.EqualValues(t, 2<<30, bounds.of(reading{live: 4 << 30}))
+}
+
 var garbage []byte
 
 // busyPercent returns the setting while a tuned process allocates fast, and the one afterwards.

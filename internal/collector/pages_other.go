@@ -2,4 +2,4 @@
 
 package collector
 
-func askForHugePages() {}
+func askForHugePages(int64) {}

@@ -37,7 +37,7 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go collector.Tune(ctx)
+	go collector.TuneWithCache(ctx, cfg.CacheBytes)
 	n, err := node.Start(cfg)
 	if err != nil {
 		return err
