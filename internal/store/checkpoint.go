@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tessel-freight/tessel/internal/store/recent"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 )
@@ -85,5 +83,5 @@ func (s *Shard) save(last *state) (saved checkpoint, slips slip.Stack, err error
 	}
 	saved.mark, saved.tape.end = last.mark, w.tape.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
-	return saved, slips, w.draft.ingest(pebble.KeyRange{})
+	return saved, slips, s.ingest(w.draft, w.replaced)
 }

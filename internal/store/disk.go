@@ -21,6 +21,7 @@ type disk struct {
 	store *Store
 	tape  *tape.Tape
 	slips slip.Stack
+	still *still
 	// points serves lookups. Each scan has a clone, since its visitor may read too.
 	points *pebble.Iterator
 	key    []byte
@@ -33,11 +34,18 @@ type disk struct {
 	chunk   tape.Chunk
 }
 
-func (s *Store) diskOf(now *state) *disk { return &disk{store: s, tape: now.tape, slips: now.slips} }
+func (s *Store) diskOf(now *state) *disk {
+	return &disk{store: s, tape: now.tape, slips: now.slips, still: now.still}
+}
 
 func (d *disk) pin() (err error) {
-	if d.points == nil {
-		d.points, err = d.store.db.NewIter(&pebble.IterOptions{UseL6Filters: d.store.small.Load()})
+	if d.points != nil {
+		return nil
+	}
+	if options := (pebble.IterOptions{UseL6Filters: d.store.small.Load()}); d.still != nil {
+		d.points, err = d.still.newIter(&options)
+	} else {
+		d.points, err = d.store.db.NewIter(&options)
 	}
 	return err
 }

@@ -67,27 +67,69 @@ func (s *Shard) slipTape(saved checkpoint) *tape.Tape {
 	return s.store.slips.Open(tape.ID{Shard: s.id, Edition: saved.slips.edition})
 }
 
+// rewriteFactor is how many times the size of their slips a shard's heads may take, and still be
+// written whole. Pebble's merges would otherwise copy each amended head, and its neighbours, more than once.
+const rewriteFactor = 4
+
 // file writes the head of each subject that the slips amend, and then the stretches that this fills.
 func (w *saver) file(slips slip.Stack) error {
-	heads, err := w.old.store.db.NewIter(&pebble.IterOptions{LowerBound: headArea.of(nil, w.shard), UpperBound: (headArea + 1).of(nil, w.shard)})
+	db, span := w.old.store.db, headSpan(w.shard)
+	stored, err := db.EstimateDiskUsage(span.Start, span.End)
+	if err != nil {
+		return err
+	}
+	if int64(stored) <= rewriteFactor*slips.Bytes() {
+		w.replaced = span
+	}
+	heads, err := db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
 		return err
 	}
 	heads.First()
-	var h head
-	var filled slip.Records
-	for subject, amendments := range slips.All() {
-		w.key = append(headArea.of(w.key[:0], w.shard), subject...)
-		value, err := advance(heads, w.key)
-		if err = errors.Join(err, h.decode(value), h.amend(amendments, &w.amendment)); err != nil {
-			return errors.Join(fmt.Errorf("the head of %q: %w", subject, err), heads.Close())
-		}
-		filled = w.putHead(subject, h, filled)
+	filled, err := w.amendHeads(heads, slips)
+	if err == nil && w.replaced.Valid() {
+		_, err = w.copyUpTo(heads, span.End)
+		w.draft.endTable()
 	}
 	for key, value := range filled.All() {
 		w.draft.set(key, value)
 	}
-	return heads.Close()
+	return errors.Join(err, heads.Close())
+}
+
+func (w *saver) amendHeads(heads *pebble.Iterator, slips slip.Stack) (filled slip.Records, _ error) {
+	reach := advance
+	if w.replaced.Valid() {
+		reach = w.copyUpTo
+	}
+	var h head
+	for subject, amendments := range slips.All() {
+		w.key = append(headArea.of(w.key[:0], w.shard), subject...)
+		value, err := reach(heads, w.key)
+		if err = errors.Join(err, h.decode(value), h.amend(amendments, &w.amendment)); err != nil {
+			return nil, fmt.Errorf("the head of %q: %w", subject, err)
+		}
+		if filled = w.putHead(subject, h, filled); value != nil {
+			heads.Next()
+		}
+	}
+	return filled, nil
+}
+
+// copyUpTo is advance, but writes what it passes to the draft.
+func (w *saver) copyUpTo(iter *pebble.Iterator, key []byte) ([]byte, error) {
+	for ; iter.Valid(); iter.Next() {
+		order := bytes.Compare(iter.Key(), key)
+		if order > 0 {
+			return nil, nil
+		}
+		value, err := iter.ValueAndErr()
+		if err != nil || order == 0 {
+			return value, err
+		}
+		w.draft.set(iter.Key(), value)
+	}
+	return nil, iter.Error()
 }
 
 // putHead writes a head under w.key, and adds the stretches that it has no room for to filled.

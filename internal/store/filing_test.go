@@ -3,9 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -62,6 +67,38 @@ func TestMoreSubjectsAreFiledLessOften(t *testing.T) {
 	require.Greater(t, few, 7*many)
 }
 
+func TestAFilingRewritesAllHeadsOnlyIfItsSlipsAreLarge(t *testing.T) {
+	const subjects = 3000
+	fs := vfs.NewCrashableMem()
+	r, writers := open(t, fs), make([]*writer, subjects)
+	for i := range writers {
+		writers[i] = newWriter(fmt.Sprint("site/job/", i))
+		r.record(writers[i], 1, 1)
+	}
+	r.fileSlips(func() { r.record(writers[0], 1, 1) })
+	random := rand.New(rand.NewPCG(1, 2))
+	ingested := func() uint64 { return r.store.db.Metrics().Total().TableBytesIngested }
+	for _, amended := range []int{1, 30} {
+		change := func() {
+			for range amended {
+				r.record(writers[random.IntN(subjects)], 1, 1)
+			}
+		}
+		for range mostSlips {
+			change()
+			require.NoError(t, r.Flush())
+		}
+		before := ingested()
+		r.fileSlips(change)
+		require.Equal(t, amended > 1, ingested()-before > uint64(subjects*hashBytes))
+		survivor := open(t, crash(fs, 0))
+		for _, w := range writers {
+			require.Equal(t, w.hash[:], survivor.Query(st.Load(w.subject)).GetImage().GetHash())
+			require.Len(t, survivor.journal(w.subject, 0, 0), int(w.position))
+		}
+	}
+}
+
 func TestAReaderMayFindTheDatabaseAheadOfItsSlips(t *testing.T) {
 	r, w := open(t, vfs.NewMem()), newWriter(job)
 	for range mostSlips {
@@ -77,6 +114,32 @@ func TestAReaderMayFindTheDatabaseAheadOfItsSlips(t *testing.T) {
 	require.Empty(t, left)
 	require.Equal(t, mostSlips, r.slips())
 	require.Equal(t, want, r.Query(st.Load(job)).String())
+}
+
+func TestHeadsCanBeReadThroughoutAFiling(t *testing.T) {
+	r, busy := openRig(t, vfs.NewMem(), bounds{recent: recentBytes, tapeFile: 1 << 20}), make([]*writer, 30)
+	for i := range busy {
+		busy[i] = newWriter(fmt.Sprint(job, i))
+	}
+	r.record(newWriter(job), 1, 1)
+	var readers sync.WaitGroup
+	var stop atomic.Bool
+	for range 2 {
+		readers.Go(func() {
+			for !stop.Load() && assert.EqualValues(t, 1, r.position()) {
+				runtime.Gosched()
+			}
+		})
+	}
+	for range 100 {
+		// These take so much of the slip that all heads are rewritten.
+		for _, w := range busy {
+			r.record(w, 1, 1)
+		}
+		require.NoError(t, r.Flush())
+	}
+	stop.Store(true)
+	readers.Wait()
 }
 
 func TestADamagedSlipFailsTheStore(t *testing.T) {

@@ -49,6 +49,24 @@ func shardSpan(id uint32) pebble.KeyRange {
 	return pebble.KeyRange{Start: shardPrefix(nil, id), End: (markArea + 1).of(nil, id)}
 }
 
+func headSpan(id uint32) pebble.KeyRange {
+	return pebble.KeyRange{Start: headArea.of(nil, id), End: (headArea + 1).of(nil, id)}
+}
+
+// tableEnd keeps Pebble's tables from reaching across a shard's heads, which would draw those into the merges of other rows.
+func tableEnd(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if len(first) < areaPrefixBytes || first[0] != shardSpace {
+		return pebble.SpanPolicy{}, append(bytes.Clone(first), 0), nil
+	}
+	id := binary.BigEndian.Uint32(first[1:])
+	for _, span := range []pebble.KeyRange{headSpan(id), shardSpan(id)} {
+		if bytes.Compare(first, span.End) < 0 {
+			return pebble.SpanPolicy{}, span.End, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
+}
+
 // Mark is the last entry of a shard's log that its state includes.
 type Mark struct {
 	Index, Term uint64

@@ -46,6 +46,7 @@ func (s *Store) options() *pebble.Options {
 		},
 	}
 	options.Experimental.FileCacheShards = 4
+	options.Experimental.SpanPolicyFunc = tableEnd
 	options.TargetFileSizes[0] = 2 << 20
 	for i := range options.Levels {
 		options.Levels[i].BlockSize = 4 << 10

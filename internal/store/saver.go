@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
 	"github.com/tessel-freight/tessel/internal/store/slip"
@@ -20,6 +22,8 @@ type saver struct {
 	tape       *tape.Writer
 	draft      *draft
 	key, value []byte
+	// replaced is valid if the draft has all of the shard's heads.
+	replaced pebble.KeyRange
 
 	amendment amendment
 	records   slip.Records

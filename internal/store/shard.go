@@ -60,6 +60,8 @@ type state struct {
 	active, frozen recent.View
 	tape           *tape.Tape
 	slips          slip.Stack
+	// still, if set, is read in place of the database.
+	still *still
 	// beforeActive counts the entries that are older than the active table.
 	beforeActive uint64
 }
