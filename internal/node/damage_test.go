@@ -122,7 +122,7 @@ func TestAServerComesBackFromAnyDamage(t *testing.T) {
 		"missing":   func([]byte) []byte { return nil },
 	}
 	for harm, change := range harms {
-		for _, part := range []string{"identity", "site-map", "control-state", ".wal", "/store/", "MANIFEST", "OPTIONS", ".sst", "/tapes/"} {
+		for _, part := range []string{"identity", "site-map", "control-state", ".wal", "/store/", "MANIFEST", "OPTIONS", ".sst", "/tapes/", "/slips/"} {
 			t.Run(harm+" "+strings.Trim(part, "/"), func(t *testing.T) {
 				inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 					s.Kill("s1")
