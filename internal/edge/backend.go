@@ -58,12 +58,12 @@ func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) 
 func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	own, unsynced := b.ledger.receipt(q.GetOutcome())
 	if own == nil || own.Status == tesselv1.Status_REJECTED {
-		// A rejected request may have been sent again, elsewhere.
+		// A rejected request may have been sent again and saved, which only the site can rule out.
 		answer, err := b.askOnce(ctx, q)
 		switch known := answer.GetOutcome(); {
 		case err == nil && unsynced && known.GetReceipt().GetPosition() == 0 && !known.GetSuperseded():
 			return nil, errUnsyncedID
-		case own == nil || known.GetReceipt() != nil:
+		case own == nil || err != nil || known.GetReceipt() != nil || known.GetSuperseded():
 			return answer, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 const rejected = tesselv1.Status_REJECTED
@@ -198,5 +199,29 @@ func TestACloneThatExtendsTheHeadOustsTheOriginal(t *testing.T) {
 		require.False(t, tr.Status().Holds, "it was fenced")
 		require.Equal(t, []string{"job", "next"}, tr.events())
 		require.Equal(t, map[string]int{"job": 1, "next": 1}, y.crane.starts)
+	})
+}
+
+func TestARequestThatWasSavedWhenSentAgainIsNotCalledRejected(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.record(provisional, "named")
+		tr.mustSend(tr.inLane("first", 1))
+		tr.takeOver()
+		tr.heal()
+		tr.awaitAshore()
+		verdict, err := tr.lookUp("named")
+		require.NoError(t, err)
+		require.Equal(t, rejected, verdict.Status)
+
+		tr.record(tesselv1.Status_SAVED, "named")
+		tr.mustSend(tr.inLane("first", 1))
+		tr.mustSend(tr.inLane("second", 2))
+		verdict, err = tr.ownAPI().GetOutcome(tr.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: "lane", Sequence: 1})
+		require.ErrorContains(t, err, "has gone on past", "%v", verdict)
+		tr.goOffline()
+		verdict, err = tr.lookUp("named")
+		require.True(t, refusal.Is(err, refusal.Offline), "%v, %v", verdict, err)
 	})
 }
