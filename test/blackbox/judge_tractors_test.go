@@ -46,16 +46,22 @@ func (j *judgement) diskLostAfter(tractor string, t time.Duration) bool {
 	})
 }
 
-// verdict checks that a request said to be rejected is in the journal only if another attempt may have put it there.
+// verdict checks that a request is not said to be rejected once it is known to be saved, and
+// that it is in the journal only if another attempt than the rejected one may have put it there.
 func (j *judgement) verdict(tries []attempt) {
-	sends, refuted := 0, false
+	steps, refuted, saved, late := 0, false, false, false
 	for _, a := range tries {
-		if a.Verb == send && !retryable(a.Receipt) {
-			sends++
+		// A tractor that loses its subject refuses those who still wait, and their steps are rejected.
+		lost := a.Receipt.Refusal.GetCode() == "moving" && a.Via == nameOf(j.Requests[a.Tag].Subject)
+		if a.Verb == send && (!retryable(a.Receipt) || lost) {
+			steps++
 		}
-		refuted = refuted || a.Receipt.Status == pb.Status_REJECTED
+		if a.Receipt.Status == pb.Status_REJECTED {
+			refuted, late = true, late || saved
+		}
+		saved = saved || a.Receipt.Status == pb.Status_SAVED
 	}
-	j.holds(!refuted || sends > 1 || len(j.handled[tries[0].Tag]) == 0, "a verdict of rejected is true", "%v", tries)
+	j.holds(!late && (!refuted || steps > 1 || len(j.handled[tries[0].Tag]) == 0), "a verdict of rejected is true", "%v", tries)
 }
 
 // withdrawals checks that a stream takes back a provisional entry before it gives another in its place.
