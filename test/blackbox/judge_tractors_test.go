@@ -4,7 +4,10 @@ package blackbox
 
 import (
 	"slices"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
@@ -49,19 +52,47 @@ func (j *judgement) diskLostAfter(tractor string, t time.Duration) bool {
 // verdict checks that a request is not said to be rejected once it is known to be saved, and
 // that it is in the journal only if another attempt than the rejected one may have put it there.
 func (j *judgement) verdict(tries []attempt) {
-	steps, refuted, saved, late := 0, false, false, false
+	steps, provisional, refuted, saved, late := 0, false, false, false, false
 	for _, a := range tries {
 		// A tractor that loses its subject refuses those who still wait, and their steps are rejected.
-		lost := a.Receipt.Refusal.GetCode() == "moving" && a.Via == nameOf(j.Requests[a.Tag].Subject)
+		// That cannot excuse a verdict on a provisional step from before, or this attempt would have got its result.
+		lost := !provisional && a.Receipt.Refusal.GetCode() == "moving" && a.Via == nameOf(j.Requests[a.Tag].Subject)
 		if a.Verb == send && (!retryable(a.Receipt) || lost) {
 			steps++
 		}
 		if a.Receipt.Status == pb.Status_REJECTED {
 			refuted, late = true, late || saved
 		}
+		provisional = provisional || a.Receipt.ProvisionalRun != 0
 		saved = saved || a.Receipt.Status == pb.Status_SAVED
 	}
 	j.holds(!late && (!refuted || steps > 1 || len(j.handled[tries[0].Tag]) == 0), "a verdict of rejected is true", "%v", tries)
+}
+
+func TestWhichVerdictsOfRejectedAreTrueOfARequestInTheJournal(t *testing.T) {
+	const tag, subject = "tag", "yard/desk/" + rough
+	answer := func(v verb, receipt *pb.Receipt) attempt {
+		return attempt{Tag: tag, Via: rough, Verb: v, Receipt: receipt}
+	}
+	var (
+		provisional = answer(send, &pb.Receipt{Status: pb.Status_PROVISIONAL, ProvisionalRun: 1})
+		lost        = answer(send, &pb.Receipt{Status: pb.Status_REFUSED, Refusal: &pb.Refusal{Code: "moving", RetryAfterMs: 10}})
+		rejected    = answer(lookUp, &pb.Receipt{Status: pb.Status_REJECTED})
+		saved       = answer(send, &pb.Receipt{Status: pb.Status_SAVED})
+	)
+	isTrue := func(tries ...attempt) bool {
+		j := &judgement{
+			record: &record{Requests: map[string]request{tag: {Subject: subject}}},
+			broken: map[rule][]string{}, applied: map[rule]parts{}, handled: map[string][]*pb.Entry{tag: {{}}},
+		}
+		j.verdict(tries)
+		return len(j.broken) == 0
+	}
+	require.True(t, isTrue(provisional, rejected, saved))
+	require.True(t, isTrue(lost, rejected, saved))
+	require.False(t, isTrue(provisional, rejected))
+	require.False(t, isTrue(provisional, lost, rejected))
+	require.False(t, isTrue(lost, saved, rejected))
 }
 
 // withdrawals checks that a stream takes back a provisional entry before it gives another in its place.
