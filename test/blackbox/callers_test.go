@@ -42,6 +42,9 @@ func (c *caller) run(ctx context.Context, rng *rand.Rand) {
 		if c.rng.IntN(3) == 0 {
 			c.revisit(c.sent[max(0, len(c.sent)-1-c.rng.IntN(1<<c.rng.IntN(9)))])
 		}
+		if c.onBoard != nil && c.rng.IntN(6) == 0 { // In a long run, the oldest ids have left the tractor's memory.
+			c.revisit(pick(rng, c.sent...))
+		}
 	}
 }
 
@@ -132,16 +135,20 @@ func (c *caller) try(q request, v verb) *pb.Receipt {
 	defer cancel()
 	start := c.now()
 	var r *pb.Receipt
-	switch {
-	case v == lookUp:
-		r = receiptOf(via.subjects.GetOutcome(ctx, &pb.GetOutcomeRequest{Subject: q.Subject, RequestId: q.ID, Sequence: q.Sequence}))
-	case c.overHTTP != nil:
+	if c.overHTTP != nil && v != lookUp {
 		r = c.post(ctx, via.api, q)
-	default:
-		r = receiptOf(via.subjects.Send(ctx, q.message()))
+	} else {
+		r = via.call(ctx, q, v)
 	}
 	note(c.recorder, &c.Attempts, attempt{c.since(start), q.Tag, via.name, v, r})
 	return r
+}
+
+func (n *node) call(ctx context.Context, q request, v verb) *pb.Receipt {
+	if v == lookUp || v == lastAsk {
+		return receiptOf(n.subjects.GetOutcome(ctx, &pb.GetOutcomeRequest{Subject: q.Subject, RequestId: q.ID, Sequence: q.Sequence}))
+	}
+	return receiptOf(n.subjects.Send(ctx, q.message()))
 }
 
 func (q request) message() *pb.SendRequest {

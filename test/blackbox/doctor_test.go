@@ -173,6 +173,11 @@ var restoreDoctorings = map[rule]func(forgery){
 		a := f.saved()
 		a.Start, f.Endings[f.Requests[a.Tag].Subject].Journal[a.Receipt.Position-1].Entry.EchoMs = 1000*time.Hour, 1
 	},
+	"a tractor gives no receipt from the lost history": func(f forgery) {
+		lost := *find(f, f.Attempts, func(a attempt) bool { return a.Via == gentle })
+		lost.Start, lost.Receipt = 1000*time.Hour, &pb.Receipt{Status: pb.Status_PROVISIONAL, Position: 1 << 40, Epoch: 1}
+		f.Attempts = append(f.Attempts, lost)
+	},
 	"a restored site starts only new work": func(f forgery) { f.Calls[0].At = 1000 * time.Hour },
 	"a restored site settles truthfully":   func(f forgery) { f.Calls = nil },
 }

@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,13 +19,7 @@ func (s *system) settle() {
 		s.expect("a site to be well", at.unwell)
 	}
 	for _, tr := range s.tractors {
-		s.expect("a tractor to carry its subject", func() error {
-			err := s.carrying(tr)
-			if err != nil {
-				_ = s.move(&pb.MoveSubjectRequest{Subject: tr.subject, To: tr.name})
-			}
-			return err
-		})
+		s.expect("a tractor to carry its subject", func() error { return s.bringAboard(tr) })
 	}
 	s.expect("all work to be done", func() error {
 		for _, subject := range s.subjects {
@@ -38,7 +33,7 @@ func (s *system) settle() {
 	lookUps.SetLimit(16)
 	for _, q := range s.Requests {
 		if q.Sequence == 0 && q.ID != "" {
-			lookUps.Go(func() error { return s.await(func() error { return s.lookUpAtLast(q) }) })
+			lookUps.Go(func() error { return s.await(func() error { return s.answerFrom(s.near(q.Subject), q, lastAsk) }) })
 		}
 	}
 	if err := lookUps.Wait(); err != nil {
@@ -54,6 +49,15 @@ func (s *system) settle() {
 	for _, at := range s.sites {
 		s.require("a site's listings", func() error { return s.list(at) })
 	}
+}
+
+// bringAboard is nil once a tractor carries its subject. Until then it asks for the move.
+func (s *system) bringAboard(tr *tractor) error {
+	err := s.carrying(tr)
+	if err != nil {
+		_ = s.move(&pb.MoveSubjectRequest{Subject: tr.subject, To: tr.name})
+	}
+	return err
 }
 
 // unfinished is nil once messages have arrived, timers have fired, inboxes are empty, and all that is owed needs a ruling and has been told of its deadline.
@@ -90,13 +94,16 @@ func (c *crane) isJammed(key string) bool {
 	return c.jammed[key]
 }
 
-func (s *system) lookUpAtLast(q request) error {
-	via, start := s.near(q.Subject), s.now()
-	r := receiptOf(ask(via.subjects.GetOutcome, &pb.GetOutcomeRequest{Subject: q.Subject, RequestId: q.ID}))
+// answerFrom makes one attempt, and fails if its answer asks for another.
+func (s *system) answerFrom(via *node, q request, v verb) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callLimit)
+	defer cancel()
+	start := s.now()
+	r := via.call(ctx, q, v)
+	note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, via.name, v, r})
 	if r.Status == pb.Status_UNKNOWN || retryable(r) {
 		return fmt.Errorf("no outcome for %s: %v", q.Tag, r)
 	}
-	note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, via.name, lastAsk, r})
 	return nil
 }
 

@@ -31,6 +31,22 @@ func (j *judgement) restoredJournals() {
 	for tag, entries := range j.handled {
 		j.holds(!j.isNew(tag) || entries[0].EchoMs == 0, "a new request is no echo", "%v", entries[0])
 	}
+	for _, a := range j.Attempts {
+		if subject := j.Requests[a.Tag].Subject; a.Start > j.Restored.At && a.Via == nameOf(subject) {
+			j.receiptOnBoard(subject, a)
+		}
+	}
+}
+
+// receiptOnBoard checks that a step from before the restore, even one that is called provisional, is in the restored journal.
+func (j *judgement) receiptOnBoard(subject string, a attempt) {
+	r := a.Receipt
+	if r.Position == 0 || r.Status == pb.Status_REJECTED {
+		return
+	}
+	e := j.at(subject, r.Position).GetEntry()
+	kept := tagOf(e) == a.Tag && e.GetEpoch() == r.Epoch
+	j.holds(kept || r.Epoch > j.Restored.Earlier[subject].Description.Epoch, "a tractor gives no receipt from the lost history", "%v, and the journal has %v", a, e)
 }
 
 // isNew reports whether a request was first sent to the restored site.

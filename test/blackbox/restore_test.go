@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
@@ -74,6 +75,7 @@ func (m *machine) restore(seeds *rand.Rand) {
 		p.forget(true)
 	}
 	lastCursor := m.Feeds[slices.IndexFunc(m.Feeds, func(f *feed) bool { return f.Site == home })].cursor()
+	onBoard := m.savedOnBoard()
 	m.rewind()
 	for _, args := range [][]string{{"verify", m.backupFile()}, {"restore", m.backupFile(), "-c", servers[0].dir + ".yaml"}} {
 		if err := m.command(append([]string{"backup"}, args...)...); err != nil {
@@ -89,8 +91,50 @@ func (m *machine) restore(seeds *rand.Rand) {
 		callers = append(callers, (&caller{system: m.system, name: fmt.Sprint("later", i)}).run)
 	}
 	play(seeds, 5*time.Second, callers)
+	for tr, requests := range onBoard {
+		m.retryOnBoard(tr, requests)
+	}
 	m.settle()
 	m.require("answers to late cursors", func() error { return m.tryLateCursors(lastCursor) })
+}
+
+// savedOnBoard gives each tractor's first and last few requests, so most runs have some from each side of the backup.
+// They only record events, since the judge takes no other work to be done twice.
+func (m *machine) savedOnBoard() map[*tractor][]request {
+	const few = 10
+	all := map[*tractor][]request{}
+	for _, tr := range m.tractors {
+		var saved []request
+		for _, link := range m.Endings[tr.subject].Journal {
+			q := m.Requests[tagOf(link.Entry)]
+			if ran(link.Entry) && strings.HasPrefix(q.ID, tr.name) && q.Order == nil && len(q.Letters)+len(q.Alarms) == 0 {
+				saved = append(saved, q)
+			}
+		}
+		all[tr] = slices.Concat(saved[:min(few, len(saved))], saved[max(0, len(saved)-few):])
+	}
+	return all
+}
+
+// retryOnBoard looks requests up and sends them again, once the tractor has heard of the restore.
+// A request that is in the backup must run no more, and a lost one must not get its first result.
+func (m *machine) retryOnBoard(tr *tractor, requests []request) {
+	m.require("a tractor to hear of the restore", func() error {
+		if err := m.bringAboard(tr); err != nil {
+			return err
+		}
+		own, err := ask(tr.subjects.Describe, &pb.DescribeRequest{Subject: tr.subject, Provisional: true})
+		if err == nil && own.Epoch <= m.Restored.Earlier[tr.subject].Description.Epoch {
+			return fmt.Errorf("%s is still in epoch %d", tr.name, own.Epoch)
+		}
+		return err
+	})
+	for _, q := range requests {
+		m.noteRequest(q)
+		for _, v := range []verb{lookUp, send} {
+			m.require("an answer on board", func() error { return m.answerFrom(tr.node, q, v) })
+		}
+	}
 }
 
 // rewind makes the record that of the restored site. It keeps what was over when the backup began, forgets what
@@ -136,7 +180,7 @@ func (m *machine) tryLateCursors(feedCursor string) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), callLimit)
 	defer cancel()
 	stream, err := api.FollowFeed(ctx, &pb.FollowFeedRequest{Cursor: feedCursor})
 	if err == nil {

@@ -130,9 +130,11 @@ func (s *system) towards(rng *rand.Rand, subject string) *node {
 	return pick(rng, s.site(siteOf(subject)).servers...)
 }
 
+const callLimit = 4 * time.Second
+
 // ask makes one call with a time limit.
 func ask[Q, A, O any](rpc func(context.Context, Q, ...O) (A, error), q Q) (A, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), callLimit)
 	defer cancel()
 	return rpc(ctx, q)
 }
