@@ -151,7 +151,7 @@ func readWhole(api pb.SubjectsClient, subject string) (e ending, err error) {
 func (s *system) list(at *site) error {
 	var subjects, ids []string
 	err := errors.Join(pages(func(token string) (string, error) {
-		page, err := ask(at.anyServer().subjects.ListSubjects, &pb.ListSubjectsRequest{PageToken: token, Limit: 4})
+		page, err := ask(at.anyServer().subjects.ListSubjects, &pb.ListSubjectsRequest{PageToken: token, Limit: uint32(4 + *ballast/10)})
 		for _, summary := range page.GetSubjects() {
 			subjects = append(subjects, summary.Subject)
 		}

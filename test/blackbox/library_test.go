@@ -49,7 +49,11 @@ func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-const ballastPrefix = home + "/log/ballast-"
+const (
+	ballastPrefix = home + "/log/ballast-"
+	// ballastSubjects is enough for the least cache_mib to make a store file its slips every few checkpoints.
+	ballastSubjects = 30_000
+)
 
 func isBallast(subject string) bool { return strings.HasPrefix(subject, ballastPrefix) }
 
@@ -59,7 +63,7 @@ func sendBallast(ctx context.Context, library *client.Client) {
 		for ; float64(sent) < time.Since(began).Seconds()*float64(*ballast); sent++ {
 			_, _ = cryptorand.Read(noise)
 			data := fmt.Appendf(nil, `{"events":[{"type":"ballast","data":"%s"}]}`, base64.StdEncoding.EncodeToString(noise))
-			req := &pb.SendRequest{Subject: fmt.Sprint(ballastPrefix, sent%200), Command: "append", Data: data}
+			req := &pb.SendRequest{Subject: fmt.Sprint(ballastPrefix, sent%ballastSubjects), Command: "append", Data: data}
 			library.SendAsync(req, time.Now().Add(time.Second), func(*pb.Receipt) {})
 		}
 	}
