@@ -6,13 +6,13 @@ At 50,000 steps/s on three servers of four cores, the median wait was 2.6 ms and
 This work took off 0.5 ms and about 1.2 ms. The aim is still missed.
 
 All figures are from `tessel bench --local --server-cores 4` on 32-core AMD EPYC virtual machines that ran nothing else, with one disk
-for the three servers. The host had other tenants. Ten runs of one build, of 10 s each, had p99s from 5.7 to 6.4 ms, so one run shows only a larger effect.
+for the three servers. The host had other tenants. Nine runs of one build, of 10 s each, had p99s from 5.7 to 6.4 ms, so one run shows only a larger effect.
 
 ## Where the time goes
 
 A build for the purpose stamped one request in 32 at each stage, in every process. The table gives means in µs, from one run each, for
 the middle fifth of the requests and for those from p98 to p99.5. The flush is the one that completed the quorum.
-"After" had the settings that are kept, except for the floor of 0.4 ms under the gap.
+"After" had the client's gap and the zeroing that are kept, and no gap between rounds.
 
 | Stage | Middle, before | After | Slow, before | After |
 | --- | --- | --- | --- | --- |
