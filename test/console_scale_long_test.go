@@ -4,7 +4,9 @@ package test
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/local"
 )
 
 func containerID(i int) string { return fmt.Sprintf("yard/log/K-%06d", i) }
@@ -56,6 +59,41 @@ func (s *site) requireListedByHolders(earlier []*tesselv1.SubjectSummary) {
 	}
 }
 
+const pageRows = 50
+
+func (s *site) holdsOverAPage(server *local.Server) bool {
+	held := 0
+	for _, err := range s.reader.Subjects(s.t.Context(), &tesselv1.ListSubjectsRequest{Host: server.Name}) {
+		require.NoError(s.t, err)
+		if held++; held > pageRows {
+			return true
+		}
+	}
+	return false
+}
+
+// readFullPageOfAHost allows a short list only of a server that holds few subjects. A busy
+// machine can get one fenced, and its subjects then have no holder until their next request.
+func (s *site) readFullPageOfAHost(b *browser) (host, list string) {
+	await(s.t, "a host's list has a second page", func() bool {
+		i := slices.IndexFunc(s.Servers, s.holdsOverAPage)
+		if i < 0 {
+			s.populate(local.Size*pageRows + 1)
+			return false
+		}
+		host = s.Servers[i].Name
+		b.open(s.Servers[0].API, "subjects?host="+host)
+		await(s.t, "the list is shown", func() bool {
+			list = b.text(card("Results"))
+			return strings.Contains(list, "Held by") || strings.Contains(list, "No subject matches")
+		})
+		full := strings.Contains(list, "Next")
+		require.True(s.t, full || !s.holdsOverAPage(s.Servers[i]), "the list of %s is cut short", host)
+		return full
+	})
+	return host, list
+}
+
 // TestConsoleWithAWholeFleetsSubjects logs how long each page takes, from the start of its loading until it shows its content.
 func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 	const subjects, doubts, loads = 203_000, 100, 9
@@ -80,7 +118,7 @@ func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 		{"subjects", card("Results"), containerID(49)},
 		{"subjects?name_prefix=K-2029", card("Results"), containerID(202_949)},
 		{"subjects?name_prefix=none", card("Results"), "No subject matches"},
-		{"subjects?host=s2", card("Results"), "Next"},
+		{"subjects?host=s2", card("Results"), "In order of"},
 		{"commitments?key=move-77", card("Results"), containerID(154_000)},
 		{subjectPage(containerID(154_000)), card("What it did"), "arrived"},
 		{"fleet", card("Servers and workers"), "s3"},
@@ -97,9 +135,8 @@ func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 		t.Logf("#/%-40s median %4.0f ms, slowest %4.0f ms", page.address, took[loads/2], took[loads-1])
 	}
 
-	b.open(s.Servers[0].API, "subjects?host=s2")
-	b.awaitText(card("Results"), "Next", "s2")
-	require.NotRegexp(t, `\bs[13]\b|no host`, b.text(card("Results")), "only the subjects of s2 are shown")
+	host, list := s.readFullPageOfAHost(b)
+	require.Equal(t, slices.Repeat([]string{host}, pageRows), regexp.MustCompile(`\bs\d\b|no host`).FindAllString(list, -1))
 
 	b.open(s.Servers[0].API, "subjects")
 	b.press(card("Results"), "Next")
