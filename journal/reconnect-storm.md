@@ -39,6 +39,20 @@ storm does not cause. So the mark is now the latency seen with the least credit 
 
 The price is that on a site which is slow anyway, the storm adds to the waits. The mark was [later narrowed](fleet-cost.md#the-storm-and-the-drain) to 4 ms, with at least 2 credits.
 
+## A tolerance for jitter
+
+The mark allows 4 ms over the calm latency. Where that latency itself varies by more, as on a virtual machine whose host withholds its cores, credit is cut as often as it is raised.
+On [separate machines](separate-machines.md#the-triple-storms-slow-end) a few tractors took 94 s to sync, when most had in 30.
+
+5f427f8 allowed three times the calm latency's mean deviation instead, where that is more. Both rules ran once on 20 servers of 4 cores, at 95745b2 with 24,000 live and 10,000 bystander steps a second, and a backlog of 6.5 million.
+
+| Tolerance | A server's mean credits | Sync | Bystanders' p50, p99 |
+| --- | --- | --- | --- |
+| 4 ms | 4 to 15 | 20.9 s | 17 ms, 39 ms |
+| By the jitter, which gave 10 to 20 ms | 10 to 24 | 9.4 s | 20 ms, 72 ms |
+
+It was reverted in 2d3f56f. At the brief's load the sync is well within its limit and the bystanders' p99 is not, so this trades the wrong way.
+
 ## Memory
 
 Each further tractor in a process took 0.17 MiB and 21 goroutines when idle, and 1.7 MiB beside its spool with 6,400 request ids remembered.
