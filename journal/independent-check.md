@@ -58,7 +58,7 @@ On a clean clone, the demo, `go test ./...` and each `curl` and `grpcurl` comman
 
 ## The wider check
 
-The first version had no timers, messages, workers, TLS, second site, Go client, feed, backup or cuts between servers. It now has all of
+The first version had no timers, messages, workers, TLS, second site, Go client, feed, backup or cuts between servers. The second had all of
 them, and 58 rules in place of 39. Again the implementation was read only to explain a fault that was already recorded.
 
 Each run is two sites of three beside a site of five, on 5 to 11 shared cores unless it says otherwise, and on that moment's main. In 150 s each
@@ -135,5 +135,65 @@ Both runs had the same plan of faults, and every step of it took place:
 | 1 | fcfacce | 110,514 | 167,248 | 18,316 | 390 | Nothing |
 | 2 | da4d3b4 | 111,342 | 174,222 | 18,495 | 389 | Nothing |
 
-Each applied 54 rules. No process panicked or ended by itself. These were the only two runs. Neither took a backup or replaced a machine,
-and no build without its flushes was run to show that these power cuts would catch one.
+Each applied 54 rules. No process panicked or ended by itself. Neither took a backup or replaced a machine.
+
+## After slips and a day's ids
+
+The store had gained [slips](../docs/storage-format.md#slips), and a tractor [a day's ids](tractor-ids.md). The check changed in three ways:
+
+- After the restore it sends each tractor its oldest and newest requests again. The existing rules passed a build from before the fix (572fe10), which gave
+  its lost results as `PROVISIONAL`. A new rule objects to 30 answers of that build. There are now 60 rules.
+- Callers on board go back to any earlier request. They had gone back only 256.
+- The ballast has 30,000 subjects. With 200, a shard filed its slips only after 32 checkpoints, which no run reached. With `cache_mib` at 16 it now files them at about every second one.
+
+One of four short runs on 572fe10 broke *a verdict of rejected is true*, by a mistake in the rule. A tractor refuses as `moving` a caller whose step is rejected before it has been answered,
+and the rule had taken that for an attempt with no step. Another run met the same refusal and a real fault with it, and both were mended (75508da, f7f41d4).
+Nine runs on one machine then passed, with seeds 1 (twice) and 21 to 27.
+
+### Would the power cuts catch a missing flush?
+
+They do. Two throwaway builds of 0a5ee9b each lacked one flush. Both ran once, on the machines below.
+
+| the build skips | load | faults | rules broken |
+| --- | --- | --- | --- |
+| The flush of each batch of the Raft log | 60 s | Three power cuts of all five machines | 17 of 49. Among them, 12,941 answers of `SAVED` did not match the journal, and 13 crane calls repeated a key. |
+| The flush of each step in a tractor's spool | 55 s | Two power cuts of a tractor that was cut off | 1 of 54: 178 provisional answers named a step that was neither saved nor listed as rejected. |
+
+After the first, `tessel status` said that all was well: when every disk forgets, no server can tell.
+
+### The last runs
+
+These ran 4faabc7. Five virtual machines of 4 cores held the same processes as before, with TLS, and the site of five had `cache_mib` at 16. The check's machine had 8 cores.
+The clocks were measured within 13 ms of each other before any machine was replaced, and 500 ms was declared. Every step of both plans took place.
+
+| | seed 1 | seed 2 |
+| --- | --- | --- |
+| Load | 580 s, `-ballast 1200` | 590 s, `-ballast 1500` |
+| Requests | 131,677 | 126,456 |
+| Reads | 208,091 | 196,837 |
+| Crane calls | 22,056 | 21,079 |
+| The check's own moves, drains and takeovers | 437 | 428 |
+| Power cuts of all five machines | 7 | 11 |
+| Power cuts of one | 7 | 9 |
+| Partitions | 6 | 6 |
+| Pauses | 2 machines and a tractor | 2 machines |
+| Slow disks | 6 s | 76 s |
+| A network that lost, reordered and repeated packets | 18 s | |
+| A machine that went back to disks about two minutes old | Two servers | A server and a tractor |
+| Machines destroyed, and replaced by new ones | 2 | 1 |
+| Copies of shards that were completed | 18 | 11 |
+| Editions of slips seen, each begun by a filing, a copy or a new shard | At least 99 | 185 |
+| Rules applied | 54 | 54 |
+| Rules broken | 0 | 0 |
+
+No process panicked, logged an error or ended by itself. Servers warned 191 and 144 times that they could not take a copy. In the first run nearly all said that the group was not ready,
+once for 25 s, and a copy then arrived. The code says that while another copy is under way, among other cases; which one applied was not looked into.
+
+This mode takes no backup, so the six rules for a restored site did not apply. For those, each of the six machines also ran the one-machine check on that commit, with seeds 31 to 36,
+the even ones with `-ballast 300`. Each applied all 60 rules, broke none, and noticed every forgery.
+
+What these runs did not reach:
+
+- A tractor had 9,000 to 11,000 ids, which still fit in its memory. Only one, with a new disk, ended with any in a file. Ids that have left the memory rest on the tests in `edge` and `seen`.
+- A restore met no real power cut, and no clock was skewed.
+- The ballast's own journals are not judged. They only put the recorded subjects through checkpoints, filings and copies.
