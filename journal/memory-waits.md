@@ -81,5 +81,5 @@ and 325,000 to 349,000 in three runs with TLS. Earlier code had reached 316,000 
 the 1.3 times is shown only where other work competes for the caches.
 
 With 2 million subjects the same three servers saved 75,000, 87,000 and 91,000 a second, at 113 to 140 µs. In a profile of one server on a busy machine, 30% went on
-reading rows from Pebble, nearly all of them heads, and waking subjects took 11%, part of it those reads. A server keeps about 245,000 heads and 250,000 awake subjects, to stay
-within 1 GiB, so with ten times the subjects many steps miss both. Larger caches were not tried, and no setting enlarges them.
+reading rows from Pebble, nearly all of them heads, and waking subjects took 11%, part of it those reads. A server kept about 245,000 heads and 250,000 awake subjects, to stay
+within 1 GiB, so with ten times the subjects many steps missed both. [That was mended later](many-subjects.md).

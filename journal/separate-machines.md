@@ -253,7 +253,7 @@ Three servers of 4 cores at 50,000/s for 20 s, after creating the subjects. One 
 | 200,000 | 28, 29 s | 1.45 million | 93, 91 µs | 588, 572 MiB | 6.4, 5.6 ms | 24, 23 ms |
 | 2,000,000 | 60, 63 s | 3.25 million | 145, 145 µs | 886, 888 MiB | 13, 11 ms | 315 ms, 1.5 s |
 
-Time and memory grow less than the subjects do, since a server keeps at most 250,000 awake. But a step costs more, and the p99 is far worse. That was not traced.
+Time and memory grow less than the subjects do, since a server then kept at most 250,000 awake. But a step cost more, and the p99 was far worse. [That was traced and mended later](many-subjects.md).
 On one busy machine at 20,000/s (7f1632b) it was 132 against 246 µs, 602 against 1,026 MiB, and a p99 of 54 against 51 ms.
 
 ### What was found
