@@ -13,6 +13,7 @@ import (
 // An open loop wakes no more often than this, and sends all that has come due.
 const tick = 50 * time.Microsecond
 
+// ahead is how many requests pass between drawing a subject and picking it, and again before it is used.
 const ahead = 2
 
 // generator sends its part of the load from one goroutine.

@@ -15,7 +15,7 @@ const (
 
 // beat keeps the rounds of busy servers in step, so that one flush on each serves them all.
 //
-// Such a server numbers its rounds, and tells the number to those that it shares groups
+// Each numbers its rounds, and tells the number to those that it shares groups
 // with. Whoever hears a higher number than its own begins that round at once. Each then holds
 // its flush until it has heard from all who took part in the last. It only saves work: nothing relies on it.
 type beat struct {

@@ -72,7 +72,7 @@ func (s *slots) give(n int) {
 func (a *incarnation) passOnSlots() {
 	for _, s := range a.offeredSlots {
 		s.give(0)
-		a.offeredSlots = nil
+		a.offeredSlots = nil // In the loop, so that a plain step does not write to its duties.
 	}
 }
 
