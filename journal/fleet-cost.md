@@ -53,7 +53,7 @@ The aim was to halve the CPU too, and that failed. Whatever is saved goes on mor
 A storm takes the disk from 170 to over 500 MB/s: each step is written to three logs, whose segments were first zeroed, and three tapes.
 That slows every site's flushes. So credit now gives way to bystanders sooner, at the price of a slower sync.
 
-## Where it stands
+## The four files at b915c3b
 
 The files as written, with `b915c3b`'s design and 12 shards. Every promise held in the three that ended.
 
@@ -100,3 +100,17 @@ A lazier third replica was not built. On four servers nearly every one would sti
 A simulated tractor peaks at 45 MiB at the peak, 47 MiB in the storm and 49 MiB in the drain, against 40 MiB. Of that, 33 MiB are pages
 of `tessel-sim`, all of which Linux maps. A program that holds only package `edge` has 26 MiB of code and constants against 31 MiB, and
 still links Pebble. Only a smaller executable would change this much.
+
+## The machine decides the tail
+
+At 4faabc7, `peak` had a worst p99 of 30 ms, where an earlier build had had 11 on another day. I suspected the [shorter gaps between rounds](slow-steps.md#kept), which cost CPU.
+Three builds ran `peak` cut to 25 s, in turn, twice each.
+
+| Build | Worst p99, ms | Core-seconds withheld |
+| --- | --- | --- |
+| 572fe10 | 22, 24 | 60, 82 |
+| 4faabc7 | 19, 30 | 38, 116 |
+| The same with the old gaps | 26, 34 | 63, 131 |
+
+The p99 follows the time withheld, and not the build. The same code then met every limit of all four files on a machine whose host withheld
+at most a core-second in a run, and whose disk flushed faster. [Performance](../docs/performance.md#the-whole-fleet-on-one-machine) gives both.
