@@ -113,4 +113,4 @@ Three builds ran `peak` cut to 25 s, in turn, twice each.
 | The same with the old gaps | 26, 34 | 63, 131 |
 
 The p99 follows the time withheld, and not the build. The same code then met every limit of all four files on a machine whose host withheld
-at most a core-second in a run, and whose disk flushed faster. [Performance](../docs/performance.md#the-whole-fleet-on-one-machine) gives both.
+under two core-seconds in a run, and whose disk flushed faster. [Performance](../docs/performance.md#the-whole-fleet-on-one-machine) gives both.
