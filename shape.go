@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -41,7 +42,7 @@ func (f form) covers(t reflect.Type, addressable bool) (bool, error) {
 }
 
 // checkJSON fails if encoding/json would lose part of a t. Unless exact, it
-// allows the losses that a type asks for: interfaces and fields tagged "-".
+// allows the losses that a type asks for: interfaces, fields tagged "-" and maps tagged omitempty.
 func checkJSON(t reflect.Type, exact bool) error {
 	w := shapeWalk{exact: exact, seen: map[place]bool{}}
 	if err := w.value(place{t, true}, t.String()); err != nil {
@@ -106,7 +107,7 @@ func (w shapeWalk) fields(p place, path string, owners map[string]string) error 
 
 func (w shapeWalk) field(field reflect.StructField, addressable bool, path string, owners map[string]string) error {
 	tag := field.Tag.Get("json")
-	name, _, _ := strings.Cut(tag, ",")
+	name, options, _ := strings.Cut(tag, ",")
 	switch {
 	case field.Name == "_", tag == "-" && !w.exact:
 		return nil
@@ -118,6 +119,9 @@ func (w shapeWalk) field(field reflect.StructField, addressable bool, path strin
 		return fmt.Errorf("%s is an embedded pointer", path)
 	case !field.IsExported():
 		return fmt.Errorf("%s is unexported", path)
+	case w.exact && field.Type.Kind() == reflect.Map && slices.Contains(strings.Split(options, ","), "omitempty"):
+		// An event that writes to it would panic, but only after a restore. A nil slice does as well as an empty one.
+		return fmt.Errorf("%s is a map tagged omitempty, so an empty one would come back nil", path)
 	}
 	name = cmp.Or(name, field.Name)
 	if owner, taken := owners[name]; taken {
