@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"os"
 
@@ -26,6 +27,12 @@ func backupCommand() *cobra.Command {
 func takeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "take FILE", Short: "Write a backup of a running site to a new file", Args: cobra.ExactArgs(1)}
 	rate := cmd.Flags().Uint32("rate", backup.DefaultRate, "MiB a second that the backup may read")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if args[0] == "" || args[0] == "-" {
+			return errors.New("a backup needs the name of a file, and cannot go to standard output")
+		}
+		return nil
+	}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		var summary *pb.BackupSummary
 		err := durable.Create(args[0], 0o600, func(file io.Writer) (err error) {

@@ -35,6 +35,8 @@ func TestExitCodesAndMessages(t *testing.T) {
 		{"subject describe", exitUsage, "accepts 1 arg"},
 		{"subject describe a/b/c --server nowhere", exitUsage, "HOST:PORT"},
 		{"subject send a/b/c go --queue -1s", exitUsage, "--queue"},
+		{"subject send a/b/c go --id= --timeout 100ms", exitUsage, "--id must not be empty"},
+		{"backup take - --timeout 100ms", exitUsage, "standard output"},
 		{"commitment list --state lost", exitUsage, "in-doubt"},
 		{"commitment cancel a/b/c 1", exitUsage, "reason"},
 		{"commitment resolve a/b/c 1 open --reason r", exitUsage, "fulfilled or cancelled"},

@@ -49,6 +49,14 @@ func TestAMistakenClusterLeavesNoFiles(t *testing.T) {
 	require.Empty(t, left)
 }
 
+func TestAClusterNeedsAnEmptyFolderHoweverItIsNamed(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("notes", nil, 0o600))
+	for _, dir := range []string{".", ""} {
+		requireRun(t, "cluster init --site north=a,b,c --dir="+dir, exitFailed, ". is not empty")
+	}
+}
+
 func TestCredentialsAreIssuedShownAndRevoked(t *testing.T) {
 	t.Chdir(t.TempDir())
 	// Nothing here listens or dials.

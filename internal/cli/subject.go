@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -47,6 +48,9 @@ func sendCommand() *cobra.Command {
 	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a random one)")
 	queue := cmd.Flags().Duration("queue", 0, "if the subject is away, let the request wait this long in its inbox")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *id == "" && cmd.Flags().Changed("id") { // With a random one in its place, a retry would run again.
+			return errors.New("--id must not be empty")
+		}
 		if *queue < 0 || *queue > limits.QueueTime {
 			return fmt.Errorf("--queue must be from 0 to %v", limits.QueueTime)
 		}

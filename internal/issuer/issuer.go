@@ -40,8 +40,8 @@ type Issuer struct {
 
 // Create makes a new authority in a folder that is new or empty.
 func Create(dir, cluster string) (*Issuer, error) {
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty, and nothing in it will be overwritten", dir)
+	if entries, _ := os.ReadDir(filepath.Clean(dir)); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty, and nothing in it will be overwritten", filepath.Clean(dir))
 	}
 	file, err := trust.NewAuthority(cluster, time.Now())
 	if err == nil {
