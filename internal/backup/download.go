@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -19,7 +20,7 @@ func Download(ctx context.Context, admin tesselv1.AdminClient, patience time.Dur
 	defer func() {
 		// A backup changes nothing, so there is nothing to be unsure of.
 		if refusal.Is(err, refusal.Unknown) {
-			err = refusal.New(refusal.Unavailable, "the backup broke off, since its server was lost")
+			err = cmp.Or[error](ctx.Err(), refusal.New(refusal.Unavailable, "the backup broke off, since its server was lost"))
 		}
 	}()
 	late := time.AfterFunc(patience, cancel)

@@ -51,7 +51,7 @@ func readCommand(cmd *cobra.Command, use func(context.Context, *backup.Reader) e
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = action(func(cmd *cobra.Command, args []string) error {
-		from, _, err := openInput(args[0], cmd.InOrStdin())
+		from, _, err := openInput(cmd.Context(), args[0], cmd.InOrStdin())
 		if err != nil {
 			return err
 		}

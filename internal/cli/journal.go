@@ -41,7 +41,7 @@ func verifyCommand() *cobra.Command {
 		if *file == "" {
 			return r.verdict(r.verifyServer(ctx, args[0]))
 		}
-		head, err := r.verifyFile(*file)
+		head, err := r.verifyFile(ctx, *file)
 		if err == nil {
 			err = r.compare(ctx, head)
 		}
@@ -52,7 +52,7 @@ func verifyCommand() *cobra.Command {
 			return online(cmd, args)
 		}
 		r := &remote{json: cmd.Flag("json").Value.String() == "true", in: cmd.InOrStdin(), out: cmd.OutOrStdout()}
-		return action(func(*cobra.Command, []string) error { return r.verdict(r.verifyFile(*file)) })(cmd, args)
+		return action(func(*cobra.Command, []string) error { return r.verdict(r.verifyFile(cmd.Context(), *file)) })(cmd, args)
 	}
 	return cmd
 }
@@ -90,8 +90,8 @@ func (r *remote) walk(ctx context.Context, head verify.Head, visit func(*tesselv
 	return chain.End(head)
 }
 
-func (r *remote) verifyFile(path string) (verify.Head, error) {
-	in, name, err := openInput(path, r.in)
+func (r *remote) verifyFile(ctx context.Context, path string) (verify.Head, error) {
+	in, name, err := openInput(ctx, path, r.in)
 	if err != nil {
 		return verify.Head{}, err
 	}

@@ -61,21 +61,26 @@ func sendCommand() *cobra.Command {
 			Subject: args[0], Command: args[1], RequestId: cmp.Or(*id, rand.Text()),
 			QueueSeconds: uint32((*queue + time.Second - 1) / time.Second),
 		}
-		if request.Data, err = r.data(args[2:]); err != nil {
+		if request.Data, err = r.data(ctx, args[2:]); err != nil {
 			return err
 		}
 		return r.send(ctx, request)
 	})
 }
 
-func (r *remote) data(args []string) ([]byte, error) {
+func (r *remote) data(ctx context.Context, args []string) ([]byte, error) {
 	switch {
 	case len(args) == 0:
 		return nil, nil
 	case args[0] != "-":
 		return []byte(args[0]), nil
 	}
-	data, err := io.ReadAll(io.LimitReader(r.in, limits.RequestBytes+1))
+	in, _, err := openInput(ctx, args[0], r.in)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	data, err := io.ReadAll(io.LimitReader(in, limits.RequestBytes+1))
 	if len(data) > limits.RequestBytes {
 		return nil, refusal.New(refusal.TooLarge, "the data is over the limit of %d bytes", limits.RequestBytes)
 	}
