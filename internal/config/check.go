@@ -127,10 +127,15 @@ func checkReachable(key, address string) error {
 
 func hostOf(key, address string) (string, error) {
 	host, port, _ := net.SplitHostPort(address)
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+	if !validPort(port) {
 		return "", fmt.Errorf("%s must be host:port with a port from 1 to 65535, not %q", key, address)
 	}
 	return host, nil
+}
+
+func validPort(port string) bool {
+	n, err := strconv.ParseUint(port, 10, 16)
+	return err == nil && n != 0
 }
 
 func (t Target) check(name string) error {
@@ -146,8 +151,12 @@ func (t Target) check(name string) error {
 
 // checkURL leaves the URL out of its error, since it may hold a password.
 func checkURL(target, key, text string) error {
-	if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return fmt.Errorf("the %s of target %q must be an http:// or https:// URL", key, target)
+	u, err := url.Parse(text)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("the %s of target %q must be an http:// or https:// URL with a host", key, target)
+	}
+	if u.Port() != "" && !validPort(u.Port()) {
+		return fmt.Errorf("the port in the %s of target %q must be from 1 to 65535", key, target)
 	}
 	return nil
 }
