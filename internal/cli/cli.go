@@ -110,7 +110,7 @@ func exitCode(ctx context.Context, err error) int {
 		return exitInterrupted
 	case refused.Retryable():
 		return exitUnavailable
-	case isRefusal:
+	case isRefusal || errors.Is(err, errRejected):
 		return exitRefused
 	}
 	return exitFailed

@@ -104,15 +104,24 @@ func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error 
 func outcomeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "outcome SUBJECT REQUEST-ID", Short: "Say how an earlier request stands", Args: cobra.ExactArgs(2)}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		receipt, err := paging.Call(ctx, r.Timeout, r.API.GetOutcome, &tesselv1.GetOutcomeRequest{Subject: args[0], RequestId: args[1]})
-		if err != nil {
-			return err
-		}
-		if receipt.Refusal != nil {
-			return receipt.Refusal
-		}
-		return emit(r, receipt, show.Receipt)
+		return r.outcome(ctx, &tesselv1.GetOutcomeRequest{Subject: args[0], RequestId: args[1]})
 	})
+}
+
+var errRejected = errors.New("the site rejected the request's step, so it will never be saved")
+
+func (r *remote) outcome(ctx context.Context, request *tesselv1.GetOutcomeRequest) error {
+	receipt, err := paging.Call(ctx, r.Timeout, r.API.GetOutcome, request)
+	if err != nil {
+		return err
+	}
+	if receipt.Refusal != nil {
+		return receipt.Refusal
+	}
+	if err = emit(r, receipt, show.Receipt); err == nil && receipt.Status == tesselv1.Status_REJECTED {
+		return errRejected
+	}
+	return err
 }
 
 func describeCommand() *cobra.Command {
