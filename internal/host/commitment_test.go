@@ -265,6 +265,7 @@ func TestTheLoserOfAKeyIsToldWhoHoldsIt(t *testing.T) {
 		pass(time.Second)
 		require.Equal(t, 1, s.crane.called(winner))
 		require.Contains(t, requireSettled(t, s, loser, cancelled, tesselv1.Basis_UNSTARTED, 0).Settlement.Reason, winner+" of "+other)
+		require.False(t, s.commitment(box, loser).AwaitingKey)
 	})
 }
 

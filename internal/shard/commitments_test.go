@@ -230,10 +230,12 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 		input, before := c, c.String()
 		c = shard.Fold(input, job, change, at)
 		require.Equal(t, before, input.String())
+		require.Equal(t, !c.State.Settled(), c.AwaitingKey)
 	}
 	fields := c.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		require.True(t, c.ProtoReflect().Has(fields.Get(i)), fields.Get(i).Name())
+		field := fields.Get(i)
+		require.Equal(t, field.Name() != "awaiting_key", c.ProtoReflect().Has(field), field.Name())
 	}
 }
 

@@ -38,7 +38,7 @@ func Fold(c *tesselv1.Commitment, owner string, change *tesselv1.CommitmentChang
 	case *tesselv1.CommitmentChange_Doubt:
 		next.State, next.Doubt = tesselv1.CommitmentState_IN_DOUBT, change.Doubt
 	case *tesselv1.CommitmentChange_Settle:
-		next.State, next.Settlement = change.Settle.GetState(), change.Settle
+		next.State, next.Settlement, next.AwaitingKey = change.Settle.GetState(), change.Settle, false
 	case *tesselv1.CommitmentChange_CancelRequested:
 		next.CancelRequested = true
 	case *tesselv1.CommitmentChange_Overdue:

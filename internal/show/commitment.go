@@ -24,7 +24,7 @@ func purpose(c *tesselv1.Commitment) string {
 }
 
 func flags(c *tesselv1.Commitment) (flags []string) {
-	if c.AwaitingKey && !c.State.Settled() { // A claim that lost is never granted its key.
+	if c.AwaitingKey {
 		flags = append(flags, "awaiting its key")
 	}
 	if c.Overdue {

@@ -84,10 +84,3 @@ func TestFactsSayWhyAStepWasTaken(t *testing.T) {
 		require.Equal(t, want, strings.Join(Facts(entry), "; "))
 	}
 }
-
-func TestASettledCommitmentAwaitsNoKey(t *testing.T) {
-	c := &tesselv1.Commitment{State: tesselv1.CommitmentState_OPEN, AwaitingKey: true}
-	require.Contains(t, CommitmentLine(c), "awaiting its key")
-	c.State = tesselv1.CommitmentState_CANCELLED
-	require.NotContains(t, CommitmentLine(c)+Commitment(c), "awaiting its key")
-}
