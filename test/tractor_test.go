@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/cli"
 )
 
 func TestTractorVerbs(t *testing.T) {
@@ -37,7 +39,13 @@ func TestTractorVerbs(t *testing.T) {
 	ashore("subject", "takeover", subject, "--reason", "it does not answer")
 	tractor.SetWiFi(true)
 	awaitText("event lost", "subject", "rejected", subject)
-	await(t, "the tractor knows", func() bool { return strings.Contains(onBoard("subject", "outcome", subject, "r1"), "rejected") })
+	await(t, "the tractor knows", func() bool {
+		var out strings.Builder
+		exit := cli.Run(t.Context(), []string{"subject", "outcome", subject, "r1", "--server", tractor.API, "--timeout", "1m"}, nil, &out, &out)
+		rejected := strings.Contains(out.String(), "rejected")
+		require.Equal(t, map[bool]int{false: 0, true: 3}[rejected], exit, out.String())
+		return rejected
+	})
 	awaitText("t1, linked to", "subject", "describe", subject)
 	ashore("subject", "move", subject, "t1")
 	awaitText("held by     tractor t1", "subject", "describe", subject)
