@@ -81,6 +81,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"127.0.0.1:7400/move", ":7400/move", "URL with a host"},
 		{"7400/check", "74000/check", "the port in the check_url"},
 		{"log_level: info", "cache_mib: 2", "cache_mib is 2; it must be from 16"},
+		{"log_level: info", "cache_mib: 512.5", "cache_mib must be a whole number"},
+		{"log_level: info", "sites: {dock: {shards: 010}}", "shards must be a whole number"},
 		{"log_level: info", "log_level: loud", `"loud"`},
 		{"log_level: info", "---\nlog_level: info", "more than one"},
 	} {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -34,9 +36,11 @@ func LoadWorker(path string, flags Flags) (Worker, error) {
 	return w, CheckWorker(w)
 }
 
+type settable interface{ settings() []Setting }
+
 // load applies the file, the environment and the flags. Those of its paths that are
 // relative in the file start at its folder, so that the working folder does not matter.
-func load(file string, flags Flags, into interface{ settings() []Setting }, paths ...*string) error {
+func load(file string, flags Flags, into settable, paths ...*string) error {
 	if err := read(file, into); err != nil {
 		return err
 	}
@@ -48,22 +52,43 @@ func load(file string, flags Flags, into interface{ settings() []Setting }, path
 	return override(into.settings(), flags)
 }
 
-func read(path string, into any) error {
+func read(path string, into settable) error {
 	if path == "" {
 		return nil
 	}
-	file, err := os.Open(path)
+	file, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	decoder := yaml.NewDecoder(file)
+	decoder := yaml.NewDecoder(bytes.NewReader(file))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(into); err != nil && !errors.Is(err, io.EOF) {
 		return explain(path, err)
 	}
 	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return fmt.Errorf("%s: holds more than one YAML document", path)
+	}
+	var document yaml.Node
+	if err := cmp.Or(yaml.Unmarshal(file, &document), checkWholeNumbers(&document, into.settings())); err != nil {
+		return explain(path, err)
+	}
+	return nil
+}
+
+var misread = regexp.MustCompile(`\.|^[-+]?0\d`)
+
+// checkWholeNumbers refuses those that the decoder would change: it takes 12.7 for 12, and 010 for 8.
+func checkWholeNumbers(node *yaml.Node, settings []Setting) error {
+	for i, value := range node.Content {
+		if node.Kind == yaml.MappingNode && i%2 == 1 && misread.MatchString(value.Value) {
+			key := node.Content[i-1].Value
+			if slices.ContainsFunc(settings, func(s Setting) bool { return s.whole && s.Key == key }) {
+				return fmt.Errorf("line %d: %s must be a whole number with no point or leading zero, not %s", value.Line, key, value.Value)
+			}
+		}
+		if err := checkWholeNumbers(value, settings); err != nil {
+			return err
+		}
 	}
 	return nil
 }

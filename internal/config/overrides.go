@@ -18,6 +18,7 @@ type Setting struct {
 	Key, Help string
 	// Switch is true if the flag needs no value.
 	Switch bool
+	whole  bool
 	set    func(string) error
 }
 
@@ -78,7 +79,7 @@ func text(key, help string, field *string) Setting {
 }
 
 func number(key, help string, field *int) Setting {
-	return Setting{Key: key, Help: help, set: func(v string) (err error) {
+	return Setting{Key: key, Help: help, whole: true, set: func(v string) (err error) {
 		*field, err = strconv.Atoi(v)
 		return err
 	}}
