@@ -97,7 +97,7 @@ func (f *feedPrinter) run(ctx context.Context) error {
 func (f *feedPrinter) print(entries []*tesselv1.FeedEntry) error {
 	out := bufio.NewWriter(f.out)
 	if f.cloudEvents {
-		for _, event := range cloudevents.Of(entries...) {
+		for event := range cloudevents.Of(entries...) {
 			line, err := cloudevents.Marshal(event)
 			if err != nil {
 				return err

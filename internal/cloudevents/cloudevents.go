@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
+	"iter"
 	"net/url"
 	"strings"
 	"time"
@@ -35,25 +37,27 @@ type Event struct {
 	Binary      []byte          `json:"data_base64,omitempty"`
 }
 
-// Of returns the events of some entries, in order. An entry may have none.
-func Of(entries ...*tesselv1.FeedEntry) []Event {
-	events := make([]Event, 0, len(entries))
-	for _, fed := range entries {
-		shared := sharedBy(fed)
-		for i, event := range fed.Entry.GetEvents() {
-			e := shared
-			// A restored site uses positions again, so the id has some of the hash too.
-			e.ID = fmt.Sprintf("%d-%d-%.8x", e.Position, i, fed.Hash)
-			e.Type, e.Version = text(cmp.Or(event.Type, untyped)), event.Version
-			if apijson.HoldsJSON(event.Data) {
-				e.ContentType, e.Data = "application/json", event.Data
-			} else if len(event.Data) > 0 {
-				e.ContentType, e.Binary = "application/octet-stream", event.Data
+// Of gives the events of some entries, in order. An entry may have none.
+func Of(entries ...*tesselv1.FeedEntry) iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for _, fed := range entries {
+			shared := sharedBy(fed)
+			for i, event := range fed.Entry.GetEvents() {
+				e := shared
+				// A restored site uses positions again, so the id has some of the hash too.
+				e.ID = fmt.Sprintf("%d-%d-%.8x", e.Position, i, fed.Hash)
+				e.Type, e.Version = text(cmp.Or(event.Type, untyped)), event.Version
+				if apijson.HoldsJSON(event.Data) {
+					e.ContentType, e.Data = "application/json", event.Data
+				} else if len(event.Data) > 0 {
+					e.ContentType, e.Binary = "application/octet-stream", event.Data
+				}
+				if !yield(e) {
+					return
+				}
 			}
-			events = append(events, e)
 		}
 	}
-	return events
 }
 
 func sharedBy(fed *tesselv1.FeedEntry) Event {
@@ -88,11 +92,39 @@ func forbidden(r rune) bool {
 	return unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.Is(unicode.Noncharacter_Code_Point, r)
 }
 
-// Marshal encodes an event, or a batch of them, on one line.
-func Marshal[V Event | []Event](v V) ([]byte, error) {
+// Marshal encodes an event on one line.
+func Marshal(event Event) ([]byte, error) {
 	var line bytes.Buffer
 	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(v)
+	err := encoder.Encode(event)
 	return bytes.TrimSuffix(line.Bytes(), []byte("\n")), err
+}
+
+// Batch is the events of some entries, as an array on one line.
+type Batch []*tesselv1.FeedEntry
+
+// WriteTo holds one event at a time. Each repeats its subject's name, so a batch can be over 100 times the size of its entries.
+func (b Batch) WriteTo(w io.Writer) (written int64, err error) {
+	write := func(before string, line []byte) error {
+		n, err := fmt.Fprintf(w, "%s%s", before, line)
+		written += int64(n)
+		return err
+	}
+	if err := write("[", nil); err != nil {
+		return written, err
+	}
+	comma := ""
+	for event := range Of(b...) {
+		line, err := Marshal(event)
+		if err == nil {
+			err = write(comma, line)
+		}
+		if err != nil {
+			return written, err
+		}
+		comma = ","
+	}
+	err = write("]", nil)
+	return written, err
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,8 +17,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// maxFeeds counts a server's feeds, over both protocols.
-const maxFeeds = 64
+const (
+	// maxFeeds counts a server's feeds, over both protocols.
+	maxFeeds        = 64
+	feedBufferBytes = 64 << 10
+)
 
 // FollowFeed gives all that a site saves.
 func (s *service) FollowFeed(req *tesselv1.FollowFeedRequest, stream tesselv1.Subjects_FollowFeedServer) error {
@@ -38,17 +43,18 @@ func (s *service) feed(ctx context.Context, req *tesselv1.FollowFeedRequest, sen
 	return feed.Site{Cluster: at.Backend.Routes().GetCluster(), Name: at.Name, Shards: at.Shards, Query: query}.Follow(ctx, req, send)
 }
 
-// pageEncoder puts a page on one line.
-type pageEncoder func(*tesselv1.FeedPage) ([]byte, error)
+// pageEncoder puts a page on one line. What can fail for the page's own sake does so before it is written.
+type pageEncoder func(*tesselv1.FeedPage) (io.WriterTo, error)
 
 func feedFormat(name string) (pageEncoder, error) {
 	switch name {
 	case "", "pages":
-		return apijson.MarshalFeedPage, nil
-	case "cloudevents":
-		return func(page *tesselv1.FeedPage) ([]byte, error) {
-			return cloudevents.Marshal(cloudevents.Of(page.Entries...))
+		return func(page *tesselv1.FeedPage) (io.WriterTo, error) {
+			line, err := apijson.MarshalFeedPage(page)
+			return bytes.NewReader(line), err
 		}, nil
+	case "cloudevents":
+		return func(page *tesselv1.FeedPage) (io.WriterTo, error) { return cloudevents.Batch(page.Entries), nil }, nil
 	}
 	return nil, refusal.New(refusal.Invalid, "format must be pages or cloudevents, not %.100q", name)
 }
@@ -64,19 +70,23 @@ func (s *service) serveFeed(w http.ResponseWriter, r *http.Request, _ map[string
 	// A browser reconnects to the address that it started with, whose cursor is the older.
 	req.Cursor = cmp.Or(resumed, req.Cursor)
 	w.Header().Set("Content-Type", "text/event-stream")
-	started := false
+	out, started, torn := bufio.NewWriterSize(w, feedBufferBytes), false, false
 	err = s.feed(r.Context(), req, func(page *tesselv1.FeedPage) error {
 		data, err := encode(page)
 		if err != nil {
 			return err
 		}
-		started = true
-		if _, err := fmt.Fprintf(w, "id: %s\ndata: %s\n\n", page.Cursor, data); err != nil {
+		started, torn = true, true
+		fmt.Fprintf(out, "id: %s\ndata: ", page.Cursor)
+		if _, err := data.WriteTo(out); err != nil {
 			return err
 		}
-		return http.NewResponseController(w).Flush()
+		fmt.Fprint(out, "\n\n")
+		torn = false
+		return cmp.Or(out.Flush(), http.NewResponseController(w).Flush())
 	})
-	if err == nil {
+	// A reader drops an event that never ends, with its cursor. A refusal would end it.
+	if err == nil || torn {
 		return
 	}
 	// A browser never reconnects after a status other than 200.
