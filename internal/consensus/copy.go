@@ -30,12 +30,18 @@ const (
 	copyRetry = 200 * time.Millisecond
 )
 
+var (
+	errCopyReplaced = errors.New("another copy of the group was offered")
+	errCopyStale    = errors.New("the group has moved to a later term")
+)
+
 func (g *Group) startCopy(to NodeID, term uint64) {
 	p := g.peer(to)
-	if p.copying {
-		return // one from an earlier term is still under way, and will be reported
+	// One from an earlier term may take long to notice that the replica has given it up.
+	if p.copying && p.copyTerm == term {
+		return
 	}
-	p.copying = true
+	p.copying, p.copyTerm = true, term
 	g.workers.Go(func() {
 		status := raft.SnapshotFinish
 		if err := g.sendCopy(to, term); err != nil && g.ctx.Err() == nil {
@@ -47,6 +53,9 @@ func (g *Group) startCopy(to NodeID, term uint64) {
 			}
 		}
 		g.post(func() {
+			if p.copyTerm != term {
+				return
+			}
 			p.copying = false
 			if status == raft.SnapshotFailure {
 				p.copyFrom = 0
@@ -117,26 +126,48 @@ func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
 	}
 	var g *Group
 	err = e.call(func() error {
-		if g = e.running(id); g != nil && g.importing && (g.source.peer == from || e.silent(g.source.peer)) {
-			g.source.abort() // nobody will resume it
+		if g = e.running(id); g == nil {
+			return errors.New("this server runs no replica of it")
 		}
-		if g == nil || g.node == nil || g.importing || g.survey != nil && g.survey.applying || term < g.log.term {
-			return fmt.Errorf("group %d is not ready for a copy from term %d", id, term)
-		}
-		g.importing, g.source = true, s
-		g.workers.Add(1)
-		return nil
+		return g.admitCopy(term, s)
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("group %d refuses a copy from term %d: %w", id, term, err)
 	}
 	defer g.workers.Done()
 	defer g.post(func() { g.importing = false })
-	defer context.AfterFunc(g.ctx, s.abort)()
+	defer context.AfterFunc(g.ctx, func() { s.abort(ErrClosed) })()
 	if err := g.paceByRoom(s); err != nil {
 		return err
 	}
-	return e.importTurns.with(g.ctx, func() error { return g.takeCopy(from, term, s) })
+	return e.importTurns.with(s.ctx, func() error { return g.takeCopy(from, term, s) })
+}
+
+// admitCopy makes a stream the group's source, or says why it cannot be.
+func (g *Group) admitCopy(term uint64, s *chunkStream) error {
+	switch {
+	case g.node == nil:
+		return errors.New("its replica has restarted, and waits for the others' answers")
+	case g.survey != nil && g.survey.applying:
+		return errors.New("it is being forced to go on")
+	case term < g.log.term:
+		return fmt.Errorf("it is in term %d", g.log.term)
+	case g.importing:
+		// A term's leader sends one at a time, so nobody waits for the earlier one.
+		g.source.abort(errCopyReplaced)
+		return fmt.Errorf("an earlier one, from node %d in term %d, has yet to stop", g.source.peer, g.sourceTerm)
+	}
+	g.importing, g.source, g.sourceTerm = true, s, term
+	g.workers.Add(1)
+	return nil
+}
+
+// dropStaleCopy gives up a copy from an earlier term. Raft would ignore it and
+// ask for another, and until it ended the machine could apply nothing.
+func (g *Group) dropStaleCopy() {
+	if g.importing && g.sourceTerm < g.leadership.Term {
+		g.source.abort(errCopyStale)
+	}
 }
 
 func (g *Group) takeCopy(from NodeID, term uint64, s *chunkStream) error {

@@ -178,6 +178,94 @@ func TestFailedExportIsTriedAgain(t *testing.T) {
 	})
 }
 
+// handOver moves the lead of group 0, and gives the others time to hear of it.
+func (cl *cluster) handOver(to NodeID) {
+	cl.leader(0).group(0).Transfer(to)
+	time.Sleep(3 * tickInterval)
+	require.Equal(cl.t, to, cl.leader(0).id)
+}
+
+func TestACopyFromAnEarlierTermIsGivenUp(t *testing.T) {
+	for name, leaders := range map[string][]NodeID{"another leader": {b}, "the same leader": {b, a}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, options{budget: smallBudget}, func(cl *cluster) {
+				cl.crash(c)
+				cl.outgrow()
+				cl.node(a).slow("exporting", 2*time.Second)
+				cl.node(b).slow("exporting", 2*time.Second)
+				cl.start(c)
+				time.Sleep(time.Second)
+				for _, id := range leaders {
+					cl.handOver(id)
+				}
+				cl.converge()
+				require.Equal(t, 1, cl.node(c).machine(0).importCount())
+			})
+		})
+	}
+}
+
+// A recovering replica that is sent nothing raises the term, which would end every other copy of the group.
+func TestALeaderDoesNotWaitForACopyThatWasGivenUp(t *testing.T) {
+	simulate(t, options{budget: smallBudget}, func(cl *cluster) {
+		cl.crash(c)
+		cl.outgrow()
+		cl.node(a).stall("export")
+		cl.node(b).stall("export")
+		cl.start(c)
+		time.Sleep(time.Second)
+		cl.node(a).on("export", nil)
+		cl.handOver(b)
+		term := cl.status(b).Term
+		cl.handOver(a)
+		cl.converge()
+		require.Equal(t, term+1, cl.status(c).Term)
+	})
+}
+
+func TestACopyThatIsGivenUpStopsWaitingForItsTurn(t *testing.T) {
+	simulate(t, options{budget: smallBudget}, func(cl *cluster) {
+		cl.crash(c)
+		cl.outgrow()
+		cl.start(c)
+		e, g := cl.node(c).engine, cl.node(c).group(0)
+		for range maxImports {
+			e.importTurns <- struct{}{}
+		}
+		queued := func(from NodeID) (is bool) {
+			require.NoError(t, e.call(func() error {
+				is = g.importing && g.source.peer == from
+				return nil
+			}))
+			return is
+		}
+		cl.await("the first copy", func() bool { return queued(a) })
+		cl.handOver(b)
+		cl.await("the second copy", func() bool { return queued(b) })
+		cl.crash(a, b)
+		time.Sleep(2 * streamIdleTimeout)
+		require.False(t, queued(b), "it outlived its sender")
+		<-e.importTurns
+		cl.start(a, b)
+		cl.converge()
+	})
+}
+
+func TestARefusedCopyIsToldWhy(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		offer := func(group GroupID, term uint64) error {
+			s := &chunkStream{raw: bufferStream{new(bytes.Buffer)}}
+			require.NoError(t, s.send(appendNumbers(nil, copyVersion, uint64(group), term)))
+			return cl.node(c).engine.serveCopy(a, s)
+		}
+		require.ErrorContains(t, offer(1, 2), "no replica")
+		require.ErrorContains(t, offer(0, 1), "in term 2")
+		cl.crash(a, b, c)
+		cl.start(c)
+		require.ErrorContains(t, offer(0, 2), "has restarted")
+	})
+}
+
 type bufferStream struct{ *bytes.Buffer }
 
 func (bufferStream) Close() error { return nil }

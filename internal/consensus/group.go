@@ -70,8 +70,9 @@ type Group struct {
 	survey   *survey
 	// flushing and importing say that the machine is busy with those calls, or about to be.
 	flushing, importing bool
-	// source is the stream of the latest import.
-	source *chunkStream
+	// source is the stream of the latest import, and sourceTerm the term that its sender led.
+	source     *chunkStream
+	sourceTerm uint64
 }
 
 // peer is what a replica knows of another, beyond Raft's own record.
@@ -85,9 +86,9 @@ type peer struct {
 	// notice is an append without entries, which is held back until noticeAt.
 	notice   *raftpb.Message
 	noticeAt time.Duration
-	// copying says that a copy is on its way there, and copyFrom where its log will resume.
-	copying  bool
-	copyFrom uint64
+	// copying says that a copy of copyTerm is on its way there, and copyFrom where its log will resume.
+	copying            bool
+	copyTerm, copyFrom uint64
 }
 
 func newGroup(e *Engine, id GroupID, founders []NodeID, machine Machine, mark Mark) (*Group, error) {

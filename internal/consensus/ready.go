@@ -177,6 +177,7 @@ func (g *Group) noteLeadership() {
 		g.leading.flushes = flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
 		g.notified.Store(true)
 	}
+	g.dropStaleCopy()
 	g.planElection(previous)
 	g.publish()
 	g.machine.Led(g.leadership)

@@ -30,7 +30,7 @@ func (g *Group) paceByRoom(s *chunkStream) error {
 		for g.full() {
 			select {
 			case <-time.After(tickInterval):
-			case <-s.ended:
+			case <-s.ctx.Done():
 				return errors.New("the disk is full")
 			}
 		}

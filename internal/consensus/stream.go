@@ -18,31 +18,37 @@ const (
 	streamIdleTimeout = time.Minute
 )
 
+var errStreamIdle = errors.New("the stream has carried nothing for a minute")
+
 // chunkStream carries checksummed chunks over a bulk stream: length, CRC-32, data.
 type chunkStream struct {
-	raw   io.ReadWriteCloser
-	peer  NodeID
-	abort context.CancelFunc
+	raw  io.ReadWriteCloser
+	peer NodeID
+	// ctx ends with the stream, and abort ends it for a reason.
+	ctx   context.Context
+	abort context.CancelCauseFunc
 	// pace, if set, waits until so many bytes may move.
 	pace   func(bytes int) error
-	ended  <-chan struct{}
 	active atomic.Bool
 	buffer []byte
 }
 
 // withStream runs f, and closes the stream under it if ctx ends or nothing moves.
 func (e *Engine) withStream(ctx context.Context, peer NodeID, raw io.ReadWriteCloser, f func(*chunkStream) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	s := &chunkStream{raw: raw, peer: peer, abort: cancel, pace: func(bytes int) error { return e.copyBudget.WaitN(ctx, bytes) }}
-	s.ended = ctx.Done()
+	ctx, cancel := context.WithCancelCause(ctx)
+	s := &chunkStream{raw: raw, peer: peer, ctx: ctx, abort: cancel, pace: func(bytes int) error { return e.copyBudget.WaitN(ctx, bytes) }}
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
 		defer raw.Close()
 		s.watch(ctx)
+		cancel(errStreamIdle)
 	}()
 	err := f(s)
-	cancel()
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	cancel(nil)
 	<-closed
 	return err
 }
