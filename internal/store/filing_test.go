@@ -1,15 +1,18 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -140,6 +143,31 @@ func TestHeadsCanBeReadThroughoutAFiling(t *testing.T) {
 	}
 	stop.Store(true)
 	readers.Wait()
+}
+
+// The moment in which Pebble can show neither version of a key makes no call that a test could stop it in.
+// So this looks just after it, when Pebble removes the draft.
+func TestReadersKeepTheOldDatabaseUntilACheckpointIsIn(t *testing.T) {
+	var r *rig
+	looks := 0
+	r = open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpRemove || !strings.Contains(op.Path, draftsDir) || r == nil {
+			return nil
+		}
+		now, d, err := r.pin()
+		require.NoError(t, err)
+		value, found, err := d.find(markArea.of(nil, shardID))
+		assert.NoError(t, err)
+		assert.True(t, !found && r.Durable() == 0 || bytes.Equal(value, r.saved.encode()), "after %d checkpoints", r.Durable())
+		looks++
+		return r.unpin(now, d)
+	})))
+	w := newWriter(job)
+	for range mostSlips + 1 {
+		r.record(w, 1, 1)
+		require.NoError(t, r.Flush())
+	}
+	require.Greater(t, looks, mostSlips)
 }
 
 func TestADamagedSlipFailsTheStore(t *testing.T) {

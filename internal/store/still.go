@@ -19,12 +19,10 @@ func (s *still) newIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
 	return s.iter.Clone(pebble.CloneOptions{IterOptions: options})
 }
 
-// ingest takes a checkpoint's draft in. Pebble drops a replaced span a moment before it
-// shows what replaces it, so meanwhile the shard's readers get the database as it was.
+// ingest takes a checkpoint's draft in, and meanwhile the shard's readers get the database as it was.
+// Pebble shows a draft's keys only a moment after it has taken them in. By then it has dropped a
+// replaced span, and a merge may have dropped the keys' old values.
 func (s *Shard) ingest(d *draft, replaced pebble.KeyRange) error {
-	if !replaced.Valid() {
-		return d.ingest(replaced)
-	}
 	iter, err := s.store.db.NewIter(nil)
 	if err != nil {
 		return errors.Join(err, d.abandon())
