@@ -72,6 +72,18 @@ closed, which ended the process. A scan now closes its iterator however it ends.
 After these fixes the 400 seeds ran twice, and none failed. With the 7,520, the 300 and the 1,280 above, and these 1,200, that is 10,300 days.
 Many share a seed.
 
+## Copies and checkpoints
+
+These two were found by reading. Each has a test that fails without its fix.
+
+| what happened | cause | fix |
+| --- | --- | --- |
+| A replica refused its leader's copy for as long as a former leader's took. | Raft ignores a copy from an earlier term, but the replica took it to its end. One that waited for its turn or for room also outlived its sender. | The replica gives a copy up when its term passes or its stream falls idle, and a leader does not wait for its own earlier one. |
+| A sound store failed as damaged. | Pebble may merge a table before it publishes the table's keys. A reader then finds neither the old nor the new head. | Readers keep the old database during every checkpoint. |
+
+The first fix alone made things worse. A leader that was still writing the checkpoint for a dropped copy offered no other, so the replica forced a new term
+about twice a second. The second fault needs one goroutine to stall for a whole merge, and was seen only with a pause of 400 ms planted in Pebble, on 800,000 subjects.
+
 ## Can it fail?
 
 Each bug was planted in a scratch copy, and given seeds 1 to 64. The first column is from before ambushes. The second is from the simulation and
