@@ -77,7 +77,11 @@ func (l *ledger) receipt(ask *tesselv1.GetOutcomeRequest) (_ *tesselv1.Receipt, 
 	defer l.mu.Unlock()
 	switch known := l.requests.get(ask.RequestId, ask.Sequence); {
 	case known == nil || known.Id.Sequence != ask.Sequence:
-		return nil, l.mirror != nil && l.forgotten > l.saved && l.seen.Has(markOf(ask.RequestId, ask.Sequence))
+		if l.mirror == nil {
+			// Salvaged steps have neither rows nor marks.
+			return nil, l.backlog() > 0
+		}
+		return nil, l.forgotten > l.saved && l.seen.Has(markOf(ask.RequestId, ask.Sequence))
 	case known.Receipt.Status == tesselv1.Status_REJECTED:
 		return known.Receipt, false
 	case known.Receipt.Position <= l.saved && l.trusted():

@@ -78,7 +78,7 @@ func (l *ledger) write(record *pb.SpoolRecord, then func(*pb.Result)) {
 	l.flushDue.Ring()
 }
 
-// noteProgress writes how far the upload has come. Losing that costs only a repeat.
+// noteProgress writes how far the upload has come. Within a chain, losing that costs only a repeat.
 func (l *ledger) noteProgress() {
 	l.noted = l.synced
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Progress{Progress: &pb.Progress{Offset: l.synced, Saved: l.saved}}}, nil)

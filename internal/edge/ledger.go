@@ -147,7 +147,7 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 		return denied
 	}
 	l.head, l.tail = step.Position, append(l.tail, step.Entry)
-	if entry.Request.GetId() != nil {
+	if entry.Request.GetId() != nil && !l.copies[entry.Takes] {
 		remembered := shard.Remember(entry)
 		remembered.Receipt.ProvisionalRun = entry.Run
 		l.requests.add(remembered, l.Env.Clock.Uptime())
@@ -205,6 +205,8 @@ func (l *ledger) begin(earlier *pb.Run) error {
 func (l *ledger) adopt(base *pb.Base) error {
 	l.mu.Lock()
 	defer l.unlock()
+	// No start may find the base without this. It would take the verdicts on the last chain for the new one's.
+	l.noteProgress()
 	l.applyBase(base)
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Base{Base: base}}, nil)
 	l.learnDue.Ring()

@@ -32,7 +32,8 @@ func (l *ledger) salvage() error {
 		return err
 	}
 	err = l.data.Save(checkpointFile, &pb.Checkpoint{Format: checkpointFormat, Offset: kept.End, Progress: &pb.Progress{Offset: kept.Start}})
-	for _, name := range kept.Replaced {
+	// Newest first, or what a crash leaves would be uploaded ahead of the steps that it follows, and rejected.
+	for _, name := range slices.Backward(kept.Replaced) {
 		if err == nil {
 			err = l.data.SetAside(name)
 		}

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 func (tr *tractor) files(match func(name string) bool) []string {
@@ -85,5 +87,27 @@ func TestTheSpoolIsTrimmedAndADamagedCheckpointLosesNothing(t *testing.T) {
 		tr.start().heal()
 		require.Equal(t, unsynced, tr.awaitHolding().events()[60:])
 		require.Empty(t, tr.rejectedEvents())
+	})
+}
+
+func TestALookupDoesNotDenyASalvagedRequest(t *testing.T) {
+	inYard(t, 10, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(tesselv1.Status_SAVED, "synced")
+		tr.goOffline()
+		tr.recordMany(provisional, "before", 1000)
+		first := tr.record(provisional, "last")
+		tr.kill()
+		tr.spoil(tr.segments()[0], "synced")
+		tr.start().driveFarOff()
+		tr.heal()
+		for !tr.Status().Online {
+			time.Sleep(100 * time.Microsecond)
+		}
+		_, err := tr.lookUp("last")
+		require.True(t, refusal.Is(err, refusal.Unavailable), err)
+		verdict, err := tr.awaitHolding().lookUp("last")
+		require.NoError(t, err)
+		require.Equal(t, first.Position, verdict.Position)
 	})
 }

@@ -14,6 +14,8 @@ type stockroom struct {
 	readAtUptime time.Duration
 	// If the request at the sequence doubted ran on board, it did so by the position doubtedAt.
 	doubted, doubtedAt uint64
+	// copies holds the sequences of the requests that have run already. The entry that takes one is not its result.
+	copies map[uint64]bool
 }
 
 // stock takes a page of the inbox at a time, which bounds the tractor's copy.
@@ -70,6 +72,12 @@ func (l *ledger) applyStock(stock *pb.Stock) {
 	l.readAt, l.readAtUptime = stock.ReadAtUnixMs, l.Env.Clock.Uptime()
 	if stock.Items = stock.Items[:l.mirror.Stock(stock)]; len(stock.Items) > 0 {
 		l.stocked = stock.Items[len(stock.Items)-1].Sequence
+	}
+	l.copies = map[uint64]bool{}
+	for _, item := range stock.Items {
+		if item.AnsweredAt != 0 {
+			l.copies[item.Sequence] = true
+		}
 	}
 }
 

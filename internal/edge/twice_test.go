@@ -47,3 +47,29 @@ func TestARequestSentToTheSiteAndOnBoardRunsOnce(t *testing.T) {
 		})
 	}
 }
+
+// The entry that clears the copy names the id, and is all that the memory could know of it.
+func TestTheCopyOfARequestThatHasLeftTheMemoryDoesNotBecomeItsResult(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		req := tr.request("both")
+		req.QueueSeconds = 3600
+		queued, err := y.client.Send(y.ctx, req)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, queued.Status)
+		first := tr.mustSend(req)
+		tr.crowdOut("after")
+		tr.heal()
+		tr.await("the inbox is empty", func() bool { return tr.describe().InboxCount == 0 })
+
+		for range 2 {
+			require.Equal(t, first.Position, tr.awaitHolding().mustSend(req).Position)
+			verdict, err := tr.lookUp("both")
+			require.NoError(t, err)
+			require.Equal(t, first.Position, verdict.Position, verdict)
+			tr.reboot()
+		}
+		require.Equal(t, []string{"both"}, tr.events())
+	})
+}

@@ -9,7 +9,7 @@ import (
 // Salvaged is the stretch of a spool that Salvage wrote.
 type Salvaged struct {
 	Start, End uint64
-	// Replaced names the earlier files, which must leave the folder before it is opened.
+	// Replaced names the earlier files, oldest first. They must leave the folder before it is opened.
 	Replaced []string
 }
 
