@@ -56,14 +56,18 @@ func (l *link) stamp(up *pb.Up) {
 }
 
 func (l *link) tick() {
-	every, waiting := SpareHeartbeat, l.owed
-	if l.inUse() {
-		every, waiting = Heartbeat, waiting || len(l.client.session.calls) > 0
+	every, waiting, sending := SpareHeartbeat, l.owed, l.owedBytes
+	if s := l.client.session; l.inUse() {
+		every, waiting = Heartbeat, waiting || len(s.calls) > 0
+		if s.lastLarge != 0 {
+			// The server speaks after each piece, with the next still to cross.
+			sending = max(sending, pieceBytes)
+		}
 	}
 	if l.quiet++; l.heard.Swap(false) || !waiting {
 		l.quiet = 0
 	}
-	switch patience := l.client.patience + l.owedBytes/bytesPerTick; {
+	switch patience := l.client.patience + sending/bytesPerTick; {
 	case l.quiet >= patience+hangUpTicks:
 		l.end(errors.New("the server is silent"))
 	case l.quiet >= patience:

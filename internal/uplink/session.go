@@ -29,6 +29,8 @@ type Session struct {
 	bytes       int
 	wantsCredit bool
 	credit      uint32
+	// lastLarge is the tag of the newest call that has several pieces, until it is answered.
+	lastLarge uint64
 }
 
 type openCall struct {
@@ -51,7 +53,9 @@ func (s *Session) receive(down *pb.Down) (done func(*pb.Down)) {
 	}
 	call := s.calls[down.Tag]
 	delete(s.calls, down.Tag)
-	s.bytes -= call.bytes
+	if s.bytes -= call.bytes; down.Tag == s.lastLarge {
+		s.lastLarge = 0
+	}
 	return call.done
 }
 
@@ -101,11 +105,14 @@ func (s *Session) start(pieces []*pb.Up, bytes int, done func(*pb.Down)) bool {
 	}
 	c.lastTag++
 	s.calls[c.lastTag], s.bytes = openCall{done, bytes}, s.bytes+bytes
-	if s.link.sinceBeat >= rideTicks {
-		s.link.stamp(pieces[0])
+	if len(pieces) > 1 {
+		s.lastLarge = c.lastTag
 	}
 	for _, up := range pieces {
-		up.Tag = c.lastTag
+		// On a slow network, any other heartbeat would wait behind all the pieces.
+		if up.Tag = c.lastTag; up.More || s.link.sinceBeat >= rideTicks {
+			s.link.stamp(up)
+		}
 		s.link.send(up)
 	}
 	return true
