@@ -194,6 +194,6 @@ the even ones with `-ballast 300`. Each applied all 60 rules, broke none, and no
 
 What these runs did not reach:
 
-- A tractor had 9,000 to 11,000 ids, which still fit in its memory. Only one, with a new disk, ended with any in a file. Ids that have left the memory rest on the tests in `edge` and `seen`.
+- A tractor had 9,000 to 11,000 ids, which still fit in its memory. Only one, with a new disk, ended with any in a file. Ids that have left the memory rested on the tests in `edge` and `seen`, until [a check of their own](tractor-check.md) found faults there.
 - A restore met no real power cut, and no clock was skewed.
 - The ballast's own journals are not judged. They only put the recorded subjects through checkpoints, filings and copies.
