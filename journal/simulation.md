@@ -72,6 +72,15 @@ closed, which ended the process. A scan now closes its iterator however it ends.
 After these fixes the 400 seeds ran twice, and none failed. With the 7,520, the 300 and the 1,280 above, and these 1,200, that is 10,300 days.
 Many share a seed.
 
+## Fresh seeds
+
+Two days failed among the seeds from 20000 on.
+
+| seed | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 43389 | Queued requests expired early, when a slow clock was put right. | They were queued in the first millisecond after a power cut. Their stamp was then the outage's own, as if they had waited through it. | The shard's clock starts at least 1 ms past an outage. |
+| 32480 | A removal never finished. | Two drains took effect after their undrains, just as a cut ended. With two active servers left, the one that was leaving could not be replaced. | None yet. |
+
 ## Copies and checkpoints
 
 These two were found by reading. Each has a test that fails without its fix.

@@ -1,13 +1,16 @@
 package node_test
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -125,4 +128,49 @@ func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The requests wait at every server for the shard's first leader, so one is queued in its first millisecond.
+func TestARequestQueuedJustAfterAPowerCutIgnoresWallClocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const subject = "s/log/waiting"
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		var clocks []*fault.Clock
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Name != "s4" {
+				clock := fault.NewClock(cfg.Env.Clock)
+				cfg.Env.Clock, cfg.Kinds, clocks = clock, []kind.Hosted{}, append(clocks, clock)
+			}
+		}
+		send := func(via *client.Client, id string, want tesselv1.Status) {
+			req := nodetest.Append(subject, id)
+			req.RequestId, req.QueueSeconds = id, 600
+			receipt, err := via.Send(t.Context(), req)
+			assert.NoError(t, err)
+			assert.Equal(t, want, receipt.GetStatus())
+		}
+		caller, all := s.Found().Client(), s.Servers()
+		time.Sleep(time.Second)
+		send(caller, "before", tesselv1.Status_QUEUED)
+		time.Sleep(time.Second)
+		s.Kill(all...)
+		s.Start(all...)
+		var sending sync.WaitGroup
+		for _, name := range all {
+			via, err := client.New([]string{name + ":2"}, client.WithDialer(s.Net.Boot("to "+name).Dial))
+			require.NoError(t, err)
+			defer via.Close()
+			sending.Go(func() { send(via, name, tesselv1.Status_QUEUED) })
+		}
+		sending.Wait()
+		for _, clock := range clocks {
+			clock.Jump(time.Hour)
+		}
+		s.Start("s4")
+		s.Await("the inbox to empty", func(*tesselv1.SiteStatus) bool { return describe(t, caller, subject).InboxCount == 0 })
+		for _, name := range all {
+			send(caller, name, tesselv1.Status_SAVED)
+		}
+	})
 }

@@ -113,6 +113,8 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 	}
 	if !r.watch.wasLed.Swap(true) && r.state.Clock() > 0 {
 		t.outage = r.state.Clock()
+		// What is queued from now on has not sat through the outage, and its stamp must say so.
+		t.clockAtStart = max(t.clockAtStart, t.outage+1)
 		t.tick.Store(true)
 	}
 	r.tenure.Store(t)
