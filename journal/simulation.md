@@ -74,12 +74,13 @@ Many share a seed.
 
 ## Fresh seeds
 
-Two days failed among the seeds from 20000 on.
+About 3,500 days ran with seeds from 20000 on, and three failed.
 
 | seed | what happened | cause | fix |
 | --- | --- | --- | --- |
 | 43389 | Queued requests expired early, when a slow clock was put right. | They were queued in the first millisecond after a power cut. Their stamp was then the outage's own, as if they had waited through it. | The shard's clock starts at least 1 ms past an outage. |
 | 32480 | A removal never finished. | Two drains took effect after their undrains, just as a cut ended. With two active servers left, the one that was leaving could not be replaced. | None yet. |
+| 42268 | Queued requests expired early, in about one run in 12. | Not settled. A clock was a minute slow, and separate ambushes restarted the servers, which the excuse does not count. A leader that has known no other since it started assumes an outage, even if another replica stayed up. | None yet. |
 
 ## Copies and checkpoints
 
