@@ -52,7 +52,7 @@ func (m *Mesh) choose(conn net.Conn, h hello) (verdict, func()) {
 		return v, nil
 	}
 	if p := m.peers[h.Name]; p != nil && p.link != nil {
-		recovering := p.link.received.Load() && !p.link.peerDeaf.Load()
+		recovering := p.link.received.Load() && !p.link.peerDeaf()
 		shorter := p.link.via != "" && h.Via == ""
 		if !shorter && (!p.troubled() || recovering) {
 			return verdict{Decline: "the present link works"}, nil

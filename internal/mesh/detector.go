@@ -7,6 +7,8 @@ const (
 	heartbeatGap = 50 * time.Millisecond
 	// troubleAfter is the silence at which a link is doubted and another is sought.
 	troubleAfter = 100 * time.Millisecond
+	// deafWordLasts is how long a peer's word that it is deaf holds. The word that it hears again may wait behind a large frame.
+	deafWordLasts = 2 * heartbeatGap
 	// longestTick is the most silence that one tick may count. A tick later than
 	// this means that the process was frozen or starved, and could not have heard.
 	longestTick = 2 * tick
@@ -102,27 +104,31 @@ func (p *peer) listen(span time.Duration) {
 	}
 	l.unheard += span
 	p.Silence += span
+	l.deafWord.Add(-int64(span))
 	if l.received.Swap(false) {
 		l.unheard = 0
-		if !l.peerDeaf.Load() {
+		if !l.peerDeaf() {
 			p.Silence = 0
 		}
 	}
 }
 
-// keepAlive sends a heartbeat if the link is idle, or has news of our hearing.
+// peerDeaf reports whether the peer has lately said that it does not hear us.
+func (l *link) peerDeaf() bool { return l.deafWord.Load() > 0 }
+
+// keepAlive sends a heartbeat if the link is idle, or has news of our hearing. It repeats that we are deaf even on a busy link.
 func (l *link) keepAlive(elapsed time.Duration) {
-	l.idle += elapsed
-	if l.out.wrote.Swap(false) {
-		l.idle = elapsed
-	}
 	beat := kindHearing
 	if l.unheard >= troubleAfter {
 		beat = kindDeaf
 	}
+	l.idle += elapsed
+	if l.out.wrote.Swap(false) && beat == kindHearing {
+		l.idle = elapsed
+	}
 	// Half a tick of slack keeps a slightly early tick from skipping its turn.
 	if beat != l.lastBeat || l.idle >= heartbeatGap-tick/2 {
-		l.lastBeat = beat
+		l.lastBeat, l.idle = beat, 0
 		l.out.heartbeat(beat)
 	}
 }

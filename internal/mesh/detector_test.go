@@ -47,6 +47,17 @@ func TestCutIsASilenceUntilItHeals(t *testing.T) {
 	}
 }
 
+func TestAOneWayCutIsASilenceThoughFramesKeepComing(t *testing.T) {
+	linked(t, pair, func(s *site, n []*node) {
+		s.Cut("a", "b")
+		for range 94 {
+			n[1].send("a", 1)
+			sleep(5 * ms)
+		}
+		require.True(s.t, n[0].told("b", silent))
+	})
+}
+
 func TestKilledServerIsSilentAtOnce(t *testing.T) {
 	linked(t, trio, func(s *site, n []*node) {
 		old := n[0].peer("b").Boot

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -25,9 +27,9 @@ type link struct {
 	out  outbox
 
 	// What the reader tells the detector.
-	received atomic.Bool // bytes arrived since the last tick
-	waiting  atomic.Bool // the reader wants bytes, so it is not in a handler
-	peerDeaf atomic.Bool // the peer says that it does not hear us
+	received *atomic.Bool // bytes arrived since the last tick
+	waiting  atomic.Bool  // the reader wants bytes, so it is not in a handler
+	deafWord atomic.Int64 // how much longer the peer's word holds that it does not hear us
 
 	// Guarded by Mesh.mu.
 	born     time.Duration // by Mesh.awake
@@ -47,6 +49,20 @@ func (l *link) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// tap goes under TLS, which gives up no byte until it has a whole record. On a slow link that would pass for silence.
+func tap(conn net.Conn) net.Conn { return env.HeardConn{Conn: conn, Heard: new(atomic.Bool)} }
+
+// lowestTap returns the flag that conn's bytes set first, or a new one if it has no tap. A relayed connection has two.
+func lowestTap(conn net.Conn) *atomic.Bool {
+	heard := new(atomic.Bool)
+	for secured, ok := conn.(*trust.Conn); ok; {
+		under := secured.NetConn().(env.HeardConn)
+		heard = under.Heard
+		secured, ok = under.Conn.(*trust.Conn)
+	}
+	return heard
+}
+
 // install makes conn the link to the peer that sent h. The caller holds the
 // lock, and must then call run.
 func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
@@ -54,6 +70,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	m.dropLink(p)
 	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
+	l.received = lowestTap(conn)
 	l.out.ready = wait.NewBell()
 	l.out.setStatus(m.status) // it may have changed during the handshake
 	if !p.met || p.Boot != h.Boot {
@@ -135,8 +152,10 @@ func (m *Mesh) deliver(l *link, f frame) error {
 		} else {
 			m.warn("dropped a frame for a channel with no handler", "peer", l.peer, "channel", f.channel)
 		}
-	case kindHearing, kindDeaf:
-		l.peerDeaf.Store(f.kind == kindDeaf)
+	case kindHearing:
+		l.deafWord.Store(0)
+	case kindDeaf:
+		l.deafWord.Store(int64(deafWordLasts))
 	case kindStatus:
 		m.update(l, func(p *peer) {
 			if !bytes.Equal(p.Status, f.body) {

@@ -23,7 +23,10 @@ const (
 // secure starts TLS towards a server, if this mesh uses it. Through a relay it is
 // started twice, so that the ends prove themselves to each other and the relay reads nothing.
 func (m *Mesh) secure(ctx context.Context, conn net.Conn) (net.Conn, error) {
-	conn, err := m.cfg.Keys.Greet(ctx, conn)
+	if m.cfg.Keys == nil {
+		return conn, nil
+	}
+	conn, err := m.cfg.Keys.Greet(ctx, tap(conn))
 	if errors.Is(err, trust.ErrRejected) {
 		err = fmt.Errorf("%w: %w", errRefused, err)
 	}
@@ -35,7 +38,7 @@ func (m *Mesh) demandProof(ctx context.Context, raw net.Conn) (net.Conn, error) 
 	if m.door == nil {
 		return raw, nil
 	}
-	conn, err := m.door.Admit(ctx, raw)
+	conn, err := m.door.Admit(ctx, tap(raw))
 	if err != nil {
 		return nil, explainHandshake(err)
 	}

@@ -79,7 +79,9 @@ func (s *site) startOn(machine string, cfg mesh.Config) *node {
 	n := &node{gate: make(chan struct{})}
 	s.boots++
 	cfg.Boot, cfg.Log = s.boots, slog.New(slog.NewTextHandler(n, nil))
-	cfg.Env.Net = s.Boot(machine)
+	if cfg.Env.Net == nil {
+		cfg.Env.Net = s.Boot(machine)
+	}
 	if cfg.Env.Clock == nil {
 		cfg.Env.Clock = fault.NewFakeClock()
 	}
