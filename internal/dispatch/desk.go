@@ -113,8 +113,8 @@ func (d *desk) send(l leg) {
 		}
 	default:
 		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed}
-		if !d.Mesh.Send(l.to, roster.ForwardChannel, pb.Encode(&forward)) {
-			d.answered(l.hop, refusal.Receipt(refusal.New(refusal.Moving, "%s cannot be reached", l.to)))
+		if !d.Mesh.Offer(l.to, roster.ForwardChannel, pb.Encode(&forward)) {
+			d.answered(l.hop, refusal.Receipt(refusal.New(refusal.Moving, "%s cannot be reached, or the link to it is full", l.to)))
 		}
 	}
 }

@@ -156,7 +156,11 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 		return
 	}
 	reply := func(receipt *tesselv1.Receipt, place string) {
-		d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place}))
+		if !d.Mesh.Offer(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place})) {
+			// Only this request is then tried again. After a loss, all on the link would be.
+			full := refusal.Receipt(refusal.New(refusal.Unknown, "the link from %s had no room for the answer", d.Roster.Name()))
+			d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: full}))
+		}
 	}
 	done := func(receipt *tesselv1.Receipt) { reply(receipt, "") }
 	switch next := d.arrive(forward.Request, forward.Placed, done); {

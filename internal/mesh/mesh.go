@@ -129,7 +129,13 @@ func (m *Mesh) Close() error {
 // Send queues a frame and takes ownership of it; the frame is only read. It
 // never blocks. It reports false if the frame was dropped, because there is no
 // link to the peer, the queue is full or the frame is over MaxFrame.
-func (m *Mesh) Send(to string, ch Channel, frame []byte) bool {
+func (m *Mesh) Send(to string, ch Channel, frame []byte) bool { return m.send(to, ch, frame, false) }
+
+// Offer is Send for a caller that will try again. It declines the frame before
+// the queue is full. That is no loss, so Peer.Generation stays as it is.
+func (m *Mesh) Offer(to string, ch Channel, frame []byte) bool { return m.send(to, ch, frame, true) }
+
+func (m *Mesh) send(to string, ch Channel, frame []byte, offered bool) bool {
 	if len(frame) > MaxFrame {
 		m.warn("dropped a frame over the size limit", "peer", to, "limit", MaxFrame)
 		return false
@@ -137,6 +143,9 @@ func (m *Mesh) Send(to string, ch Channel, frame []byte) bool {
 	l := m.linkTo(to)
 	if l == nil {
 		return false
+	}
+	if offered {
+		return l.out.offer(ch, frame)
 	}
 	if l.out.push(ch, frame) {
 		return true

@@ -43,20 +43,37 @@ func (o *outbox) push(ch Channel, body []byte) bool {
 	f := frame{kind: kindData, channel: ch, body: body}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	waiting := len(o.frames)
 	fits := o.queued.Load()+cost(f) <= MaxQueued
 	if !fits {
-		if waiting > 0 && o.frames[waiting-1].kind == kindLoss {
+		if waiting := len(o.frames); waiting > 0 && o.frames[waiting-1].kind == kindLoss {
 			return false
 		}
 		f = frame{kind: kindLoss}
 	}
+	o.add(f)
+	return fits
+}
+
+// offer queues a data frame, unless that could leave under an eighth of the room. Small ones pass while large ones wait.
+func (o *outbox) offer(ch Channel, body []byte) bool {
+	limit := int64(MaxQueued * 7 / 8)
+	if len(body) > smallFrame {
+		limit -= MaxFrame
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queued.Load() > limit {
+		return false
+	}
+	o.add(frame{kind: kindData, channel: ch, body: body})
+	return true
+}
+
+func (o *outbox) add(f frame) {
 	o.queued.Add(cost(f))
-	o.frames = append(o.frames, f)
-	if waiting == 0 {
+	if o.frames = append(o.frames, f); len(o.frames) == 1 {
 		o.ready.Ring()
 	}
-	return fits
 }
 
 // writeNow writes a small data frame from the caller's goroutine, or reports false if it must be queued.

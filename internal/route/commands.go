@@ -65,6 +65,8 @@ type queue struct {
 	room   []byte
 	leader roster.Leader
 	round  uint32
+	// unsent is the tag of the first that this round has yet to send.
+	unsent uint64
 	// paused says that the leader turned a command down, so later ones would overtake it.
 	paused     bool
 	delivering bool
@@ -82,7 +84,9 @@ func (q *queue) add(c *pb.Command, done func(*pb.Result)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting.Push(waiting{command: command, done: done})
-	q.send(q.waiting.Len() - 1)
+	if q.unsent == q.first+uint64(q.waiting.Len()-1) {
+		q.sendRest()
+	}
 }
 
 func (q *queue) allot(size int) (command []byte) {
@@ -112,36 +116,42 @@ func (q *queue) resume() {
 	defer q.mu.Unlock()
 	if q.paused {
 		q.startRound()
+	} else {
+		q.sendRest()
 	}
 }
 
 func (q *queue) startRound() {
-	q.paused = false
+	q.paused, q.unsent = false, q.first
 	if q.round++; q.round == queryRound {
 		q.round++
 	}
-	for i, w := range q.waiting.Items() {
-		if w.result == nil {
-			q.send(i)
-		}
-	}
+	q.sendRest()
 }
 
-func (q *queue) send(i int) {
+// sendRest stops at a command that finds no room, and later goes on from there.
+// A new round would fill whatever room came free with copies of those before it.
+func (q *queue) sendRest() {
 	if q.paused || q.leader.Term == 0 {
 		return
 	}
-	tag, round, command := q.first+uint64(i), q.round, q.waiting.Items()[i].command
-	var sent bool
-	if to := q.leader.Link.Name; to == q.router.roster.Name() {
-		sent = q.router.local.Submit(q.shard, command, func(result *pb.Result) { q.answered(tag, round, result) })
-	} else {
-		ask := pb.Ask{Ticket: &pb.Ticket{Shard: q.shard, Tag: tag, Round: round}, Command: command}
-		sent = q.router.mesh.Send(to, roster.AskChannel, pb.Encode(&ask))
+	q.unsent = max(q.unsent, q.first)
+	for _, w := range q.waiting.Items()[q.unsent-q.first:] {
+		if w.result == nil && !q.send(q.unsent, w.command) {
+			q.router.turnedDown.Ring()
+			return
+		}
+		q.unsent++
 	}
-	if !sent {
-		q.pause()
+}
+
+func (q *queue) send(tag uint64, command []byte) bool {
+	to, round := q.leader.Link.Name, q.round
+	if to == q.router.roster.Name() {
+		return q.router.local.Submit(q.shard, command, func(result *pb.Result) { q.answered(tag, round, result) })
 	}
+	ask := pb.Ask{Ticket: &pb.Ticket{Shard: q.shard, Tag: tag, Round: round}, Command: command}
+	return q.router.mesh.Offer(to, roster.AskChannel, pb.Encode(&ask))
 }
 
 func (q *queue) pause() {

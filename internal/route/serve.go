@@ -22,25 +22,29 @@ func (r *Router) serve(from string, frame []byte) {
 	if ask.UnmarshalVTUnsafe(frame) != nil || ask.Ticket == nil {
 		return
 	}
-	reply := func(result *pb.Result, answer *pb.Answer) {
-		r.mesh.Send(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Result: result, Answer: answer}))
+	reply := func(result *pb.Result) {
+		r.mesh.Send(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Result: result}))
 	}
 	if ask.Query == nil {
-		if !r.local.Submit(ask.Ticket.Shard, ask.Command, func(result *pb.Result) { reply(result, nil) }) {
-			reply(nil, nil)
+		if !r.local.Submit(ask.Ticket.Shard, ask.Command, reply) {
+			reply(nil)
 		}
 		return
 	}
 	select {
 	case r.serving <- struct{}{}:
 	default:
-		reply(nil, nil)
+		reply(nil)
 		return
 	}
 	r.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, servedQueryTime)
 		defer cancel()
-		reply(nil, r.local.Query(ctx, ask.Ticket.Shard, ask.Query))
+		// After a loss the asker repeats all its queries, whose answers would overflow the queue again, without end.
+		answer := r.local.Query(ctx, ask.Ticket.Shard, ask.Query)
+		if !r.mesh.Offer(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Answer: answer})) {
+			reply(nil)
+		}
 		<-r.serving
 	})
 }

@@ -1,0 +1,72 @@
+package dispatch_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/dispatch"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// holder holds every subject, and saves every request with one reply.
+type holder struct {
+	dispatch.Host
+	reply []byte
+}
+
+func (h holder) Offer(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool {
+	done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1, Data: h.reply})
+	return true
+}
+
+// A loss would have every request on the link sent again, and so cause the next loss.
+func TestRequestsAndRepliesThatOutweighALinksQueueCauseNoLoss(t *testing.T) {
+	large := make([]byte, limits.RequestBytes)
+	for name, test := range map[string]struct{ request, reply []byte }{"requests": {request: large}, "replies": {reply: large}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				net := fault.NewMemNetwork(1, 5*time.Millisecond, 5*time.Millisecond)
+				start := func(name string, boot uint64, leads map[uint32]uint64) *dispatch.Dispatcher {
+					e := env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}
+					listener, err := e.Net.Listen(name + ":1")
+					require.NoError(t, err)
+					m := mesh.New(mesh.Config{Cluster: "c", Name: name, Boot: boot, Env: e, Listener: listener})
+					members := roster.New(roster.Config{Name: name, Boot: boot, Shards: 1, Presence: &pb.Presence{Leads: leads}, Clock: e.Clock, Mesh: m})
+					d := dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: holder{reply: test.reply}, Clock: e.Clock})
+					m.SetPeers(map[string]string{"leader": "leader:1"})
+					m.Start()
+					t.Cleanup(func() {
+						assert.NoError(t, m.Close())
+						d.Close()
+					})
+					return d
+				}
+				start("leader", 1, map[uint32]uint64{0: 1})
+				origin := start("origin", 2, nil)
+				time.Sleep(time.Second)
+				link := origin.Roster.View().Link("leader")
+
+				const count = mesh.MaxQueued/limits.RequestBytes + 16
+				receipts := make(chan *tesselv1.Receipt, count)
+				for range count {
+					origin.Send(&tesselv1.SendRequest{Subject: "s/k/a", RequestId: "r", Data: test.request}, func(r *tesselv1.Receipt) { receipts <- r })
+				}
+				for range count {
+					receipt := <-receipts
+					require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
+				}
+				require.Equal(t, link, origin.Roster.View().Link("leader"))
+			})
+		})
+	}
+}

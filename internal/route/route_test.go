@@ -1,0 +1,97 @@
+package route_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/route"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// leader accepts every command, and answers every query with the largest snapshot.
+type leader struct {
+	snapshot *tesselv1.Snapshot
+	commands atomic.Int64
+}
+
+func (l *leader) Submit(_ uint32, _ []byte, done func(*pb.Result)) bool {
+	l.commands.Add(1)
+	done(new(pb.Result))
+	return true
+}
+
+func (l *leader) Query(context.Context, uint32, *pb.Query) *pb.Answer {
+	return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Snapshot: l.snapshot}}}
+}
+
+// linked gives a test a worker's router, whose link to the leader of shard 0 carries about 400 MiB a second.
+func linked(t *testing.T, test func(*testing.T, *route.Router, *leader)) {
+	synctest.Test(t, func(t *testing.T) {
+		net := fault.NewMemNetwork(1, 10*time.Millisecond, 10*time.Millisecond)
+		l := &leader{snapshot: &tesselv1.Snapshot{Data: make([]byte, limits.SnapshotBytes)}}
+		start := func(name string, boot uint64, leads map[uint32]uint64) *route.Router {
+			cfg := mesh.Config{Cluster: "c", Name: name, Boot: boot, Env: env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}}
+			if leads != nil {
+				var err error
+				cfg.Listener, err = cfg.Env.Net.Listen("s:1")
+				require.NoError(t, err)
+			}
+			m := mesh.New(cfg)
+			members := roster.New(roster.Config{Name: name, Boot: boot, Shards: 1, Presence: &pb.Presence{Leads: leads}, Clock: cfg.Env.Clock, Mesh: m})
+			router := route.New(m, members, l)
+			m.SetPeers(map[string]string{"s": "s:1"})
+			m.Start()
+			t.Cleanup(func() {
+				assert.NoError(t, m.Close())
+				router.Close()
+			})
+			return router
+		}
+		start("s", 1, map[uint32]uint64{0: 1})
+		worker := start("w", 2, nil)
+		time.Sleep(time.Second)
+		test(t, worker, l)
+	})
+}
+
+func TestAnswersThatOutweighALinksQueueAllArrive(t *testing.T) {
+	linked(t, func(t *testing.T, worker *route.Router, _ *leader) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		var loads sync.WaitGroup
+		for range 16 {
+			time.Sleep(5 * time.Millisecond)
+			loads.Go(func() {
+				_, err := worker.Query(ctx, 0, &pb.Query{Query: &pb.Query_Load{Load: new(pb.Load)}})
+				assert.NoError(t, err)
+			})
+		}
+		loads.Wait()
+	})
+}
+
+func TestCommandsThatOutweighALinksQueueAreSentOnce(t *testing.T) {
+	linked(t, func(t *testing.T, worker *route.Router, l *leader) {
+		const count = 10
+		var answered atomic.Int64
+		for range count {
+			worker.Submit(0, &pb.Command{Command: &pb.Command_Snapshot{Snapshot: &pb.SaveSnapshot{Snapshot: l.snapshot}}}, func(*pb.Result) { answered.Add(1) })
+		}
+		time.Sleep(3 * time.Second)
+		require.EqualValues(t, count, answered.Load())
+		require.EqualValues(t, count, l.commands.Load())
+	})
+}
