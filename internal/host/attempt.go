@@ -41,9 +41,10 @@ func (a *incarnation) perform(at *attempt) {
 		return
 	}
 	h.actions.Add(1)
-	result := guarded(h.ctx, at.action.Do, at.commitment)
-	h.actions.Add(-1)
-	a.tell(func() { a.end(at, result) })
+	guard(h.ctx, at.action.Do, at.commitment, func(result kind.Result) {
+		h.actions.Add(-1)
+		a.tell(func() { a.end(at, result) })
+	})
 }
 
 // awaitLease returns true while the run's lease on the subject holds.
@@ -94,14 +95,16 @@ func await[T any](ctx context.Context, c <-chan T) (value T) {
 	return value
 }
 
-// guarded calls a performer. After a panic nothing is known of the action.
-func guarded(ctx context.Context, call func(context.Context, *tesselv1.Commitment) kind.Result, c *tesselv1.Commitment) (result kind.Result) {
+// guard calls a performer, and then done. If it panics or ends its goroutine, nothing is known of the action.
+func guard(ctx context.Context, call func(context.Context, *tesselv1.Commitment) kind.Result, c *tesselv1.Commitment, done func(kind.Result)) {
+	result := kind.Result{Reason: "the performer ended its goroutine"}
 	defer func() {
 		if cause := recover(); cause != nil {
 			result = kind.Result{Reason: fmt.Sprintf("panic: %v", cause)}
 		}
+		done(result)
 	}()
-	return call(ctx, c)
+	result = call(ctx, c)
 }
 
 // settlement is what a result proves, or nil.

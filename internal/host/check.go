@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/kind"
 )
 
 // finding is what the outside system proved about a commitment in doubt.
@@ -26,6 +27,7 @@ func (a *incarnation) startChecks() {
 		}
 		if _, seen := a.retries[c.Id]; !seen {
 			a.delay(c.Id) // A late report may save the question.
+			a.firstCheckAt = a.retries[c.Id].at
 		}
 		if a.delayed(c.Id) || !a.takeSlot(&action.checks) {
 			continue
@@ -42,18 +44,21 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment) {
 	h := a.table.host
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
 	defer cancel()
-	evidence := h.settlement(guarded(ctx, action.Check, c), tesselv1.Basis_LOOKUP)
-	action.checks.give(1)
-	a.tell(func() {
-		delete(a.checking, c.Id)
-		if a.epoch == 0 {
-			return // The next holder asks again.
-		}
-		a.delay(c.Id)
-		if evidence != nil {
-			a.findings = append(a.findings, &finding{c.Id, evidence})
-		}
+	guard(ctx, action.Check, c, func(result kind.Result) {
+		action.checks.give(1)
+		a.tell(func() { a.checked(c.Id, h.settlement(result, tesselv1.Basis_LOOKUP)) })
 	})
+}
+
+func (a *incarnation) checked(id string, evidence *tesselv1.Settlement) {
+	delete(a.checking, id)
+	if a.epoch == 0 {
+		return // The next holder asks again.
+	}
+	a.delay(id)
+	if evidence != nil {
+		a.findings = append(a.findings, &finding{id, evidence})
+	}
 }
 
 func (a *incarnation) stepFinding() bool {

@@ -18,6 +18,8 @@ type commitments struct {
 	retries  map[string]retry
 	checking map[string]bool
 	findings []*finding
+	// Until firstCheckAt the subject stays in memory, since the wait for a first check begins anew with each load.
+	firstCheckAt time.Duration
 
 	awaitedSlots, offeredSlots []*slots
 	slotsHeld                  int

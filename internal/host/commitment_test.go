@@ -131,6 +131,34 @@ func TestAnUnknownOutcomeIsOnlyEverChecked(t *testing.T) {
 	}
 }
 
+func TestAPerformerThatEndsItsGoroutineLeavesADoubtThatIsChecked(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.exits.Store(true)
+		a := s.start("a")
+		id := a.owe()
+		pass(time.Second)
+		require.Equal(t, inDoubt, s.commitment(box, id).State)
+		require.Zero(t, a.Stats().Actions)
+		require.NotZero(t, s.crane.checks.Load())
+		s.crane.exits.Store(false)
+		s.crane.finds(kind.Done)
+		pass(5 * time.Second)
+		requireSettled(t, s, id, fulfilled, tesselv1.Basis_LOOKUP, 1)
+	})
+}
+
+func TestADoubtIsCheckedThoughItsSubjectDoesNotFitInMemory(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		s.crane.finds(kind.Done)
+		a := s.start("a", func(c *host.Config) { c.Memory.Bytes = 1 })
+		id := a.owe()
+		pass(5 * time.Second)
+		requireSettled(t, s, id, fulfilled, tesselv1.Basis_LOOKUP, 1)
+		require.Zero(t, a.Stats().Awake)
+	})
+}
+
 // strand leaves an action under way on a host that was fenced.
 func strand(s *site, options ...func(*host.Config)) (a, b *node, id string) {
 	a = s.start("a", options...)

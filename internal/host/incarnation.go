@@ -149,7 +149,7 @@ func (a *incarnation) busy() bool { return a.inFlight.Len() > 0 || a.busyOnGroun
 // busyOnGround is busy, but for the subject's flights.
 func (a *incarnation) busyOnGround() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
-		a.reading || a.items.Len() > 0 || a.asked != nil ||
+		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && a.before(a.firstCheckAt) ||
 		len(a.attempts)+len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
 }
 

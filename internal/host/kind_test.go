@@ -59,6 +59,8 @@ func (s script) named(id, name string) *tesselv1.SendRequest {
 type scripted struct {
 	// unreadable is a note that this version of the kind cannot apply.
 	unreadable string
+	// exits makes it end its goroutine at any event.
+	exits bool
 	// restores says which snapshots it can read; nil means all.
 	restores func(count int) bool
 	// padding is added to each snapshot.
@@ -90,6 +92,9 @@ func (c *counter) Apply(_ uint64, event *tesselv1.Event) error {
 	c.count++ // Before any failure, so that a host that kept this state would show it.
 	if c.kind.applied != nil {
 		c.kind.applied.Add(1)
+	}
+	if c.kind.exits {
+		runtime.Goexit()
 	}
 	if note := string(event.Data); note == "poison" || note == c.kind.unreadable {
 		return errors.New("cannot apply")
@@ -140,7 +145,7 @@ type crane struct {
 	busy, slow valve
 	// ending and finding are the kind.Endings of actions and of checks.
 	ending, finding atomic.Uint32
-	panics          atomic.Bool
+	panics, exits   atomic.Bool
 	tries, checks   atomic.Int64
 
 	mu    sync.Mutex
@@ -167,6 +172,9 @@ func (c *crane) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.Re
 	if c.panics.Load() {
 		panic("as scripted")
 	}
+	if c.exits.Load() {
+		runtime.Goexit()
+	}
 	if !c.busy.pass(ctx) {
 		return kind.Result{}
 	}
@@ -175,6 +183,9 @@ func (c *crane) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.Re
 
 func (c *crane) Check(ctx context.Context, _ *tesselv1.Commitment) kind.Result {
 	c.checks.Add(1)
+	if c.exits.Load() {
+		runtime.Goexit()
+	}
 	c.slow.pass(ctx)
 	return kind.Result{Ending: kind.Ending(c.finding.Load())}
 }

@@ -81,19 +81,22 @@ func (a *incarnation) load(bare bool) {
 	}
 }
 
+var errLoadExited error = refusal.New(refusal.Stopped, "the kind's code ended its goroutine while the subject was being restored")
+
 func (l *load) do() {
 	if l.started.Swap(true) {
 		return
 	}
 	a := l.a
 	a.table.host.loads.Add(1)
-	err := l.fetch()
-	a.tell(func() {
+	err := errLoadExited
+	defer a.tell(func() {
 		if a.loading == l {
 			a.loading = nil
 			a.loaded(l, err)
 		}
 	})
+	err = l.fetch()
 }
 
 func (a *incarnation) loaded(l *load, err error) {

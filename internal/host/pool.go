@@ -71,9 +71,7 @@ func (p *pool) work() {
 	p.coming = false
 	for {
 		if j := p.next(); j != nil {
-			p.mu.Unlock()
-			j.do()
-			p.mu.Lock()
+			p.run(j)
 			continue
 		}
 		if p.closed {
@@ -86,6 +84,20 @@ func (p *pool) work() {
 		p.mu.Lock()
 		p.coming = false
 	}
+}
+
+// run lets go of the lock for a job. If that ends the goroutine, another takes its place.
+func (p *pool) run(j job) {
+	returned := false
+	defer func() {
+		if p.mu.Lock(); !returned {
+			p.workers--
+			p.summon()
+		}
+	}()
+	p.mu.Unlock()
+	j.do()
+	returned = true
 }
 
 func (p *pool) next() (j job) {

@@ -75,6 +75,19 @@ func TestAnEventThatCannotBeAppliedStopsOnlyItsSubject(t *testing.T) {
 	})
 }
 
+func TestAnEventThatEndsARestoresGoroutineStopsOnlyItsSubject(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		fill(s, scripted{}, 1, script{Note: "new"})
+		b := s.start("b", running(scripted{exits: true}))
+		for range 40 { // More than may load at once.
+			requireCode(t, refusal.Stopped, b.send(script{}.to(box)))
+			pass(11 * time.Second)
+		}
+		require.EqualValues(t, 40, b.Stats().Loads)
+		b.save(other, script{})
+	})
+}
+
 func TestLoadsAreBoundedAndRequestsGoFirst(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")
