@@ -84,12 +84,12 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			}
 		}
 	}
+	if draining && !k.Roster.View().Heard[k.Roster.Name()].Draining {
+		k.drains.Add(1)
+		defer k.drainBegun.Ring() // Once the view shows it.
+	}
 	k.Roster.Announce(func(p *pb.Presence) {
-		if draining && !p.Draining {
-			k.emptied.Store(nil)
-			k.drainBegun.Ring()
-		}
-		if found := k.emptied.Load(); draining && found != nil {
+		if found := k.emptied.Load(); draining && found != nil && found.drain == k.drains.Load() {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && len(p.Leads) == 0
 		}

@@ -29,17 +29,22 @@ const (
 )
 
 // emptiness is what a host still had at the start of a pass.
-type emptiness struct{ subjects, releases int }
+type emptiness struct {
+	subjects, releases int
+	// drain is the number of the drain in which the pass began.
+	drain uint64
+}
 
 // handOverSubjects gives up every subject while the host drains. Otherwise it
 // lets subjects follow their shard's leader, where a step has one hop fewer.
 func (k *Keeper) handOverSubjects(ctx context.Context) {
 	var leadersBefore []roster.Leader
 	for {
+		drain := k.drains.Load()
 		view, pause := k.Roster.View(), followPause
 		if view.Heard[k.Roster.Name()].Draining {
 			pause = drainPause
-			k.emptied.Store(k.drain(ctx, view.Shards()))
+			k.emptied.Store(k.drain(ctx, drain, view.Shards()))
 			k.reportIsDue.Ring()
 		} else if k.Replicas != nil && leadersBefore != nil {
 			k.follow(ctx, leadersBefore)
@@ -55,10 +60,10 @@ func (k *Keeper) handOverSubjects(ctx context.Context) {
 }
 
 // drain makes one pass over all shards, and returns nil if it could not see them all.
-func (k *Keeper) drain(ctx context.Context, shards int) *emptiness {
+func (k *Keeper) drain(ctx context.Context, number uint64, shards int) *emptiness {
 	var (
 		mu     sync.Mutex
-		total  emptiness
+		total  = emptiness{drain: number}
 		passes errgroup.Group
 	)
 	budget := rate.NewLimiter(drainRate, drainRate/100)
