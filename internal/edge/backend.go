@@ -56,8 +56,8 @@ func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) 
 }
 
 func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	own, unsynced := b.ledger.receipt(q.GetOutcome())
-	if own == nil || own.Status == tesselv1.Status_REJECTED {
+	own, unsynced := b.ledger.lookUp(q.GetOutcome())
+	if own == nil || own.Receipt.GetStatus() == tesselv1.Status_REJECTED {
 		// A rejected request may have been sent again and saved, which only the site can rule out.
 		answer, err := b.askOnce(ctx, q)
 		switch known := answer.GetOutcome(); {
@@ -67,15 +67,17 @@ func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 			return answer, err
 		}
 	}
-	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: &pb.Outcome{Receipt: own}}}, nil
+	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: own}}, nil
 }
 
-// receipt says how a request that the tractor remembers stands. If it
+// lookUp says how a request that the tractor remembers stands. If it
 // returns nil, unsynced says that the request may be in the spool alone.
-func (l *ledger) receipt(ask *tesselv1.GetOutcomeRequest) (_ *tesselv1.Receipt, unsynced bool) {
+func (l *ledger) lookUp(ask *tesselv1.GetOutcomeRequest) (_ *pb.Outcome, unsynced bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch known := l.requests.get(ask.RequestId, ask.Sequence); {
+	case l.trusted() && l.requests.outcome(ask.RequestId, ask.Sequence).GetSuperseded():
+		return &pb.Outcome{Superseded: true}, false
 	case known == nil || known.Id.Sequence != ask.Sequence:
 		if l.mirror == nil {
 			// Salvaged steps have neither rows nor marks.
@@ -83,11 +85,11 @@ func (l *ledger) receipt(ask *tesselv1.GetOutcomeRequest) (_ *tesselv1.Receipt, 
 		}
 		return nil, l.forgotten > l.saved && l.seen.Has(markOf(ask.RequestId, ask.Sequence))
 	case known.Receipt.Status == tesselv1.Status_REJECTED:
-		return known.Receipt, false
+		return &pb.Outcome{Receipt: known.Receipt}, false
 	case known.Receipt.Position <= l.saved && l.trusted():
-		return saved(known.Receipt), false
+		return &pb.Outcome{Receipt: saved(known.Receipt)}, false
 	case known.Receipt.Position > l.saved && known.Receipt.Position <= l.flushed:
-		return provisional(known.Receipt, l.run), false
+		return &pb.Outcome{Receipt: provisional(known.Receipt, l.run)}, false
 	}
 	return nil, false
 }

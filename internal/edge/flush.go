@@ -84,6 +84,11 @@ func (l *ledger) noteProgress() {
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Progress{Progress: &pb.Progress{Offset: l.synced, Saved: l.saved}}}, nil)
 }
 
+// onDisk reports whether there is an outcome, and a power cut would leave its step.
+func (l *ledger) onDisk(known *pb.Outcome) bool {
+	return known != nil && known.Receipt.GetPosition() <= max(l.flushed, l.saved)
+}
+
 func (l *ledger) keepFlushing(ctx context.Context) error {
 	for {
 		select {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -212,5 +213,26 @@ func TestDamagedMarksAreLearntAgain(t *testing.T) {
 		}
 		require.False(t, tr.start().Status().Holds)
 		require.Equal(t, old.Position, tr.awaitHolding().record(tesselv1.Status_SAVED, "old").Position)
+	})
+}
+
+func TestALookupDoesNotDenyALanesEarlierRequestThatIsUnsynced(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.recordMany(provisional, "before", 1000)
+		tr.mustSend(tr.inLane("first", 1))
+		tr.mustSend(tr.inLane("second", 2))
+		tr.driveFarOff()
+		tr.heal()
+		for !tr.Status().Online {
+			time.Sleep(100 * time.Microsecond)
+		}
+		for _, next := range []func(){tr.goOffline, func() {}} {
+			_, err := tr.ownAPI().GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: "lane", Sequence: 1})
+			refused, _ := apiwire.FromStatus(err)
+			require.True(t, refusal.Is(refused, refusal.Superseded), err)
+			next()
+		}
 	})
 }

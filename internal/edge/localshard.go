@@ -140,7 +140,12 @@ func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, 
 	defer l.mu.Unlock()
 	switch ask := q.GetOutcome(); {
 	case ask != nil:
-		return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: l.requests.outcome(ask.RequestId, ask.Sequence)}}, nil
+		known := l.requests.outcome(ask.RequestId, ask.Sequence)
+		if !l.onDisk(known) {
+			// The host would answer at once. Without it, a retry waits for the step in flight.
+			known = nil
+		}
+		return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: known}}, nil
 	case !l.holds():
 		// The host gives up a subject that some other run holds.
 		return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Position: l.head, Authority: &pb.Authority{Holder: new(pb.Run)}}}}, nil

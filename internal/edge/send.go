@@ -104,7 +104,7 @@ func (t *Tractor) route(r *trip) {
 	}
 	doubted := ours && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
 	switch {
-	case known != nil && known.Receipt.GetPosition() <= max(l.flushed, l.saved):
+	case l.onDisk(known):
 		receipt := repeat(known, chain.Digest(req.Subject, req.Command, req.Data))
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
 	case !ours || !l.holds():

@@ -2,11 +2,17 @@ package edge_test
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // The tractor runs the request offline, and no longer knows its id when it finds the copy in its inbox.
@@ -71,5 +77,54 @@ func TestTheCopyOfARequestThatHasLeftTheMemoryDoesNotBecomeItsResult(t *testing.
 			tr.reboot()
 		}
 		require.Equal(t, []string{"both"}, tr.events())
+	})
+}
+
+// A retry that comes just before its copy is taken does not join that step, but may find it by its id.
+func TestARetryThatRacesItsCopyIsNotAnsweredBeforeTheFlush(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.kill()
+		var stalling atomic.Bool
+		stalled, resumed := wait.NewBell(), make(chan struct{})
+		resume := sync.OnceFunc(func() { close(resumed) })
+		defer resume()
+		cfg := tr.config()
+		cfg.Env.FS = errorfs.Wrap(tr.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && stalling.Load() {
+				stalled.Ring()
+				<-resumed
+			}
+			return nil
+		}))
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.heal()
+		tr.awaitHolding().goOffline()
+		var requests []*tesselv1.SendRequest
+		for i := range 50 {
+			req := tr.request(fmt.Sprint("both", i))
+			req.QueueSeconds, requests = 3600, append(requests, req)
+			_, err := y.client.Send(y.ctx, req)
+			require.NoError(t, err)
+		}
+
+		stalling.Store(true)
+		tr.heal()
+		<-stalled
+		answers := make(chan *tesselv1.Receipt, 2*len(requests))
+		for _, req := range requests {
+			tr.Track(req, func(receipt *tesselv1.Receipt) { answers <- receipt })
+		}
+		time.Sleep(2 * time.Second)
+		require.Zero(t, len(answers))
+		require.Nil(t, tr.HostFinds("both0"), "the race may go either way")
+		resume()
+		for range requests {
+			require.Equal(t, tesselv1.Status_SAVED, (<-answers).Status)
+		}
+		require.Len(t, tr.awaitHolding().events(), len(requests))
 	})
 }
