@@ -48,3 +48,68 @@ func TestALargeStepIsUploadedOverASlowLink(t *testing.T) {
 		require.Equal(t, []string{"large"}, tr.awaitHolding().events())
 	})
 }
+
+// trickleNet carries 5 KB a second each way over all its connections, a packet at a time.
+type trickleNet struct {
+	env.Network
+	up, down chan struct{}
+}
+
+type trickleConn struct {
+	net.Conn
+	trickleNet
+}
+
+const packetBytes = 1460
+
+func (n trickleNet) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return trickleConn{conn, n}, err
+}
+
+func cross(way chan struct{}, bytes int) {
+	way <- struct{}{}
+	time.Sleep(time.Duration(bytes) * time.Second / 5000)
+	<-way
+}
+
+func (c trickleConn) Write(data []byte) (written int, _ error) {
+	for packet := range slices.Chunk(data, packetBytes) {
+		cross(c.up, len(packet))
+		n, err := c.Conn.Write(packet)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c trickleConn) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into[:min(len(into), packetBytes)])
+	cross(c.down, n)
+	return n, err
+}
+
+func TestLargeStepsCrossALinkThatOnlyTrickles(t *testing.T) {
+	for name, prepare := range map[string]func(*yard){"plain": func(*yard) {}, "TLS": withTLS} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.park("t1")
+				cfg := tr.config()
+				cfg.Env.Net = trickleNet{cfg.Env.Net, make(chan struct{}, 1), make(chan struct{}, 1)}
+				var err error
+				tr.Tractor, err = edge.Start(cfg)
+				require.NoError(t, err)
+				for _, size := range []int{5 << 10, 40 << 10, 200 << 10} {
+					tr.awaitHolding().mustSend(&tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(size)})
+				}
+				tr.awaitHolding().dock()
+				tr.awaitAshore()
+				undocked := time.Now()
+				tr.undock()
+				require.Len(t, tr.awaitHolding().events(), 3)
+				require.Greater(t, time.Since(undocked), 30*time.Second, "the base should have been large")
+			}, prepare)
+		})
+	}
+}

@@ -187,7 +187,12 @@ func (l *link) standing(now time.Duration) *pb.TractorLink {
 
 // beat is given the time at which each shard last had a leader.
 func (l *link) beat(now time.Duration, ledAt []time.Duration) {
+	// On a slow network, the tractor's heartbeats wait behind the frame that is coming.
+	trickling := l.wire.Trickling()
 	l.mu.Lock()
+	if trickling {
+		l.heardAt = now
+	}
 	owed, dead, used := l.calls > 0 && !l.spoke, now-l.heardAt > deadAfter, l.tractor != nil && now-l.usedAt <= unusedAfter
 	stranded := used && now-ledAt[l.shard] > strandedAfter
 	l.spoke = false
@@ -199,7 +204,8 @@ func (l *link) beat(now time.Duration, ledAt []time.Duration) {
 		l.end(refusal.New(refusal.Unavailable, "this server cannot reach the leader of the subject's shard"))
 	case !used:
 		l.budget.want(&l.account, false)
-	case owed:
+	}
+	if owed && used || trickling {
 		l.send(new(pb.Down))
 		l.mu.Lock()
 		l.spoke = false

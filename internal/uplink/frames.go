@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -28,6 +30,8 @@ const (
 	// bufferBytes is small, since most frames are and a server has thousands of links.
 	bufferBytes = 2 << 10
 	maxUpBytes  = 2 * pieceBytes
+	// recordBytes keeps a tractor's TLS records within a packet, since a server hears nothing of one until it is whole.
+	recordBytes = 1400
 	// partingTime is how long a server tries to say why it ends a link.
 	partingTime = 100 * time.Millisecond
 )
@@ -47,6 +51,10 @@ type Wire struct {
 	conn  net.Conn
 	from  *bufio.Reader
 	limit uint32
+	// writeBytes bounds a write that may wait.
+	writeBytes int
+	// partial says that bytes of an unfinished frame have come to a server's end.
+	partial atomic.Bool
 
 	mu sync.Mutex
 	// unsent holds the frames that the network has had no room for, and waiting counts them.
@@ -58,13 +66,21 @@ type Wire struct {
 
 // dialled returns a tractor's end.
 func dialled(conn net.Conn) *Wire {
-	return &Wire{conn: conn, from: bufio.NewReaderSize(conn, bufferBytes), limit: apiwire.ReplyMessageBytes, unsent: append([]byte(Mark), version)}
+	return &Wire{
+		conn: conn, from: bufio.NewReaderSize(conn, bufferBytes), limit: apiwire.ReplyMessageBytes,
+		writeBytes: recordBytes, unsent: append([]byte(Mark), version),
+	}
 }
 
 // Accepted returns a server's end, whose first call is ReceiveGreeting.
 func Accepted(conn net.Conn) *Wire {
-	return &Wire{conn: conn, from: bufio.NewReaderSize(conn, bufferBytes), limit: maxUpBytes}
+	w := &Wire{conn: conn, limit: maxUpBytes, writeBytes: math.MaxInt}
+	w.from = bufio.NewReaderSize(env.HeardConn{Conn: conn, Heard: &w.partial}, bufferBytes)
+	return w
 }
+
+// Trickling reports whether more of a frame has come since the last call, but not yet all of it.
+func (w *Wire) Trickling() bool { return w.partial.Swap(false) }
 
 // ReceiveGreeting refuses a tractor of another version.
 func (w *Wire) ReceiveGreeting() error {
@@ -89,6 +105,7 @@ func (w *Wire) Receive(into Message) error {
 		return errFrame
 	}
 	body, err := w.take(int(size))
+	w.partial.Store(false)
 	decode := into.UnmarshalVT
 	if size > bufferBytes {
 		decode = into.UnmarshalVTUnsafe
@@ -145,12 +162,21 @@ func (w *Wire) drain() {
 		data := w.unsent
 		w.unsent, w.waiting = nil, 0
 		w.mu.Unlock()
-		_, err := w.conn.Write(data)
+		err := w.write(data)
 		if w.mu.Lock(); err != nil {
 			w.unsent, w.closed = nil, true
 		}
 	}
 	w.draining = false
+}
+
+func (w *Wire) write(data []byte) error {
+	for part := range slices.Chunk(data, w.writeBytes) {
+		if _, err := w.conn.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Part closes a server's end. If the reason is a refusal, it tries to tell the tractor first.
