@@ -37,7 +37,29 @@ Faults 1 to 4 were found by reading the code. Each has a test that fails without
 4. **A lookup said `not_found` of a salvaged request, which was then saved.** `TestALookupDoesNotDenyASalvagedRequest`.
 5. **On a slow link, one large step stopped the sync for good.** The server's word on the first piece ended the tractor's allowance for the rest, so
    it took the next piece's crossing for silence and began again. And its heartbeats waited behind the pieces, so after 15 s the server hung up.
-   At 100 KB a second a step of 0.9 MB had no verdict after 70 s. At 57 KB it now has one in 17 s, and at 30 KB still none. `TestALargeStepIsUploadedOverASlowLink`.
+   At 100 KB a second a step of 0.9 MB had no verdict after 70 s. At 57 KB it now has one in 17 s, and at 30 KB still none, until fault 8 was fixed. `TestALargeStepIsUploadedOverASlowLink`.
 
 The docs also promised too much: that time for which a tractor is off never counts against an id. After 49 hours off, an id that had left the memory ran again,
 since the site had forgotten it. The tractor cannot tell that from the mark of a rejected request, so the docs now state the limit.
+
+## A second pass
+
+It read the first pass's fixes, and the order of the spool's records and files, and found no further crash window. It proved three suspicions.
+
+6. **A retry could be answered `PROVISIONAL` before its step was flushed.** It reached the host just before its copy was taken from the inbox, and the host's
+   lookup then found that step in the memory. With the flush held up, 32 of 90 runs showed it. `TestARetryThatRacesItsCopyIsNotAnsweredBeforeTheFlush`.
+7. **A lookup said `not_found` of a lane's earlier request, which was provisional.** It asked the site, which had neither request yet.
+   `TestALookupDoesNotDenyALanesEarlierRequestThatIsUnsynced`.
+8. **Each end still took a slow frame for silence.** The server now answers while a frame comes in, and counts its bytes as a sign of life. The tractor's
+   patience is unchanged. `TestLargeStepsCrossALinkThatOnlyTrickles`.
+
+| Simulated link, with or without TLS | One step of 0.9 MB | 10 of 30 KB | 300 of 1 KB |
+| --- | --- | --- | --- |
+| 30 KB a second | 31 s | 11 s | 13 s |
+| 5 KB | 184 s | 62 s | 74 s |
+| 3 KB | 306 s | Not in 5 minutes | Not in 6 minutes |
+
+Hanging up a silent link that still had repeats to send made no difference on the links that were too slow, so it was left out.
+
+`TestAPowerCutAtAnyChangeToTheDiskKeepsThePromises`, under the tag `long`, cuts the power before each write, flush, rename and removal of checkpoints, trims, id files,
+docking, rejection, actions, the inbox, a start and a salvage. The disk keeps none or half of what was unflushed; one run also kept all of it. It found nothing.
