@@ -33,7 +33,9 @@ Each has a test that fails without its fix.
 4. **A commitment in doubt was never checked if its subject did not fit in memory.** The subject left during the 250 ms before its first check, and each load began that wait anew.
 5. **`runtime.Goexit` in a performer left its commitment open, and in a check ended the checking.** In an `apply` during a restore it ended the process.
 6. **A server could be called safe to stop on what an earlier drain had found,** if a slow pass over its subjects outlasted an undrain and the next drain.
+7. **Messages to a site that had died held up all the others of their shard,** and claims of keys, since they filled one shared budget. Each site now has its own.
 
 ## Not reached
 
 A relay decrypts whole records before it passes them on, so fault 1 may remain for a relayed link with a slow leg. A direct link replaces one as soon as it can.
+By the code, subjects that message each other in a cycle stop once their inboxes and outboxes are all full. Only dropping a message could end that, so it is a stated limit. It was not tried.

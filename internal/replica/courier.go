@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ const (
 	courierPage = 256
 	// courierRetry is how long a queue rests after its destination took nothing.
 	courierRetry = 500 * time.Millisecond
-	// maxTripBytes bounds the parcels that one shard has on their way.
+	// maxTripBytes bounds the parcels that one shard has on their way to one site, so that a site which is slow or gone holds up no other.
 	maxTripBytes = 16 << 20
 )
 
@@ -26,12 +27,12 @@ type courier struct {
 
 	mu        sync.Mutex
 	travels   map[queueID]bool
-	tripBytes int
+	tripBytes map[string]int
 	resting   map[queueID]bool
 }
 
 func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
-	c := &courier{Replica: r, tenure: t, travels: map[queueID]bool{}, resting: map[queueID]bool{}}
+	c := &courier{Replica: r, tenure: t, travels: map[queueID]bool{}, tripBytes: map[string]int{}, resting: map[queueID]bool{}}
 	retry := time.NewTicker(courierRetry)
 	defer retry.Stop()
 	for {
@@ -67,11 +68,12 @@ func (c *courier) makeRound(ctx context.Context) error {
 
 func (c *courier) carry(parcels *pb.Parcels) {
 	id, size := queueID{parcels.From, parcels.GetTo(), parcels.GetKey()}, parcels.SizeVT()
+	site, _, _ := strings.Cut(id.to, "/") // Claims of keys have a budget of their own.
 	c.mu.Lock()
-	wait := c.held() || c.travels[id] || c.resting[id] || c.tripBytes > maxTripBytes
+	wait := c.held() || c.travels[id] || c.resting[id] || c.tripBytes[site] > maxTripBytes
 	if !wait {
 		c.travels[id] = true
-		c.tripBytes += size
+		c.tripBytes[site] += size
 	}
 	c.mu.Unlock()
 	if wait {
@@ -81,7 +83,9 @@ func (c *courier) carry(parcels *pb.Parcels) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.travels, id)
-		c.tripBytes -= size
+		if c.tripBytes[site] -= size; c.tripBytes[site] == 0 {
+			delete(c.tripBytes, site)
+		}
 		if progress {
 			c.tenure.outgoing.Ring()
 		} else {
