@@ -33,6 +33,7 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 		}
 		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
 	}
+	status.Problems = append(status.Problems, stalledRemovals(m)...)
 	for _, name := range view.Strangers {
 		status.Problems = append(status.Problems, name+" has data from another cluster, and is ignored")
 	}
@@ -55,6 +56,20 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
 	return status
+}
+
+// stalledRemovals finds those that were allowed before other servers were drained.
+func stalledRemovals(m *pb.SiteMap) (problems []string) {
+	named := map[tesselv1.ServerState][]string{}
+	for _, server := range m.GetServers() {
+		named[server.State] = append(named[server.State], server.Name)
+	}
+	if len(named[tesselv1.ServerState_ACTIVE]) < placement.Copies {
+		for _, name := range named[tesselv1.ServerState_LEAVING] {
+			problems = append(problems, fmt.Sprintf("%s cannot leave until %d servers are active", name, placement.Copies))
+		}
+	}
+	return problems
 }
 
 func hostStatuses(m *pb.SiteMap, view *roster.View) []*tesselv1.HostStatus {

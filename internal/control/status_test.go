@@ -1,0 +1,23 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+func TestARemovalThatWaitsForAnUndrainSaysSo(t *testing.T) {
+	const stalled = "s4 cannot leave until 3 servers are active"
+	m := &pb.SiteMap{Groups: []*pb.Placement{{Want: []uint64{1, 2, 4}}}, Servers: []*pb.Server{
+		{Name: "s1", State: tesselv1.ServerState_ACTIVE}, {Name: "s2", State: tesselv1.ServerState_ACTIVE},
+		{Name: "s3", State: tesselv1.ServerState_DRAINING}, {Name: "s4", State: tesselv1.ServerState_LEAVING},
+	}}
+	view := &roster.View{Leaders: make([]roster.Leader, 1), Routes: new(tesselv1.Routes)}
+	require.Contains(t, Status(m, view, nil).Problems, stalled)
+	m.Servers[2].State = tesselv1.ServerState_ACTIVE
+	require.NotContains(t, Status(m, view, nil).Problems, stalled)
+}
