@@ -53,6 +53,18 @@ func TestReplayAfterACrashGivesTheSameState(t *testing.T) {
 	}
 }
 
+// lockedLinks keeps links and crashes apart. MemFS.Link takes a read lock twice, and would deadlock with CrashClone.
+type lockedLinks struct {
+	vfs.FS
+	mu *sync.Mutex
+}
+
+func (l lockedLinks) Link(oldname, newname string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.FS.Link(oldname, newname)
+}
+
 func TestACrashBeforeAnyWriteLeavesAWholeCheckpoint(t *testing.T) {
 	type remains struct {
 		disk    *vfs.MemFS
@@ -62,7 +74,7 @@ func TestACrashBeforeAnyWriteLeavesAWholeCheckpoint(t *testing.T) {
 	var running atomic.Pointer[rig]
 	var mu sync.Mutex
 	fs := vfs.NewCrashableMem()
-	r := openRig(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	r := openRig(t, errorfs.Wrap(lockedLinks{fs, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if r := running.Load(); r != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
