@@ -79,8 +79,11 @@ About 3,500 days ran with seeds from 20000 on, and three failed.
 | seed | what happened | cause | fix |
 | --- | --- | --- | --- |
 | 43389 | Queued requests expired early, when a slow clock was put right. | They were queued in the first millisecond after a power cut. Their stamp was then the outage's own, as if they had waited through it. | The shard's clock starts at least 1 ms past an outage. |
-| 32480 | A removal never finished. | Two drains took effect after their undrains, just as a cut ended. With two active servers left, the one that was leaving could not be replaced. | None yet. |
-| 42268 | Queued requests expired early, in about one run in 12. | Not settled. A clock was a minute slow, and separate ambushes restarted the servers, which the excuse does not count. A leader that has known no other since it started assumes an outage, even if another replica stayed up. | None yet. |
+| 32480 | A removal never finished. | Two drains took effect after their undrains, just as a cut ended. With two active servers left, the one that was leaving could not be replaced. | The status now says what the removal waits for. The late drains are allowed, since their callers got no answer, so this seed can still fail. |
+| 42268 | Queued requests expired early, in about one run in 12. | A clock was a minute slow. The leader then restarted and was elected again, so it assumed an outage, though another replica had stayed up. The excuse counts only ambushes of the whole site. | None. The docs now state this limit, and the seed can still fail. |
+
+The replica that stayed up could have told the leader how long the gap was. But its reading is safe only if no later leader lost time, so it would need a term with it,
+and a path through the consensus. That was not built for a fault which needs a wrong clock as well, and ends in a journaled refusal.
 
 ## Copies and checkpoints
 
