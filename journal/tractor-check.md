@@ -63,3 +63,6 @@ Hanging up a silent link that still had repeats to send made no difference on th
 
 `TestAPowerCutAtAnyChangeToTheDiskKeepsThePromises`, under the tag `long`, cuts the power before each write, flush, rename and removal of checkpoints, trims, id files,
 docking, rejection, actions, the inbox, a start and a salvage. The disk keeps none or half of what was unflushed; one run also kept all of it. It found nothing.
+
+One suspicion is neither proved nor dismissed. After a salvage of a spool that holds a rejected chain and a later one, a failover that reorders
+the later chain's uploads might have sound steps listed as rejected. That needs a damaged disk, after which the promises allow rejections.

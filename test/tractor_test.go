@@ -34,6 +34,7 @@ func TestTractorVerbs(t *testing.T) {
 	require.Contains(t, onBoard("subject", "send", subject, "append", `{"events":[{"type":"lost"}]}`, "--id", "r1"), "provisional")
 	require.Regexp(t, `provisional .* request append\n +event lost`, onBoard("subject", "journal", subject, "--provisional"))
 	require.Contains(t, onBoard("subject", "describe", subject, "--provisional"), "provisional the last 1 entries")
+	require.NotContains(t, onBoard("subject", "describe", subject, "--provisional"), "(shard")
 	awaitText("t1, silent since", "subject", "describe", subject)
 
 	ashore("subject", "takeover", subject, "--reason", "it does not answer")

@@ -128,7 +128,11 @@ func describeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT", Short: "Say who a subject is, what it did and what it owes", Args: cobra.ExactArgs(1)}
 	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: as the tractor has it, offline too")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		return emitAnswer(ctx, r, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional}, show.Description)
+		format := show.Description
+		if *provisional {
+			format = show.OnBoard
+		}
+		return emitAnswer(ctx, r, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional}, format)
 	})
 }
 

@@ -25,8 +25,15 @@ func Receipt(r *tesselv1.Receipt) string {
 
 // Description shows who a subject is, what it did and what it owes.
 func Description(d *tesselv1.Description) string {
+	return describe(d, fmt.Sprintf("%s (shard %d)", Text(d.Subject), d.Shard))
+}
+
+// OnBoard is Description for a tractor's own answer, which does not know the shard.
+func OnBoard(d *tesselv1.Description) string { return describe(d, Text(d.Subject)) }
+
+func describe(d *tesselv1.Description, title string) string {
 	var s sheet
-	s.add("subject", fmt.Sprintf("%s (shard %d)", Text(d.Subject), d.Shard))
+	s.add("subject", title)
 	s.add("held by", fmt.Sprintf("%s, in epoch %d", host(d.Holder), d.Epoch))
 	s.add("pinned to", Text(d.PinnedTo))
 	s.add("tractor", tractor(d)...)
