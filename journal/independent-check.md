@@ -161,7 +161,7 @@ They do. Two throwaway builds of 0a5ee9b each lacked one flush. Both ran once, o
 
 After the first, `tessel status` said that all was well: when every disk forgets, no server can tell.
 
-### The last runs
+### The last runs on separate machines
 
 These ran 4faabc7. Five virtual machines of 4 cores held the same processes as before, with TLS, and the site of five had `cache_mib` at 16. The check's machine had 8 cores.
 The clocks were measured within 13 ms of each other before any machine was replaced, and 500 ms was declared. Every step of both plans took place.
@@ -197,3 +197,22 @@ What these runs did not reach:
 - A tractor had 9,000 to 11,000 ids, which still fit in its memory. Only one, with a new disk, ended with any in a file. Ids that have left the memory rested on the tests in `edge` and `seen`, until [a check of their own](tractor-check.md) found faults there.
 - A restore met no real power cut, and no clock was skewed.
 - The ballast's own journals are not judged. They only put the recorded subjects through checkpoints, filings and copies.
+
+## After the fixes to links, copies and tractors
+
+About 25 faults were fixed after 4faabc7. The check itself did not change. Four runs on 5dd31ac shared one 32-core machine, at a load average of about 60.
+Each had 150 s of load and then a restore. The counts are of both clusters, before the restore.
+
+| seed | ballast | requests | reads | crane calls | faults and moves | rules applied | rules broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 41 | 0 | 49,038 | 53,750 | 7,415 | 542 | 60 | 0 |
+| 42 | 300 | 50,180 | 54,965 | 7,788 | 536 | 60 | 0 |
+| 43 | 0 | 48,822 | 51,817 | 7,432 | 544 | 60 | 0 |
+| 44 | 300 | 47,148 | 48,405 | 7,271 | 531 | 60 | 0 |
+
+Every forgery was noticed, and no process panicked. Replicas completed 193 copies, and gave up seven because the term had passed.
+
+One error was logged: with seed 43, a server restarted itself as a possible [second copy](twins.md). Two seconds earlier it had been given an old disk and then killed again,
+while its site was cut off. That is the likely cause, and the restart cost no right answer.
+
+The runs on separate machines were not repeated. So these fixes have met no real power cut, slow disk, lossy network or replaced machine.
