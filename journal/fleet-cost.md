@@ -112,5 +112,19 @@ Three builds ran `peak` cut to 25 s, in turn, twice each.
 | 4faabc7 | 19, 30 | 38, 116 |
 | The same with the old gaps | 26, 34 | 63, 131 |
 
-The p99 follows the time withheld, and not the build. The same code then met every limit of all four files on a machine whose host withheld
-under two core-seconds in a run, and whose disk flushed faster. [Performance](../docs/performance.md#the-whole-fleet-on-one-machine) gives both.
+There the p99 followed the time withheld, and not the build. On that host the whole files gave 30 ms for `peak`, and bystanders had 51 ms in the drain and 35 ms in the storm, which synced in 46 s.
+
+On another machine the same code met every limit of all four files, and I took withheld time for the whole cause. An hour later 5dd31ac missed two of them there, with hardly any withheld.
+So both builds ran shortened files in turn.
+
+| | d7d7109, with the code of 4faabc7 | 5dd31ac |
+| --- | --- | --- |
+| `peak` for 25 s, with nothing withheld: p50, ms | 4.4, 4.6 | 4.8, 4.9 |
+| Its worst p99 | 15, 16 | 15, 19 |
+| The same with 177 and 59 core-seconds withheld | 105 | 31 |
+| A storm of 1.5 million steps with TLS: synced in, s | 11.7, 13.3 | 13.5, 11.9 |
+| Its bystanders' p99, ms | 30, 31 | 29, 27 |
+
+The older build's p50 had been 1.8 ms an hour before. Meanwhile a lone flush had gone from 0.08 ms to between 0.10 and 0.16, so the disk is the likely cause.
+The newer build's p50 is 0.3 ms higher in both pairs, which two pairs cannot tell from chance. A tractor's small TLS records cost the storm nothing that shows.
+[Performance](../docs/performance.md#the-whole-fleet-on-one-machine) has the whole runs.

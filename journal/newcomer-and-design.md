@@ -49,3 +49,12 @@ The smallest packages were kept. Nearly all are leaves that several layers impor
 some import upward.
 
 The step's path and the wiring were read closely, and most of `consensus`, `shard`, `store` and `mesh` only in outline.
+
+## A first day's faults
+
+A later pass used every verb, route and kind of file as an operator would, with real processes. No saved step was lost. These were mended, each with a test:
+
+- A state's empty map that was tagged `omitempty` came back from a snapshot as nil, so its subject stopped at the first restore. `tesseltest` takes nil and empty for the same, and had not noticed. `Define` now refuses the type.
+- `subject outcome` exited 0 for a rejected request, and a claim that had lost its key was still said to await it.
+- `backup take -`, `--id ""` and `cluster init --dir ""` each did something else in silence. A config file's `12.7` was read as 12, and a target's URL could lack a host.
+- One entry of 80,000 tiny events became 174 MB of CloudEvents, which each feed held whole.
