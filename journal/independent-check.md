@@ -215,4 +215,35 @@ Every forgery was noticed, and no process panicked. Replicas completed 193 copie
 One error was logged: with seed 43, a server restarted itself as a possible [second copy](twins.md). Two seconds earlier it had been given an old disk and then killed again,
 while its site was cut off. That is the likely cause, and the restart cost no right answer.
 
-The runs on separate machines were not repeated. So these fixes have met no real power cut, slow disk, lossy network or replaced machine.
+### The same commit on separate machines
+
+The fixes then met real power cuts, slow disks, a lossy network and replaced machines, in two runs of 5dd31ac. Five virtual machines of 4 cores held both clusters at once:
+the site of five, and the two sites of three with the application and two workers. A sixth, of 8 cores, ran the checks and the cranes, and one of each cluster's three tractors.
+
+Both clusters had TLS, `cache_mib` at 16, and 450 s of load with `-ballast 1200` each. A skew of 500 ms was declared. Every planned fault took place. The counts are of both clusters.
+
+| | seed 51 | seed 52 |
+| --- | --- | --- |
+| Requests | 182,471 | 181,894 |
+| Reads | 261,845 | 260,189 |
+| Crane calls | 28,135 | 28,592 |
+| The check's own moves, drains and takeovers | 643 | 638 |
+| Power cuts of all five machines | 5 | 5 |
+| Power cuts of one | 5 | 5 |
+| Partitions | 6, two of them one way | 5, three of them one way |
+| Pauses | 2 machines | 2 machines, and all five at once |
+| Slow disks | 37 s | 22 s |
+| A network that lost, reordered and repeated packets | 22 s | 45 s |
+| A machine that went back to disks 76 s old | | Two servers |
+| A machine destroyed, and replaced by a new one | Two servers and two tractors | Three servers |
+| Copies of shards that were completed | 17 | 19 |
+| Warnings that a server could not take a copy | 5 | 13 |
+| Rules applied, to the site of five and to the two sites | 48 and 54 | 48 and 54 |
+| Rules broken | 0 | 0 |
+
+No process panicked, logged an error or ended by itself. A destroyed machine's logs were read up to about 20 s before its end.
+
+Each warning about a copy came within 25 s of a new machine's start, and said that the term had passed or that the replica was closed. With seed 52 that machine lost power twice
+while it took copies, and was then cut off one way. Its last copy ended 17 s after the cut did.
+
+This mode takes no backup, so a restore has still met no real power cut. No clock was skewed on purpose.
