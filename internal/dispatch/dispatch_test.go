@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -13,8 +12,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/mesh"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/roster/rostertest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -36,25 +35,16 @@ func TestRequestsAndRepliesThatOutweighALinksQueueCauseNoLoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				net := fault.NewMemNetwork(1, 5*time.Millisecond, 5*time.Millisecond)
-				start := func(name string, boot uint64, leads map[uint32]uint64) *dispatch.Dispatcher {
-					e := env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}
-					listener, err := e.Net.Listen(name + ":1")
-					require.NoError(t, err)
-					m := mesh.New(mesh.Config{Cluster: "c", Name: name, Boot: boot, Env: e, Listener: listener})
-					members := roster.New(roster.Config{Name: name, Boot: boot, Shards: 1, Presence: &pb.Presence{Leads: leads}, Clock: e.Clock, Mesh: m})
-					d := dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: holder{reply: test.reply}, Clock: e.Clock})
-					m.SetPeers(map[string]string{"leader": "leader:1"})
-					m.Start()
-					t.Cleanup(func() {
-						assert.NoError(t, m.Close())
-						d.Close()
+				start := func(name string, boot uint64) *dispatch.Dispatcher {
+					p := rostertest.Process{Env: env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}, Name: name, Boot: boot, Listens: true}
+					return rostertest.Start(t, p, func(m *mesh.Mesh, members *roster.Roster) *dispatch.Dispatcher {
+						return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: holder{reply: test.reply}, Clock: p.Clock})
 					})
-					return d
 				}
-				start("leader", 1, map[uint32]uint64{0: 1})
-				origin := start("origin", 2, nil)
+				start(rostertest.Leader, 1)
+				origin := start("origin", 2)
 				time.Sleep(time.Second)
-				link := origin.Roster.View().Link("leader")
+				link := origin.Roster.View().Link(rostertest.Leader)
 
 				const count = mesh.MaxQueued/limits.RequestBytes + 16
 				receipts := make(chan *tesselv1.Receipt, count)
@@ -65,7 +55,7 @@ func TestRequestsAndRepliesThatOutweighALinksQueueCauseNoLoss(t *testing.T) {
 					receipt := <-receipts
 					require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
 				}
-				require.Equal(t, link, origin.Roster.View().Link("leader"))
+				require.Equal(t, link, origin.Roster.View().Link(rostertest.Leader))
 			})
 		})
 	}

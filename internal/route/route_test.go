@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/roster/rostertest"
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -42,26 +43,12 @@ func linked(t *testing.T, test func(*testing.T, *route.Router, *leader)) {
 	synctest.Test(t, func(t *testing.T) {
 		net := fault.NewMemNetwork(1, 10*time.Millisecond, 10*time.Millisecond)
 		l := &leader{snapshot: &tesselv1.Snapshot{Data: make([]byte, limits.SnapshotBytes)}}
-		start := func(name string, boot uint64, leads map[uint32]uint64) *route.Router {
-			cfg := mesh.Config{Cluster: "c", Name: name, Boot: boot, Env: env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}}
-			if leads != nil {
-				var err error
-				cfg.Listener, err = cfg.Env.Net.Listen("s:1")
-				require.NoError(t, err)
-			}
-			m := mesh.New(cfg)
-			members := roster.New(roster.Config{Name: name, Boot: boot, Shards: 1, Presence: &pb.Presence{Leads: leads}, Clock: cfg.Env.Clock, Mesh: m})
-			router := route.New(m, members, l)
-			m.SetPeers(map[string]string{"s": "s:1"})
-			m.Start()
-			t.Cleanup(func() {
-				assert.NoError(t, m.Close())
-				router.Close()
-			})
-			return router
+		start := func(name string, boot uint64) *route.Router {
+			p := rostertest.Process{Env: env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}, Name: name, Boot: boot, Listens: name == rostertest.Leader}
+			return rostertest.Start(t, p, func(m *mesh.Mesh, members *roster.Roster) *route.Router { return route.New(m, members, l) })
 		}
-		start("s", 1, map[uint32]uint64{0: 1})
-		worker := start("w", 2, nil)
+		start(rostertest.Leader, 1)
+		worker := start("w", 2)
 		time.Sleep(time.Second)
 		test(t, worker, l)
 	})

@@ -1,0 +1,48 @@
+// Package rostertest joins test processes in memory, for the layers that sit on a mesh and a roster.
+package rostertest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+// Leader is the name of the process that leads the site's one shard.
+const Leader = "leader"
+
+// Process is one member of such a site.
+type Process struct {
+	env.Env
+	Name string
+	Boot uint64
+	// Listens says that others can dial it, which the leader needs.
+	Listens bool
+}
+
+// Start runs a process, with the layer that build puts on it, until the test ends.
+func Start[L interface{ Close() }](t *testing.T, p Process, build func(*mesh.Mesh, *roster.Roster) L) L {
+	cfg, presence := mesh.Config{Cluster: "c", Name: p.Name, Boot: p.Boot, Env: p.Env}, new(pb.Presence)
+	if p.Listens {
+		var err error
+		cfg.Listener, err = p.Net.Listen(p.Name + ":1")
+		require.NoError(t, err)
+	}
+	if p.Name == Leader {
+		presence.Leads = map[uint32]uint64{0: 1}
+	}
+	m := mesh.New(cfg)
+	layer := build(m, roster.New(roster.Config{Name: p.Name, Boot: p.Boot, Shards: 1, Presence: presence, Clock: p.Clock, Mesh: m}))
+	m.SetPeers(map[string]string{Leader: Leader + ":1"})
+	m.Start()
+	t.Cleanup(func() {
+		assert.NoError(t, m.Close())
+		layer.Close()
+	})
+	return layer
+}
