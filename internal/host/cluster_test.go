@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
@@ -73,7 +74,7 @@ func openSite(t testing.TB) *site {
 func (s *site) apply(commands ...*pb.Command) []*pb.Result {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	batch := &pb.Batch{Format: 1, ClockMs: uint64(s.clock.Uptime().Milliseconds()), WallUnixMs: time.Now().UnixMilli()}
+	batch := &pb.Batch{Format: shard.BatchFormat, ClockMs: uint64(s.clock.Uptime().Milliseconds()), WallUnixMs: time.Now().UnixMilli()}
 	for _, c := range commands {
 		encoded, err := c.MarshalVT()
 		assert.NoError(s.t, err)

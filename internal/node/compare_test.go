@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
@@ -23,7 +24,7 @@ func mislead(t *testing.T, s *nodetest.Site, server string, run uint64) {
 	mark := replica.Mark()
 	require.NotZero(t, mark.Index)
 	fence := pb.Encode(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run, Reason: "stray"}}})
-	_, err = replica.Apply([]*pb.Batch{{Format: 1, Commands: [][]byte{fence}}}, mark)
+	_, err = replica.Apply([]*pb.Batch{{Format: shard.BatchFormat, Commands: [][]byte{fence}}}, mark)
 	require.NoError(t, err)
 	require.NoError(t, stored.Close())
 	// Opened without the server's guard, the manifest has moved on from its seal.

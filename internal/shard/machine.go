@@ -18,9 +18,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// BatchFormat is the newest format of batch that this version applies.
-const BatchFormat = 1
-
 // maxCommandBytes leaves room for the largest snapshot, and bounds every row.
 const maxCommandBytes = limits.SnapshotBytes + 64<<10
 
@@ -49,6 +46,8 @@ type Machine struct {
 	due     dueBound
 	// wallUnixMS is the leader's clock at the batch that is being applied.
 	wallUnixMS int64
+	// firstRules says that the batch that is being applied must get the first release's verdicts.
+	firstRules bool
 	scratch    []byte
 	spare      spares
 	// restored is nil unless the shard comes from a backup.
@@ -105,6 +104,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	if batch.GetFormat() > BatchFormat {
 		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", batch.Format, BatchFormat))
 	}
+	m.firstRules = batch.GetFormat() == FirstFormat
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
