@@ -13,11 +13,13 @@ import (
 
 // Env is one machine.
 type Env struct {
-	// Machine tells this machine from others, even from a clone of its disk.
+	// Machine names one boot of this machine. A reboot changes it, and no clone of the disk has it.
 	Machine string
-	FS      vfs.FS
-	Net     Network
-	Clock   Clock
+	// Hardware names the computer across reboots, by what no copy of its disk would carry. It is empty if nothing does.
+	Hardware string
+	FS       vfs.FS
+	Net      Network
+	Clock    Clock
 }
 
 // Network opens TCP connections.
@@ -46,7 +48,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{Machine: machine(), FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

@@ -20,9 +20,11 @@ func (systemClock) Uptime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
+const bootIDFile = "/proc/sys/kernel/random/boot_id"
+
 // machine is the kernel's id for this boot: anything on disk could be cloned.
 func machine() string {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	id, err := os.ReadFile(bootIDFile)
 	if err != nil {
 		return rand.Text()
 	}

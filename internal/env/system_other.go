@@ -16,4 +16,6 @@ func (systemClock) Uptime() time.Duration { return time.Since(started) }
 // machine never claims to be the same machine twice, which is the safe side.
 func machine() string { return rand.Text() }
 
+func hardware() string { return "" }
+
 func quiet(conn net.Conn) net.Conn { return conn }
