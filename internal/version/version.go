@@ -1,0 +1,46 @@
+// Package version numbers Tessel's releases by what they can say to each other.
+// One number covers the messages on every link and the rules of the shards.
+package version
+
+import "fmt"
+
+const (
+	// First is the first release's. Its messages have no field for a version, so there it reads as 0.
+	First = 1
+	// Current is this release's. Raise it with any change to a verdict, a stored
+	// row or a message that the last release would misread.
+	Current = 2
+)
+
+// Of turns a message's field into a version.
+func Of(field uint32) uint32 { return max(field, First) }
+
+// Range is the versions that one end of a link can speak.
+type Range struct {
+	Oldest uint32 `json:"oldest"`
+	Newest uint32 `json:"newest"`
+}
+
+// What this release speaks.
+var (
+	// Peers is for servers and workers, of any site. A first-release leader
+	// writes its own rules whoever follows it, so it cannot be among them.
+	Peers = Range{2, Current}
+	// WithTractors is a server's end of a tractor's link.
+	WithTractors = Range{First, Current}
+	// WithServers is the tractor's end. An earlier server would reject its steps.
+	WithServers = Range{2, Current}
+)
+
+// Agree returns the newest version that both ends speak, if there is one.
+func (r Range) Agree(other Range) (agreed uint32, ok bool) {
+	agreed = min(r.Newest, other.Newest)
+	return agreed, agreed >= max(r.Oldest, other.Oldest)
+}
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint("version ", r.Newest)
+	}
+	return fmt.Sprintf("versions %d to %d", r.Oldest, r.Newest)
+}
