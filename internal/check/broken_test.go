@@ -150,6 +150,29 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"another epoch": func(r *run) { q := r.released(); r.begin(box); r.act(q); r.list(q, inDoubt) },
 		"another key":   func(r *run) { q := r.released(); r.act(q).Key += "x"; r.list(q, open) },
 	},
+	check.Messages: {
+		"never applied":     func(r *run) { r.message("a") },
+		"was never applied": func(r *run) { r.message("a"); r.hear(r.message("b"), "b") },
+		"twice":             func(r *run) { e := r.message("a"); r.hear(e, "a"); r.hear(e, "a") },
+		"out of":            func(r *run) { e := r.message("a", "b"); r.hear(e, "b"); r.hear(e, "a") },
+		"nobody sent":       func(r *run) { r.hear(&v1.Entry{Position: 1}, "a") },
+		"that nobody sent":  func(r *run) { e := r.message("a"); r.hear(e, "a"); r.hear(e, "b") },
+		"other messages": func(r *run) {
+			r.expecting("load:\n  - {to: subjects, rate: 0.00001, tell: 100%}")
+			r.save(box, sec, ms)
+		},
+	},
+	check.Timers: {
+		"never fired": func(r *run) { r.setTimer("a", 5*sec) },
+		"not set":     func(r *run) { r.setTimer("a", 5*sec); r.fire("a", 5*sec); r.fire("a", 6*sec) },
+		"was not set": func(r *run) { r.setTimer("a", 5*sec); r.setTimer("b", 5*sec); r.fire("a", 5*sec); r.fire("b", 5*sec) },
+		"fired that":  func(r *run) { r.setTimer("a", 5*sec); r.cancelTimer(); r.fire("a", 5*sec) },
+		"early":       func(r *run) { r.setTimer("a", 5*sec); r.fire("a", 2*sec) },
+		"another timer": func(r *run) {
+			r.expecting("load:\n  - {to: subjects, rate: 0.00001, timer: 100%}")
+			r.save(box, sec, ms)
+		},
+	},
 	check.Readers: {
 		"saw a gap":          func(r *run) { r.saveThree(); r.read(5*sec, 1, 2); r.read(6*sec, 4) },
 		"reader saw a gap":   func(r *run) { r.saveThree(); r.read(5*sec, 2, 3).Replay = true },

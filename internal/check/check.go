@@ -26,6 +26,7 @@ type checker struct {
 	record.Manifest
 	plan     *scenario.Plan // nil without a scenario
 	subjects []subject
+	byID     map[string]*subject
 
 	mu sync.Mutex // guards what follows, while parts are read
 	// gaps says that a part was torn that must not be. What the record lacks
@@ -75,12 +76,13 @@ func newChecker(rec *record.Record) (*checker, error) {
 		return nil, err
 	}
 	c := &checker{
-		Manifest: manifest, subjects: make([]subject, len(manifest.Subjects)), promises: newVerdicts(),
+		Manifest: manifest, subjects: make([]subject, len(manifest.Subjects)), promises: newVerdicts(), byID: map[string]*subject{},
 		lifted: map[uint32]record.Time{}, placements: map[string][]uint32{},
 		drained: map[string][]record.Time{}, keys: map[string]*record.Action{},
 	}
 	for n, id := range manifest.Subjects {
 		c.subjects[n].checker, c.subjects[n].number, c.subjects[n].id = c, uint32(n), id
+		c.byID[id] = &c.subjects[n]
 	}
 	if len(manifest.Scenario) == 0 {
 		return c, nil
@@ -136,6 +138,8 @@ func (c *checker) concludeAll() {
 			s.concludeCommitments()
 			s.concludeRejections()
 			s.concludeReaders()
+			s.concludeMessages()
+			s.concludeTimers()
 		}
 	})
 }

@@ -30,6 +30,9 @@ type journal struct {
 	refusals map[uint64]refusal
 	// bare finds the steps that have no event or commitment to tag, by their receipts.
 	bare map[uint64]record.StepID
+	// told has the messages that it sent, by receiver, and heard those that it applied, by sender.
+	told, heard map[string][]message
+	timers      map[string]timer
 }
 
 // refusal is an entry that refuses a request.
@@ -95,7 +98,13 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 		s.checkChain(e, link)
 		s.checkWriter(e)
 		j.position, j.epoch, j.run, j.handedOver = e.Position, e.Epoch, e.Run, e.HandOver != nil
-		s.checkStep(e)
+		if e.Cause == nil {
+			s.checkStep(e)
+		} else {
+			s.checkCaused(e)
+		}
+		s.foldMessages(e)
+		s.foldTimers(e)
 		s.checkSyncs(link.Hash)
 		s.foldCommitments(e)
 		s.checkSeen(e, link.Hash)

@@ -14,6 +14,21 @@ import (
 // goodRecords look alarming, but keep every promise.
 var goodRecords = map[string]func(r *run){
 	"a subject that does not exist": func(r *run) { r.journals[box].entries = nil },
+	"messages in order, and a step after them": func(r *run) {
+		first, second := r.message("a", "b"), r.message("c")
+		r.hear(first, "a")
+		r.hear(first, "b")
+		r.hear(second, "c")
+		r.save(crate, sec, ms)
+	},
+	"timers that are cancelled, replaced, or not yet due": func(r *run) {
+		r.setTimer("a", 5*sec)
+		r.cancelTimer()
+		r.setTimer("b", 9*sec)
+		r.setTimer("c", 5*sec)
+		r.fire("c", 5*sec)
+		r.setTimer("d", time.Hour)
+	},
 	"retries and a repeat across a move": func(r *run) {
 		q := r.send(box, sec)
 		r.tell(q, record.Retry, "moving", ms)

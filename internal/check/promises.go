@@ -23,6 +23,8 @@ const (
 	AtMostOnce  Promise = "at-most-once"
 	Readers     Promise = "readers"
 	Answered    Promise = "answered"
+	Messages    Promise = "messages"
+	Timers      Promise = "timers"
 )
 
 func newVerdicts() []Verdict {
@@ -36,6 +38,8 @@ func newVerdicts() []Verdict {
 		{Promise: AtMostOnce, Statement: "No action starts without a saved commitment and release, or twice under one key."},
 		{Promise: Readers, Statement: "No reader sees a gap, another order, other content or an older prefix. A plain read sees all that was acknowledged before it began."},
 		{Promise: Answered, Statement: "Every request is answered, or its caller sees the connection fail. Every queued request runs or is refused."},
+		{Promise: Messages, Statement: "Every message of a saved step is applied once, in its sender's order. No other is applied."},
+		{Promise: Timers, Statement: "Every timer that is not replaced or cancelled fires once, and not early. No other fires."},
 	}
 }
 

@@ -107,6 +107,7 @@ func (s *subject) checkSentStep(w *written) {
 		st.acked = min(st.acked, s.syncedAt(w.Position))
 	}
 	s.checkFenceHeld(w, st)
+	s.checkMail(w)
 	if promise, problem := s.judgeWritten(w, st); problem != "" {
 		s.broke(promise, problem, s.story(w.id, st, w.fact())...)
 	}

@@ -40,6 +40,7 @@ type journalCopy struct {
 	position uint64
 	// owed counts the commitments that it leaves unsettled.
 	owed int
+	post post
 }
 
 // Tenure is a host's time with a subject, which lasts until the next tenure.
@@ -64,7 +65,10 @@ func (a *Auditor) Run(ctx context.Context) (err error) {
 		subjects[i] = uint32(i)
 	}
 	a.Hosts, a.copies = make([][]Tenure, len(subjects)), make([]journalCopy, len(subjects))
-	if err := reach.Each(ctx, workers, subjects, func(ctx context.Context, _ int, subject uint32) error { return a.copyJournal(ctx, subject) }); err != nil {
+	if err := a.copyJournals(ctx, subjects); err != nil {
+		return err
+	}
+	if err := a.awaitMail(ctx); err != nil {
 		return err
 	}
 	part, err := a.Record.Create("audit", record.Live)
@@ -82,6 +86,10 @@ func (a *Auditor) Run(ctx context.Context) (err error) {
 		part.Write(&record.Audited{At: a.Cluster.Now()})
 	}
 	return errors.Join(err, part.Close())
+}
+
+func (a *Auditor) copyJournals(ctx context.Context, subjects []uint32) error {
+	return reach.Each(ctx, workers, subjects, func(ctx context.Context, _ int, subject uint32) error { return a.copyJournal(ctx, subject) })
 }
 
 // copyJournal goes on from where the last call for the subject ended.
@@ -116,6 +124,7 @@ func (a *Auditor) copyJournal(ctx context.Context, subject uint32) error {
 
 func (c *journalCopy) note(entry *tesselv1.Entry) {
 	c.position = entry.GetPosition()
+	c.post.note(entry)
 	for _, change := range entry.GetCommitments() {
 		if change.GetOpen() != nil {
 			c.owed++

@@ -37,8 +37,11 @@ func CopyRejected(part *record.Writer, subject string, at record.Time, list func
 	}
 }
 
-// stepOf reports false for the runtime's own entries, and for a step with neither event nor commitment.
+// stepOf reports false for the runtime's own entries, for a message or a timer, and for a step with neither event nor commitment.
 func stepOf(e *tesselv1.Entry) (record.StepID, bool) {
+	if e.GetCause() != nil {
+		return record.StepID{}, false
+	}
 	if events := e.GetEvents(); len(events) > 0 {
 		return record.Tag(events[0].Data)
 	}

@@ -1,6 +1,6 @@
 // Package behaviour is the kind that every simulated subject has. Its state is
-// a count and a running hash of its events, and its latest payloads. Package
-// record says what its entries must hold.
+// a count and a running hash of its events, and its latest payloads. It owes
+// actions, sends messages and sets timers. Package record says what its entries must hold.
 package behaviour
 
 import (
@@ -22,6 +22,7 @@ func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) 
 		s.add(payload, plan.Setup(id.Subject).State)
 	})
 	work := tessel.Action[state, blob](kind, "work", nil)
+	post := definePost(kind, noted, plan)
 	tessel.CommandWithReply(kind, stepCommand, func(d *tessel.Decision, s state, c command) (blob, error) {
 		tally := s.tally
 		for _, payload := range c.payloads {
@@ -34,6 +35,9 @@ func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) 
 			work.Owe(d, order(), tessel.Key(c.order.Step.String()))
 		default:
 			work.Owe(d, order())
+		}
+		if c.mail != nil {
+			post.send(d, c.order.Step, c.mail)
 		}
 		return tally.Reply(), nil
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 // A command is a record.Order, a byte that says what is owed, and then each
-// payload after its length.
+// payload after its length. If that byte has withMail set, the mail comes before the payloads.
 const (
 	orderBytes  = record.TagBytes + 8
 	lengthBytes = 4
@@ -22,12 +22,15 @@ const (
 	owesUnderOwnKey
 )
 
+const withMail byte = 0x80
+
 // ownKeyEvery is how many commitments there are for each whose key the application chooses.
 const ownKeyEvery = 4
 
 type command struct {
 	order    record.Order
 	owes     byte
+	mail     *mail
 	payloads [][]byte
 }
 
@@ -42,7 +45,8 @@ func RequestBytes(events, size int) int {
 }
 
 // Request builds a step's request to the subject with that id, and sums up its payloads.
-func Request(subject string, step *scenario.Step) (*tesselv1.SendRequest, record.Tally) {
+// The step's timer, if any, counts from meant.
+func Request(subject string, step *scenario.Step, meant record.Time) (*tesselv1.SendRequest, record.Tally) {
 	id, owes := ID(step), owesNothing
 	if step.Commit {
 		if owes = owesUnderMadeKey; (id.Subject+id.Seq)%ownKeyEvery == 0 {
@@ -54,7 +58,7 @@ func Request(subject string, step *scenario.Step) (*tesselv1.SendRequest, record
 		size += lengthBytes + max(step.Size(event), record.TagBytes)
 	}
 	data := append(make([]byte, 0, size), record.Order{Step: id, Takes: step.Action}.Marshal()...)
-	data = append(data, owes)
+	data = appendHead(data, owes, mailOf(step, meant))
 	var tally record.Tally
 	for event := range step.Events {
 		length := max(step.Size(event), record.TagBytes)
@@ -70,8 +74,16 @@ func StepOf(request *tesselv1.SendRequest) record.StepID {
 	return id
 }
 
+func appendHead(data []byte, owes byte, m *mail) []byte {
+	if m == nil {
+		return append(data, owes)
+	}
+	data, _ = binary.Append(append(data, owes|withMail), binary.LittleEndian, m) // It has a fixed size.
+	return data
+}
+
 func (c *command) MarshalBinary() ([]byte, error) {
-	data := append(c.order.Marshal(), c.owes)
+	data := appendHead(c.order.Marshal(), c.owes, c.mail)
 	for _, payload := range c.payloads {
 		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(payload))), payload...)
 	}
@@ -87,6 +99,14 @@ func (c *command) UnmarshalBinary(data []byte) error {
 	}
 	c.order, _ = record.ParseOrder(data[:orderBytes])
 	c.owes, data = data[orderBytes], data[orderBytes+1:]
+	if c.owes&withMail != 0 {
+		c.owes, c.mail = c.owes&^withMail, new(mail)
+		read, err := binary.Decode(data, binary.LittleEndian, c.mail)
+		if err != nil {
+			return errNotAStep
+		}
+		data = data[read:]
+	}
 	for len(data) >= lengthBytes {
 		length := uint64(binary.LittleEndian.Uint32(data))
 		if data = data[lengthBytes:]; length > uint64(len(data)) {

@@ -40,7 +40,7 @@ load: [{to: subjects, rate: 200, events: 0..3, size: 1B..99B, commit: 50%}]}`))
 	owed := map[byte]int{}
 	steps := plan.Generate(nil)
 	for step, more := steps.Next(); more; step, more = steps.Next() {
-		request, want := Request("s", &step)
+		request, want := Request("s", &step, 0)
 		var c command
 		require.NoError(t, c.UnmarshalBinary(request.Data))
 		var got record.Tally

@@ -72,7 +72,7 @@ func (c *callers) generate(ctx context.Context, start record.Time) {
 
 // Request builds a step's request to the subject with that id, and its item of the record.
 func Request(subject string, step *scenario.Step, meant, now record.Time) (*tesselv1.SendRequest, record.Sent) {
-	request, events := behaviour.Request(subject, step)
+	request, events := behaviour.Request(subject, step, meant)
 	id := behaviour.ID(step)
 	// The runtime's own ids serve one request at a time, so they can be neither repeated nor looked up later.
 	if step.Repeat > 0 || (id.Subject+id.Seq)%queueEvery == 0 {

@@ -97,7 +97,7 @@ func (h *Historian) giveOne(ctx context.Context, _ int, subject uint32) error {
 }
 
 func (h *Historian) send(ctx context.Context, subject string, step *scenario.Step) (record.Tally, error) {
-	request, events := behaviour.Request(subject, step)
+	request, events := behaviour.Request(subject, step, 0)
 	weight := int64(min(window, 1+len(request.Data)/windowBytes))
 	if err := h.room.Acquire(ctx, weight); err != nil {
 		return events, err

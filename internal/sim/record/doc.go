@@ -13,13 +13,17 @@
 // retry or a repeat must carry the same one. The step's entry must hold:
 //
 //   - one event for each payload, in order, whose Data is exactly the payload.
-//     AppendPayload makes payloads; each starts with the StepID. The subject
-//     writes no other events. An event's type and version are free.
+//     AppendPayload makes payloads; each starts with the StepID. The step
+//     has no other events. An event's type and version are free.
 //   - if the step commits, one opened commitment whose Promise.Data is
 //     Order.Marshal, and which is sent to the outside system as its body. Its key
 //     is StepID.String, or is left to the runtime.
 //   - the reply Tally.Reply: the subject's Tally after the step's events. A
 //     subject that was restored wrongly shows it here.
+//   - the messages and the timer of its scenario.Mail, whose data start with its StepID.
+//
+// The entry that handles a message has one event, which is the message's data.
+// That of a timer has one too, which is a Firing.
 //
 // The subject's state is its Tally and its latest payloads. A step with no
 // events and no commitment is tied to its entry only by its receipt.
@@ -65,7 +69,8 @@
 //     Refused. Each tractor's rejected steps: an Answer with Rejected and Listed.
 //  2. Every subject's journal from position 1, with raw set: Journal pages, in
 //     order and all in one part of the role Journals. The last has Complete set.
-//     A subject that does not exist gets one empty, complete page.
+//     A subject that does not exist gets one empty, complete page. Read on, for a
+//     while, as long as the journals leave a message undelivered or a timer set.
 //  3. Every commitment of every site, in all states: a Commitment each. Where a
 //     journal leaves some unsettled, list the subject's and then read on in its
 //     journal, until that has not grown. Write only the last such list.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -79,6 +80,27 @@ func ParseOrder(data []byte) (Order, bool) {
 	}
 	id, _ := Tag(data)
 	return Order{id, time.Duration(binary.LittleEndian.Uint64(data[TagBytes:]))}, true
+}
+
+// Firing is the event by which a subject handles a timer.
+type Firing struct {
+	// Data is the timer's, and At when its handler ran.
+	Data []byte
+	At   Time
+}
+
+// Marshal gives the event's data.
+func (f Firing) Marshal() []byte {
+	return binary.LittleEndian.AppendUint64(slices.Clip(f.Data), uint64(f.At))
+}
+
+// ParseFiring reverses Marshal.
+func ParseFiring(data []byte) (Firing, bool) {
+	end := len(data) - 8
+	if end < 0 {
+		return Firing{}, false
+	}
+	return Firing{data[:end], Time(binary.LittleEndian.Uint64(data[end:]))}, true
 }
 
 // Tally is a count and a running hash of payloads. It sums up one step's

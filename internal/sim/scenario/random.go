@@ -13,6 +13,7 @@ const (
 	forSteps
 	forSizes
 	forHistory
+	forMail
 )
 
 // random is SplitMix64. Its one word of state lets every subject have its own,

@@ -22,6 +22,7 @@ type Stream struct {
 	Action  Range[time.Duration]
 	Repeat  float64
 	Onboard bool
+	mailing
 
 	plan  *Plan
 	names []string
@@ -39,7 +40,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 	if len(p.Streams) == maxStreams {
 		fail(n, "load may have at most %d entries", maxStreams)
 	}
-	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "action", "repeat", "onboard")
+	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "action", "repeat", "onboard", "tell", "tell_to", "timer", "due")
 	s := &Stream{
 		Index:   uint16(len(p.Streams)),
 		Line:    n.Line,
@@ -64,6 +65,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 		}
 		s.To.Subjects = nil
 	}
+	s.mailing = p.parseMailing(f, s.To)
 	p.Streams = append(p.Streams, s)
 }
 
@@ -96,6 +98,7 @@ type Step struct {
 	Action time.Duration
 	// Repeat, unless 0, is how long after At the request is sent a second time.
 	Repeat time.Duration
+	Mail
 
 	sizes []SizeShare
 	seed  uint64
@@ -122,6 +125,7 @@ func (s *Stream) step(subject, seq uint32, at time.Duration) Step {
 	if r.unit() < s.Repeat {
 		step.Repeat = Range[time.Duration]{1, RepeatWithin}.draw(r)
 	}
+	step.Mail = s.MailOf(subject, seq)
 	return step
 }
 
