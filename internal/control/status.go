@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -32,6 +33,7 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 			status.Problems = append(status.Problems, host.Name+" is catching up")
 		}
 		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
+		status.Problems = append(status.Problems, clockProblems(host.Name, view.Heard[host.Name].Presence)...)
 	}
 	status.Problems = append(status.Problems, stalledRemovals(m)...)
 	for _, name := range view.Strangers {
@@ -56,6 +58,17 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
 	return status
+}
+
+func clockProblems(host string, presence *pb.Presence) []string {
+	skew := time.Duration(presence.GetClockSkewMs()) * time.Millisecond
+	switch {
+	case skew > 0:
+		return []string{fmt.Sprintf("%s: its clock is %v ahead of the site's", host, skew)}
+	case skew < 0:
+		return []string{fmt.Sprintf("%s: its clock is %v behind the site's", host, -skew)}
+	}
+	return nil
 }
 
 // stalledRemovals finds those that were allowed before other servers were drained.

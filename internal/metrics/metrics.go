@@ -28,6 +28,7 @@ type Server struct {
 	Name     string
 	Requests *Requests
 	Host     func() host.Stats
+	Skew     func() time.Duration
 	Status   func(context.Context) *tesselv1.SiteStatus
 	// Query returns nil for a shard that the server does not lead.
 	Query func(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
@@ -55,6 +56,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
+	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
 	s.shards(ctx, out, status)
 	s.hosts(out, status)
 }
@@ -65,7 +67,9 @@ func (s Server) shards(ctx context.Context, out sink, status *tesselv1.SiteStatu
 	for _, shard := range status.Shards {
 		if shard.Leader == "" {
 			leaderless++
-		} else if shard.Copies < placement.Copies {
+		}
+		// A server that is cut off hears no leader, and must not pass for one that knows of three copies.
+		if shard.Copies < placement.Copies {
 			degraded++
 		}
 		if shard.Leader == s.Name {
@@ -75,7 +79,7 @@ func (s Server) shards(ctx context.Context, out sink, status *tesselv1.SiteStatu
 	}
 	out.gauge("shards_led", "Shards that this server leads.", led)
 	out.gauge("shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
-	out.gauge("shards_degraded", "Shards of the site with fewer than three current copies.", degraded)
+	out.gauge("shards_degraded", "Shards of the site that are not known to have three current copies.", degraded)
 	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.open)
 	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.inDoubt)
 	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.overdue)

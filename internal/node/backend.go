@@ -3,11 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/control"
 	"github.com/tessel-freight/tessel/internal/dispatch"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -26,25 +23,6 @@ type backend struct {
 func (n *lifetime) backend() backend { return backend{n.dispatcher, n.router, n} }
 
 func (b backend) Routes() *tesselv1.Routes { return b.node.roster.View().Routes }
-
-func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus {
-	m, changed := b.node.maps.Watch()
-	for m.GetVersion() < mapVersion && ctx.Err() == nil {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		m, changed = b.node.maps.Watch()
-	}
-	view, missing := b.node.roster.CallRoll(ctx)
-	status := control.Status(m, view, missing)
-	status.Tractors = b.node.fleet.List()
-	if outage := b.node.fleet.Outage(); outage != "" {
-		status.Problems = append(status.Problems, outage)
-	}
-	status.OtherSites = slices.Sorted(maps.Keys(b.node.cfg.Others))
-	return status
-}
 
 func (b backend) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
 	return b.node.rescuer.Abandon(ctx, servers, yes)

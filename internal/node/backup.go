@@ -22,7 +22,7 @@ import (
 func (g *groups) offerBackups() {
 	cfg := &g.node.cfg
 	g.backups = backup.New(backup.Config{
-		Cluster: cfg.Cluster, Site: cfg.Site, Roster: g.node.roster, Replicas: g.shards, Clock: cfg.Env.Clock,
+		Cluster: cfg.Cluster, Site: cfg.Site, Roster: g.node.roster, Replicas: g.shards, Clock: g.node.clock,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, true)
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,7 +71,7 @@ func (g *groups) open() error {
 	}
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
-		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
 		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
 	}
 	return g.reportSetAside()
@@ -163,5 +164,8 @@ func (g *groups) Submit(group uint32, command []byte, done func(*pb.Result)) boo
 }
 
 func (g *groups) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
+	if asked, ok := q.Query.(*pb.Query_SiteStatus); ok {
+		return g.node.answerStatus(ctx, asked.SiteStatus, time.Duration(q.WaitMs)*time.Millisecond)
+	}
 	return g.shards.Query(ctx, shard, q)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/sitemap"
+	"github.com/tessel-freight/tessel/internal/sitetime"
 	"github.com/tessel-freight/tessel/internal/upkeep"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -41,6 +42,7 @@ type lifetime struct {
 
 	mesh       *mesh.Mesh
 	roster     *roster.Roster
+	clock      *sitetime.Keeper
 	fleet      *fleet.Fleet
 	maps       *sitemap.Keeper
 	groups     *groups
@@ -113,6 +115,7 @@ func (n *lifetime) run(replicas upkeep.Replicas) {
 	})
 	n.parts.AddStop(n.upkeep.Close)
 	n.spawn(n.followRoom)
+	n.spawn(n.clock.Run)
 	n.mesh.Start()
 }
 
@@ -131,6 +134,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	n.roster = roster.New(roster.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
 	})
+	n.clock = sitetime.New(cfg.Env.Clock, n.mesh, n.roster, cfg.Log)
 	n.maps, err = sitemap.Start(sitemap.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
@@ -139,7 +143,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 		return err
 	}
 	n.parts.AddStop(n.maps.Close)
-	n.fleet = fleet.New(n.mesh, n.roster, cfg.Env.Clock)
+	n.fleet = fleet.New(n.mesh, n.roster, n.clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
 	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Raft: n.groups.Raft})
 	n.parts.AddStop(n.rescuer.Close)
@@ -147,10 +151,10 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	awake, _ := cfg.cacheShares()
 	n.host = host.New(host.Config{
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
-		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: cfg.Env.Clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
+		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: cfg.Env.Clock,
+		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: n.clock,
 	})
 	n.parts.AddStop(n.router.Close)
 	n.parts.AddStop(n.host.Close)

@@ -77,10 +77,12 @@ func (n *lifetime) openDisk() (*disk.FS, *folder.Folder, *store.Store, error) {
 func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error) {
 	cfg := &n.cfg
 	requests := metrics.NewRequests()
+	machine := cfg.Env
+	machine.Clock = n.clock
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Ready: n.ready},
-		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: cfg.Env, Log: cfg.Log,
+		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: machine, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

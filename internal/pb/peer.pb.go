@@ -68,7 +68,9 @@ type Presence struct {
 	// Lifetimes of this server that others knew of before it was introduced.
 	EarlierBoots []uint64 `protobuf:"fixed64,37,rep,packed,name=earlier_boots,json=earlierBoots,proto3" json:"earlier_boots,omitempty"`
 	// That of its site map.
-	Era           uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
+	ClockSkewMs   int64 `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *Presence) GetEarlierBoots() []uint64 {
 func (x *Presence) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Presence) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
 	}
 	return 0
 }
@@ -698,7 +707,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xf3\b\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x97\t\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -729,7 +738,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"introduced\x18$ \x01(\bR\n" +
 	"introduced\x12#\n" +
 	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\x1a8\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12\"\n" +
+	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

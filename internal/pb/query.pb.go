@@ -41,6 +41,7 @@ type Query struct {
 	//	*Query_Recall
 	//	*Query_Subjects
 	//	*Query_Feed
+	//	*Query_SiteStatus
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
@@ -214,6 +215,15 @@ func (x *Query) GetFeed() *ReadFeed {
 	return nil
 }
 
+func (x *Query) GetSiteStatus() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*Query_SiteStatus); ok {
+			return x.SiteStatus
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetRelaxed() bool {
 	if x != nil {
 		return x.Relaxed
@@ -290,6 +300,11 @@ type Query_Feed struct {
 	Feed *ReadFeed `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Query_SiteStatus struct {
+	// Any shard's leader answers, once it has this version of the site map.
+	SiteStatus uint64 `protobuf:"varint,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
+}
+
 func (*Query_Describe) isQuery_Query() {}
 
 func (*Query_Journal) isQuery_Query() {}
@@ -318,6 +333,8 @@ func (*Query_Subjects) isQuery_Query() {}
 
 func (*Query_Feed) isQuery_Query() {}
 
+func (*Query_SiteStatus) isQuery_Query() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Answer:
@@ -337,6 +354,7 @@ type Answer struct {
 	//	*Answer_Recalled
 	//	*Answer_Subjects
 	//	*Answer_Feed
+	//	*Answer_SiteStatus
 	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -514,6 +532,15 @@ func (x *Answer) GetFeed() *FeedPart {
 	return nil
 }
 
+func (x *Answer) GetSiteStatus() *tesselv1.SiteStatus {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_SiteStatus); ok {
+			return x.SiteStatus
+		}
+	}
+	return nil
+}
+
 type isAnswer_Answer interface {
 	isAnswer_Answer()
 }
@@ -578,6 +605,10 @@ type Answer_Feed struct {
 	Feed *FeedPart `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Answer_SiteStatus struct {
+	SiteStatus *tesselv1.SiteStatus `protobuf:"bytes,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Answer() {}
 
 func (*Answer_Description) isAnswer_Answer() {}
@@ -607,6 +638,8 @@ func (*Answer_Recalled) isAnswer_Answer() {}
 func (*Answer_Subjects) isAnswer_Answer() {}
 
 func (*Answer_Feed) isAnswer_Answer() {}
+
+func (*Answer_SiteStatus) isAnswer_Answer() {}
 
 // Outcome is what a shard remembers of a request id. The zero Outcome means nothing.
 type Outcome struct {
@@ -1741,7 +1774,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xd3\x06\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf6\x06\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1758,10 +1791,12 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x120\n" +
 	"\x06recall\x18\x17 \x01(\v2\x16.tessel.cluster.RecallH\x00R\x06recall\x12<\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12\x18\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12!\n" +
+	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
+	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xa2\x06\n" +
+	"\x05query\"\xdc\x06\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1779,7 +1814,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x126\n" +
 	"\brecalled\x18\x17 \x01(\v2\x18.tessel.cluster.RecalledH\x00R\brecalled\x124\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feedB\b\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x128\n" +
+	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
+	"siteStatusB\b\n" +
 	"\x06answer\"o\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -1923,13 +1960,14 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.RejectedPage)(nil),           // 31: tessel.v1.RejectedPage
 	(*tesselv1.SubjectPage)(nil),            // 32: tessel.v1.SubjectPage
 	(*FeedPart)(nil),                        // 33: tessel.cluster.FeedPart
-	(*tesselv1.Receipt)(nil),                // 34: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 35: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 36: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 37: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 38: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 39: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 40: tessel.v1.RequestID
+	(*tesselv1.SiteStatus)(nil),             // 34: tessel.v1.SiteStatus
+	(*tesselv1.Receipt)(nil),                // 35: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 36: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 37: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 38: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 39: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 40: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 41: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	18, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -1961,32 +1999,33 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	16, // 26: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
 	32, // 27: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
 	33, // 28: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	34, // 29: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 30: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	35, // 31: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	36, // 32: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	29, // 33: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	37, // 34: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 35: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 36: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	38, // 37: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	39, // 38: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 39: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 40: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	29, // 41: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 42: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 43: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	17, // 44: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	15, // 45: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	40, // 46: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	15, // 47: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	40, // 48: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	34, // 49: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	34, // 29: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	35, // 30: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	5,  // 31: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	36, // 32: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	37, // 33: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	29, // 34: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	38, // 35: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 36: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	6,  // 37: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	39, // 38: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	40, // 39: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 40: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 41: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	29, // 42: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 43: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 44: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	17, // 45: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	15, // 46: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	41, // 47: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	15, // 48: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	41, // 49: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	35, // 50: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2010,6 +2049,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Recall)(nil),
 		(*Query_Subjects)(nil),
 		(*Query_Feed)(nil),
+		(*Query_SiteStatus)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -2027,6 +2067,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Recalled)(nil),
 		(*Answer_Subjects)(nil),
 		(*Answer_Feed)(nil),
+		(*Answer_SiteStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +15,30 @@ import (
 // logClockEvery bounds the time that a restart can take from an idle shard's clock while work is pending.
 const logClockEvery = 5 * time.Second
 
+const aloneRecheck = 20 * time.Millisecond
+
 // clock reads the shard's clock, in milliseconds.
 func (t *tenure) clock(uptime time.Duration) uint64 {
 	return t.clockAtStart + uint64((uptime - t.uptimeAtStart).Milliseconds())
+}
+
+// awaitSiteTime keeps a leader from stamping a batch by a clock that no other server has checked, unless it is the only voter.
+func (r *Replica) awaitSiteTime(ctx context.Context) {
+	alone := func() bool {
+		status := r.group.Status()
+		return status.Leader == r.Self && len(status.Voters) == 1
+	}
+	for checked := false; !checked && !alone(); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.ClockChecked:
+			checked = true
+		case <-time.After(aloneRecheck):
+		}
+	}
+	r.knowsTime.Store(true)
+	r.group.Notify()
 }
 
 // takeOutage returns the tenure's outage to its first batch only.
@@ -33,8 +55,17 @@ func (t *tenure) takeOutage() uint64 {
 type stopwatch struct {
 	mu    sync.Mutex
 	since time.Time
-	// wasLed says that the shard has had a leader since this replica started.
-	wasLed atomic.Bool
+	// firstTerm is that of the first leader that this replica knew since it started.
+	firstTerm atomic.Uint64
+	// timed says that a reading from that term or a later one is applied. Its leader has accounted for any outage before it.
+	timed atomic.Bool
+}
+
+func (w *stopwatch) applied(term uint64) {
+	w.restart()
+	if first := w.firstTerm.Load(); first != 0 && term >= first {
+		w.timed.Store(true)
+	}
 }
 
 func (w *stopwatch) restart() {

@@ -23,12 +23,16 @@ func (m machine) Led(leadership consensus.Leadership) {
 	}
 	if leadership.Leader == m.Self {
 		m.elected.Ring()
-	} else if leadership.Leader != 0 {
-		m.watch.wasLed.Store(true)
+	}
+	if leadership.Leader != 0 {
+		m.watch.firstTerm.CompareAndSwap(0, leadership.Term)
 	}
 }
 
 func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
+	if !m.knowsTime.Load() {
+		return nil, nil
+	}
 	t := m.beginTenure(term)
 	if m.Paused(m.shard) {
 		return nil, nil
@@ -72,8 +76,11 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(batches, func(batch *pb.Batch) bool { return batch.Compare == nil }) {
-		m.watch.restart()
+	for i, batch := range slices.Backward(batches) {
+		if batch.Compare == nil {
+			m.watch.applied(entries[i].Through.Term)
+			break
+		}
 	}
 	for i, entry := range entries {
 		if entry.Waiter != nil {

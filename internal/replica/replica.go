@@ -27,6 +27,7 @@ type Replica struct {
 	grown      wait.Signal
 	comparison comparison
 	watch      stopwatch
+	knowsTime  atomic.Bool
 	commands   atomic.Uint64
 	tasks      *wait.Group
 
@@ -71,6 +72,7 @@ func (r *Replica) Raft() *consensus.Group { return r.group }
 func (r *Replica) Commands() uint64 { return r.commands.Load() }
 
 func (r *Replica) run(ctx context.Context) {
+	r.awaitSiteTime(ctx)
 	for {
 		select {
 		case <-ctx.Done():
@@ -111,7 +113,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 		clockAtStart: r.state.Clock() + r.watch.read(), uptimeAtStart: r.Clock.Uptime(),
 		dueChanged: wait.NewBell(), outgoing: wait.NewBell(),
 	}
-	if !r.watch.wasLed.Swap(true) && r.state.Clock() > 0 {
+	if !r.watch.timed.Load() && r.state.Clock() > 0 {
 		t.outage = r.state.Clock()
 		// What is queued from now on has not sat through the outage, and its stamp must say so.
 		t.clockAtStart = max(t.clockAtStart, t.outage+1)

@@ -23,8 +23,10 @@ type Config struct {
 	Store  *store.Store
 	Roster *roster.Roster
 	Fleet  *fleet.Fleet
-	Clock  env.Clock
-	Log    *slog.Logger
+	// Clock tells the site's time, once ClockChecked has closed.
+	Clock        env.Clock
+	ClockChecked <-chan struct{}
+	Log          *slog.Logger
 	// Wake finds a host for a subject that has work pending. It must not block for long.
 	Wake func(subject string)
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.

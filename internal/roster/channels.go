@@ -21,6 +21,9 @@ const (
 	DigestChannel
 	RescueChannel
 	RescueReportChannel
+	// These two carry a question for the wall clock, there and back.
+	TimeAskChannel
+	TimeChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.
@@ -28,6 +31,7 @@ func OpenChannels() map[mesh.Channel]mesh.Rank {
 	return map[mesh.Channel]mesh.Rank{
 		AskChannel: mesh.Worker, ForwardChannel: mesh.Worker, ReturnChannel: mesh.Worker,
 		WakeChannel: mesh.Worker, TractorWakeChannel: mesh.Worker, RollCallChannel: mesh.Worker, PresentChannel: mesh.Worker,
+		TimeAskChannel: mesh.Worker,
 		// A guest passes on the calls of its own site's operators.
 		RescueChannel: mesh.Guest,
 	}

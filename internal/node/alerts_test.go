@@ -1,0 +1,30 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+// deploy/alerts.yml pages on "min by (site) (tessel_shards_degraded) > 0".
+func TestTheDegradedAlertFiresWhileAServerIsCutOff(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		isolate(s, "s3")
+		time.Sleep(5 * time.Second)
+		var lines []string
+		for _, name := range s.Servers() {
+			_, body := get(t, s, "http://"+name+":2/metrics")
+			for line := range strings.Lines(body) {
+				if strings.HasPrefix(line, "tessel_shards_degraded") || strings.HasPrefix(line, "tessel_shards_leaderless") {
+					lines = append(lines, name+" "+strings.TrimSpace(line))
+				}
+			}
+		}
+		require.NotContains(t, fmt.Sprint(lines), "degraded 0", "every shard has two copies")
+	})
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/control"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+// relayedStatusTime bounds the wait for another site's server, which spends half of it at most on its roll call.
+const relayedStatusTime = 2 * time.Second
+
+// Status describes the site. Only its own servers know its tractors, so a guest asks one of them.
+func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus {
+	if b.node.cfg.isServer() {
+		return b.node.status(ctx, mapVersion)
+	}
+	patience := relayedStatusTime
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline))
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if led := slices.IndexFunc(b.node.roster.View().Leaders, func(l roster.Leader) bool { return l.Term != 0 }); led >= 0 {
+		q := &pb.Query{Query: &pb.Query_SiteStatus{SiteStatus: mapVersion}, WaitMs: uint32(max(patience.Milliseconds()/2, 0))}
+		if answer, err := b.Query(ctx, uint32(led), q); err == nil {
+			return answer.GetSiteStatus()
+		}
+	}
+	status := b.node.status(ctx, mapVersion)
+	status.Problems = append(status.Problems, "no server of the site gave its status, so its tractors are not known")
+	return status
+}
+
+func (n *lifetime) answerStatus(ctx context.Context, mapVersion uint64, patience time.Duration) *pb.Answer {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return &pb.Answer{Answer: &pb.Answer_SiteStatus{SiteStatus: n.status(ctx, mapVersion)}}
+}
+
+// status is the site as this process sees it.
+func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus {
+	m, changed := n.maps.Watch()
+	for m.GetVersion() < mapVersion && ctx.Err() == nil {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		m, changed = n.maps.Watch()
+	}
+	view, missing := n.roster.CallRoll(ctx)
+	status := control.Status(m, view, missing)
+	status.Tractors = n.fleet.List()
+	if outage := n.fleet.Outage(); outage != "" {
+		status.Problems = append(status.Problems, outage)
+	}
+	status.OtherSites = slices.Sorted(maps.Keys(n.cfg.Others))
+	return status
+}
