@@ -14,7 +14,12 @@ const asidePrefix = "damaged-"
 
 // SetAside moves a damaged file or folder out of use, if it exists. All that
 // one lifetime sets aside goes in one folder, which nothing ever deletes.
-func (f *Folder) SetAside(name string) error {
+func (f *Folder) SetAside(name string) error { return f.putAside(name, f.fs.Rename) }
+
+// LinkAside is SetAside for a file that also stays in use.
+func (f *Folder) LinkAside(name string) error { return f.putAside(name, f.fs.Link) }
+
+func (f *Folder) putAside(name string, put func(from, to string) error) error {
 	if _, err := f.fs.Stat(f.Path(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -22,7 +27,7 @@ func (f *Folder) SetAside(name string) error {
 	if err := env.MakeDir(f.fs, aside, 0o700); err != nil {
 		return err
 	}
-	if err := f.fs.Rename(f.Path(name), f.fs.PathJoin(aside, name)); err != nil {
+	if err := put(f.Path(name), f.fs.PathJoin(aside, name)); err != nil {
 		return err
 	}
 	return errors.Join(env.SyncDir(f.fs, aside), env.SyncDir(f.fs, f.dir))

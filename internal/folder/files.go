@@ -16,14 +16,17 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 )
 
-// Read returns a small file's content.
-func (f *Folder) Read(name string) ([]byte, error) {
+// Read returns a small file's content. One that the disk cannot read is ErrDamaged.
+func (f *Folder) Read(name string) (data []byte, err error) {
 	file, err := f.fs.Open(f.Path(name))
-	if err != nil {
-		return nil, err
+	if err == nil {
+		defer file.Close()
+		data, err = io.ReadAll(file)
 	}
-	defer file.Close()
-	return io.ReadAll(file)
+	if env.Unreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return data, err
 }
 
 // Write replaces a small file, atomically and durably.
@@ -51,7 +54,7 @@ func fileID(info fs.FileInfo) string {
 	return ""
 }
 
-// ErrDamaged says that a file fails its checksum.
+// ErrDamaged says that a file fails its checksum, or cannot be read.
 var ErrDamaged = errors.New("damaged")
 
 // Save replaces a file with a checksummed message, atomically and durably.
@@ -66,7 +69,7 @@ func (f *Folder) Save(name string, m proto.Message) error {
 // Load reads what Save wrote. It sets a damaged file aside.
 func (f *Folder) Load(name string, m proto.Message) error {
 	data, err := f.Read(name)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	end := len(data) - 8

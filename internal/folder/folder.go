@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,12 +44,14 @@ type identity struct {
 	Place    string   `json:"place"`
 	Boots    []uint64 `json:"boots"`
 	Checksum uint64   `json:"checksum"`
+	// Hardware is outside the checksum, which the first release must be able to verify. If damaged, it matches no machine.
+	Hardware string `json:"hardware,omitempty"`
 }
 
 // Folder is a locked data folder.
 type Folder struct {
-	// StoppedBoots are the earlier lifetimes that used this very folder. They
-	// have stopped, or the lock would not have been free.
+	// StoppedBoots are the earlier lifetimes that are known to have stopped: they
+	// held this very lock, or ran on this hardware before it last booted.
 	StoppedBoots []uint64
 
 	fs   vfs.FS
@@ -59,8 +62,14 @@ type Folder struct {
 }
 
 // Open makes or checks a folder, locks it, and records this lifetime in it.
-// machine names the computer that this process runs on.
+// machine is as in env.Env. Such a folder vouches for no lifetime before a reboot, which outlasts a server's lease anyway.
 func Open(disk vfs.FS, dir, machine string, owner Owner, boot uint64) (*Folder, error) {
+	return OpenOn(env.Env{FS: disk, Machine: machine}, dir, owner, boot)
+}
+
+// OpenOn is Open for a folder that also knows its hardware.
+func OpenOn(machine env.Env, dir string, owner Owner, boot uint64) (*Folder, error) {
+	disk := machine.FS
 	if err := env.MakeDir(disk, dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -75,7 +84,7 @@ func Open(disk vfs.FS, dir, machine string, owner Owner, boot uint64) (*Folder, 
 	return f, nil
 }
 
-func (f *Folder) claim(machine string, owner Owner, boot uint64) error {
+func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	found, err := f.readIdentity()
 	if errors.Is(err, ErrDamaged) {
 		// The rest is kept: the site map, the log and the store each say whose they are.
@@ -95,11 +104,12 @@ func (f *Folder) claim(machine string, owner Owner, boot uint64) error {
 	if err != nil {
 		return err
 	}
-	place := machine + " " + fileID(lock)
-	if found.Place == place {
+	place := machine.Machine + " " + fileID(lock)
+	rebooted := machine.Hardware != "" && found.Hardware == machine.Hardware && !strings.HasPrefix(found.Place, machine.Machine+" ")
+	if found.Place == place || rebooted {
 		f.StoppedBoots = found.Boots[max(0, len(found.Boots)-rememberedBoots):]
 	}
-	found.Place, found.Boots = place, append([]uint64{}, f.StoppedBoots...)
+	found.Place, found.Hardware, found.Boots = place, machine.Hardware, append([]uint64{}, f.StoppedBoots...)
 	found.Boots = append(found.Boots, boot)
 	found.Checksum = found.sum()
 	data, err := json.Marshal(found)

@@ -1,0 +1,11 @@
+package env
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Unreadable reports whether the error of a read means a bad sector, or a checksum of the file system that failed.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
