@@ -73,9 +73,20 @@ func (f *Fleet) OnWake(wake func(subject string)) { f.wake = wake }
 func (f *Fleet) Report(report *pb.TractorLinks) {
 	f.hear(f.roster.Name(), report)
 	f.review()
-	if len(report.Links) == 0 {
-		return
+	if len(report.Links) > 0 {
+		f.broadcast(report)
 	}
+}
+
+// ReportSilent tells the site which silent tractors still hold their subjects, which only their shard knows.
+func (f *Fleet) ReportSilent(silent []*pb.TractorLink) {
+	if report := (&pb.TractorLinks{Silent: silent}); len(silent) > 0 {
+		f.hear(f.roster.Name(), report)
+		f.broadcast(report)
+	}
+}
+
+func (f *Fleet) broadcast(report *pb.TractorLinks) {
 	frame := pb.Encode(report)
 	for name, member := range f.roster.View().Heard {
 		if name != f.roster.Name() && member.Class == tesselv1.HostClass_SERVER {
@@ -90,15 +101,27 @@ func (f *Fleet) hear(server string, report *pb.TractorLinks) {
 	now := f.clock.Uptime()
 	for _, link := range report.Links {
 		r := f.find(link.Name, link.Boot)
-		if r == nil || link.Attachment < r.Attachment {
+		if r == nil || link.Attachment < r.Attachment || r.Subject != "" && r.Subject != link.Subject {
 			continue
 		}
-		if r.Subject == "" {
-			f.bySubject[link.Subject] = append(f.bySubject[link.Subject], r)
-		} else if r.Subject != link.Subject {
-			continue
-		}
+		f.index(r, link.Subject)
 		*r = record{TractorLink: link, server: server, heardAt: now - time.Duration(link.UnheardMs)*time.Millisecond}
+	}
+	for _, word := range report.Silent {
+		if r := f.find(word.Name, word.Boot); r != nil && !r.linked(now) {
+			f.index(r, word.Subject)
+			// A link is shared with those who asked for it, so it is never changed.
+			link := r.CloneVT()
+			link.Subject, link.LeaseMs, link.Holds = cmp.Or(r.Subject, word.Subject), word.LeaseMs, word.Holds
+			r.TractorLink = link
+		}
+	}
+}
+
+// index files a record under its subject, when that is first known.
+func (f *Fleet) index(r *record, subject string) {
+	if r.Subject == "" && subject != "" {
+		f.bySubject[subject] = append(f.bySubject[subject], r)
 	}
 }
 
@@ -153,6 +176,26 @@ func (f *Fleet) Links(match func(subject string) bool) (links []*pb.TractorLink)
 		}
 	}
 	return links
+}
+
+// Unheard returns the silent tractors whose subjects match, each as it was last heard.
+func (f *Fleet) Unheard(match func(subject string) bool) (links []*pb.TractorLink) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	now := f.clock.Uptime()
+	for _, records := range f.byName {
+		if r := latest(records); !r.linked(now) && r.Subject != "" && match(r.Subject) {
+			links = append(links, r.TractorLink)
+		}
+	}
+	return links
+}
+
+// Knows reports whether a lifetime of a tractor has been heard, or reported as silent.
+func (f *Fleet) Knows(host *tesselv1.Host) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return slices.ContainsFunc(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot })
 }
 
 // Wake tells a subject's tractor, if it is linked, to look at its shard.

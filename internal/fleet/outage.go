@@ -39,17 +39,10 @@ func (f *Fleet) Outage() string {
 // Abandoned reports whether a lifetime of a tractor has been silent for a whole
 // lease since the last outage, and no later one is about to send its steps.
 func (f *Fleet) Abandoned(host *tesselv1.Host) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	r := f.find(host.Name, host.Boot)
-	if r == nil {
-		return false
-	}
-	if r.LeaseMs == 0 {
-		// This server has never heard it.
-		r.LeaseMs, r.Holds = host.LeaseMs, true
-	}
-	return r.lapsed && !f.outage.on() && !f.linked(f.byName[host.Name], func(r *record) bool { return r.BacklogSteps > 0 })
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	lapsed := slices.ContainsFunc(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot && r.lapsed })
+	return lapsed && !f.outage.on() && !f.linked(f.byName[host.Name], func(r *record) bool { return r.BacklogSteps > 0 })
 }
 
 func (f *Fleet) review() {

@@ -339,7 +339,9 @@ type TractorLink struct {
 	BacklogBytes uint64 `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	LeaseMs      uint32 `protobuf:"varint,8,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// In a server's report: how long ago it last heard the tractor.
-	UnheardMs     uint32 `protobuf:"varint,9,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	UnheardMs uint32 `protobuf:"varint,9,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	// For how much longer it starts no action, since an earlier run may still.
+	QuietMs       uint64 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,10 +439,19 @@ func (x *TractorLink) GetUnheardMs() uint32 {
 	return 0
 }
 
+func (x *TractorLink) GetQuietMs() uint64 {
+	if x != nil {
+		return x.QuietMs
+	}
+	return 0
+}
+
 // TractorLinks is a server's report of all the links in use that it has.
 type TractorLinks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Links         []*TractorLink         `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Links []*TractorLink         `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// The silent tractors of the shards that it leads. Here `holds` is the shard's word.
+	Silent        []*TractorLink `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +489,13 @@ func (*TractorLinks) Descriptor() ([]byte, []int) {
 func (x *TractorLinks) GetLinks() []*TractorLink {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *TractorLinks) GetSilent() []*TractorLink {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -959,7 +977,9 @@ type Checkpoint struct {
 	Marks     []*MarkFile `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
 	Forgotten uint64      `protobuf:"varint,11,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// As in SpoolRecord.
-	Restored      bool `protobuf:"varint,12,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,12,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The spool is damaged before this offset, and only its whole frames are uploaded.
+	Salvaged      uint64 `protobuf:"varint,13,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1098,13 @@ func (x *Checkpoint) GetRestored() bool {
 	return false
 }
 
+func (x *Checkpoint) GetSalvaged() uint64 {
+	if x != nil {
+		return x.Salvaged
+	}
+	return 0
+}
+
 // MarkFile lists a file of request ids' marks. Ages count only the tractor's running time.
 type MarkFile struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1175,7 +1202,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04wake\x18\x05 \x01(\bR\x04wake\x12\x16\n" +
 	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x16\n" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
-	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\x89\x02\n" +
+	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\xa4\x02\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1188,9 +1215,12 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x12\x19\n" +
 	"\blease_ms\x18\b \x01(\rR\aleaseMs\x12\x1d\n" +
 	"\n" +
-	"unheard_ms\x18\t \x01(\rR\tunheardMs\"A\n" +
+	"unheard_ms\x18\t \x01(\rR\tunheardMs\x12\x19\n" +
+	"\bquiet_ms\x18\n" +
+	" \x01(\x04R\aquietMs\"v\n" +
 	"\fTractorLinks\x121\n" +
-	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\"@\n" +
+	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
+	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +
 	"\aSpooled\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\x87\x03\n" +
 	"\vSpoolRecord\x121\n" +
@@ -1216,7 +1246,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xa0\x03\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xbc\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -1232,7 +1262,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x05marks\x18\n" +
 	" \x03(\v2\x18.tessel.cluster.MarkFileR\x05marks\x12\x1c\n" +
 	"\tforgotten\x18\v \x01(\x04R\tforgotten\x12\x1a\n" +
-	"\brestored\x18\f \x01(\bR\brestored\"\x94\x01\n" +
+	"\brestored\x18\f \x01(\bR\brestored\x12\x1a\n" +
+	"\bsalvaged\x18\r \x01(\x04R\bsalvaged\"\x94\x01\n" +
 	"\bMarkFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
@@ -1289,25 +1320,26 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	18, // 6: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
 	19, // 7: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	3,  // 8: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	6,  // 9: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	7,  // 10: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	20, // 11: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	21, // 12: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	8,  // 13: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	22, // 14: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	9,  // 15: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	10, // 16: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	23, // 17: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	24, // 18: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	10, // 19: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	22, // 20: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	8,  // 21: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	12, // 22: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 9: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
+	6,  // 10: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	7,  // 11: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	20, // 12: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	21, // 13: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	8,  // 14: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	22, // 15: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	9,  // 16: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	10, // 17: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	23, // 18: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	24, // 19: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	10, // 20: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	22, // 21: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	8,  // 22: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	12, // 23: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }

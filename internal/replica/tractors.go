@@ -19,6 +19,7 @@ const tractorRecheck = 500 * time.Millisecond
 func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
 	for wait.Sleep(ctx, tractorRecheck) {
+		r.Fleet.ReportSilent(r.silentTractors(ours))
 		now := t.clock(r.Clock.Uptime())
 		for _, run := range r.state.Runs() {
 			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
@@ -32,6 +33,33 @@ func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 			}
 		}
 	}
+}
+
+// silentTractors lists the shard's tractors that are not heard, and says which of them hold their subjects.
+// What a tractor last said of that is out of date after a takeover, and is forgotten when the servers restart.
+func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.TractorLink) {
+	for _, last := range r.Fleet.Unheard(ours) {
+		if now, err := r.state.Authority(last.Subject); err == nil {
+			holder := now.Holder.GetHost()
+			holds := holder.IsTractor() && holder.Name == last.Name
+			silent = append(silent, &pb.TractorLink{Name: last.Name, Boot: last.Boot, LeaseMs: last.LeaseMs, Subject: last.Subject, Holds: holds})
+		}
+	}
+	for _, run := range r.state.Runs() {
+		if !run.Host.IsTractor() || r.Fleet.Knows(run.Host) {
+			continue
+		}
+		link := &pb.TractorLink{Name: run.Host.Name, Boot: run.Host.Boot, LeaseMs: run.Host.LeaseMs}
+		held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld()
+		if held == nil {
+			continue
+		}
+		if link.Holds = len(held.Subjects) > 0; link.Holds {
+			link.Subject = held.Subjects[0]
+		}
+		silent = append(silent, link)
+	}
+	return silent
 }
 
 func (r *Replica) propose(c *pb.Command) { r.submit(pb.Encode(c), func(*pb.Result) {}) }
