@@ -26,7 +26,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 	c := &pb.Checkpoint{
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
 		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
-		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored,
+		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored, Salvaged: l.salvaged,
 	}
 	if l.mirror == nil {
 		return c
@@ -56,7 +56,7 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
 	}
 	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
-	l.forgotten, l.restored = c.Forgotten, c.Restored
+	l.forgotten, l.restored, l.salvaged = c.Forgotten, c.Restored, c.Salvaged
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
 	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
 	return nil

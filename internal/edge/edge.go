@@ -115,7 +115,7 @@ func (t *Tractor) start(site string) (err error) {
 		return err
 	}
 	owner := folder.Owner{Site: site, Name: cfg.Name, Layout: "the tractor of " + cfg.Subject}
-	if t.data, err = folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, owner, t.self.Boot); err != nil {
+	if t.data, err = folder.OpenOn(cfg.Env, cfg.DataDir, owner, t.self.Boot); err != nil {
 		return err
 	}
 	t.parts.Add(t.data.Close)

@@ -10,3 +10,30 @@ func (t *Tractor) HostFinds(id string) *tesselv1.Receipt {
 	answer, _ := t.ledger.answerHost(&pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{RequestId: id}}}, nil)
 	return answer.GetOutcome().GetReceipt()
 }
+
+// UploadTo uploads the spool of an offline tractor to a stand-in for its shard, which has four credits and answers in order.
+func (t *Tractor) UploadTo(shard func(upload *pb.Upload, behindAnother bool) *pb.Result) {
+	link := &standInLink{shard: shard}
+	for u := (&uploader{Tractor: t, session: link}); t.Status().BacklogBytes > 0; u.land() {
+		if err := u.send(); err != nil {
+			panic(err)
+		}
+		for _, answer := range link.answers {
+			answer()
+		}
+		link.answers = nil
+	}
+}
+
+type standInLink struct {
+	shard   func(*pb.Upload, bool) *pb.Result
+	answers []func()
+}
+
+func (l *standInLink) TakeCredit() bool { return len(l.answers) < 4 }
+func (l *standInLink) WantCredit(bool)  {}
+
+func (l *standInLink) Upload(upload *pb.Upload, _ bool, done func(*pb.Result)) {
+	result := l.shard(upload, len(l.answers) > 0)
+	l.answers = append(l.answers, func() { done(result) })
+}

@@ -73,6 +73,8 @@ type durable struct {
 	ousted    bool
 	// Everything before the offset synced has its verdict, and the entries up to saved are saved.
 	synced, saved uint64
+	// salvaged is the offset before which the spool is damaged.
+	salvaged uint64
 }
 
 // claims reports whether this run has begun an epoch, and has not handed over.

@@ -13,8 +13,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
-// retryPause spaces the attempts of what must wait for the site.
-const retryPause = 100 * time.Millisecond
+const (
+	// retryPause spaces the attempts of what must wait for the site.
+	retryPause = 100 * time.Millisecond
+	// linkWait is how long a subject that cannot be restored on board waits for a link, before its requests are refused.
+	linkWait = time.Second
+)
 
 // localShard is the cluster as a tractor's host sees it: a host.Provisional.
 type localShard struct {
@@ -102,12 +106,13 @@ func repeat(known *pb.Outcome, digest uint64) *tesselv1.Receipt {
 	return known.Receipt
 }
 
-// Query answers from the tractor's own copy. Only a restore that passes over the newest snapshot needs the site.
+// Query answers from the tractor's own copy. Only a restore that passes over the newest snapshot may need the site.
 func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
 	var older *tesselv1.Snapshot
 	if q.GetLoad().GetSnapshotBefore() != 0 {
-		answer, err := s.askSite(ctx, q)
-		if err != nil {
+		// With no link, the spool may still have the whole journal.
+		answer, err := s.askIfLinked(ctx, q)
+		if err != nil && !refusal.Is(err, refusal.Offline) {
 			return nil, err
 		}
 		older = answer.GetImage().GetSnapshot()
@@ -117,15 +122,39 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 		if answer != nil || err != nil {
 			return answer, err
 		}
-		if answer, err = s.askSite(ctx, q); err != nil || len(answer.GetJournal().GetEntries()) > 0 {
+		own := s.ownChain()
+		if entries, _ := own.entries(q.GetJournal(), q.GetJournal().After, own.flushed); len(entries) > 0 {
+			return &pb.Answer{Answer: &pb.Answer_Journal{Journal: &tesselv1.JournalPage{Entries: entries}}}, nil
+		}
+		if answer, err = s.askIfLinked(ctx, q); err != nil || len(answer.GetJournal().GetEntries()) > 0 {
 			return answer, err
 		}
 		wait.Sleep(ctx, retryPause)
 	}
 }
 
+var errJournalAshore = refusal.New(refusal.Offline, "this tractor cannot use its subject's snapshot, and needs a link to fetch the journal")
+
+// askIfLinked is askSite for a tractor that may have just started, and so waits a little for a link.
+func (s localShard) askIfLinked(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	answer, err := s.ask(ctx, q, func(ctx context.Context) *uplink.Session {
+		ctx, cancel := context.WithTimeout(ctx, linkWait)
+		defer cancel()
+		return s.uplink.Await(ctx)
+	})
+	if refusal.Is(err, refusal.Offline) {
+		return nil, errJournalAshore
+	}
+	return answer, err
+}
+
 func (s localShard) askSite(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	for session := s.uplink.Await(ctx); session != nil; session = s.uplink.Await(ctx) {
+	return s.ask(ctx, q, s.uplink.Await)
+}
+
+// ask tries again for as long as link gives a session.
+func (s localShard) ask(ctx context.Context, q *pb.Query, link func(context.Context) *uplink.Session) (*pb.Answer, error) {
+	for session := link(ctx); session != nil; session = link(ctx) {
 		if answer, err := session.Query(ctx, q); err == nil || !refusal.From(err).Retryable() {
 			return answer, err
 		}

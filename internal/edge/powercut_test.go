@@ -77,8 +77,8 @@ func TestAPowerCutWhileTakingTheSubjectUpHidesNoID(t *testing.T) {
 }
 
 func TestAPowerCutDuringASalvageRejectsNothing(t *testing.T) {
-	for moved := range 3 {
-		t.Run(fmt.Sprint(moved, " segments set aside"), func(t *testing.T) {
+	for changes := range 15 {
+		t.Run(fmt.Sprint("after ", changes, " changes"), func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {
 				tr := y.tractor("t1")
 				tr.record(tesselv1.Status_SAVED, "synced")
@@ -91,12 +91,13 @@ func TestAPowerCutDuringASalvageRejectsNothing(t *testing.T) {
 				}
 				tr.kill()
 				tr.spoil(tr.segments()[0], "synced")
-				renames := 0
+				made, salvaging := 0, false
 				tr.startUntil(func(op errorfs.Op) bool {
-					if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, ".spool") {
-						renames++
+					salvaging = salvaging || strings.Contains(op.Path, "damaged-")
+					if salvaging && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+						made++
 					}
-					return renames > moved
+					return made > changes
 				}, func() {})
 				tr.start().heal()
 				require.Equal(t, want, tr.awaitHolding().events())

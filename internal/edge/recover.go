@@ -53,7 +53,8 @@ func (l *ledger) recover() (err error) {
 			return err
 		}
 	}
-	l.spool, err = spool.Open(l.Env.FS, l.DataDir, l.synced, checkpoint.Offset, func(f spool.Frame) error {
+	known := spool.Bounds{First: l.synced, Flushed: checkpoint.Offset, Salvaged: l.salvaged}
+	l.spool, err = spool.Open(l.Env.FS, l.DataDir, known, func(f spool.Frame) error {
 		// What is kept must not pin the whole segment, so this copies.
 		var spooled pb.Spooled
 		if err := spooled.UnmarshalVT(f.Data); err != nil {

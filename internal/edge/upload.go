@@ -1,9 +1,11 @@
 package edge
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,15 +27,22 @@ const (
 // uploader sends the spool to the shard during one session, from where the last one got to.
 type uploader struct {
 	*Tractor
-	session *uplink.Session
+	session uploadLink
 	// next is the offset of the first frame that is not yet sent.
 	next     uint64
 	underWay []*batch
-	// rejected says that the last verdict was a rejection.
-	rejected bool
+	// rejected is the latest step that was.
+	rejected *pb.SpooledStep
 	// refusal is why the shard last took an upload neither for saved nor for rejected, and resendAt when to try again.
 	refusal  *tesselv1.Refusal
 	resendAt time.Time
+}
+
+// uploadLink is what an uploader needs of an uplink.Session.
+type uploadLink interface {
+	TakeCredit() bool
+	WantCredit(bool)
+	Upload(_ *pb.Upload, onCredit bool, done func(*pb.Result))
 }
 
 // batch is one upload.
@@ -41,6 +50,7 @@ type batch struct {
 	*pb.Upload
 	// first is the position of its first entry, and end the offset after it.
 	first, end uint64
+	last       *pb.SpooledStep
 	result     atomic.Pointer[pb.Result]
 }
 
@@ -64,7 +74,7 @@ func (u *uploader) run(ctx context.Context) error {
 func (u *uploader) send() error {
 	l := u.ledger
 	l.mu.Lock()
-	synced, lost := l.synced, l.mirror == nil
+	synced := l.synced
 	l.mu.Unlock()
 	if len(u.underWay) == 0 {
 		u.next = synced
@@ -79,8 +89,7 @@ func (u *uploader) send() error {
 		if err != nil {
 			return err
 		}
-		// Once one entry is rejected, all that follow it are.
-		b.Anchored = len(u.underWay) == 0 || lost && u.rejected
+		b.Anchored = len(u.underWay) == 0 || u.doomed(b)
 		u.next, u.underWay = b.end, append(u.underWay, b)
 		landed := func(result *pb.Result) {
 			b.result.Store(result)
@@ -96,7 +105,23 @@ func (u *uploader) send() error {
 	return nil
 }
 
-// read makes a batch of the next frames, up to an offset or a loss. A frame after that may be of a later chain.
+// doomed reports whether the next batch descends from a rejected step, so that it need not wait for the verdicts before it.
+// A salvaged spool may hold a later chain too, which is sound.
+func (u *uploader) doomed(next *batch) bool {
+	tip := u.rejected
+	if tip == nil {
+		return false
+	}
+	for _, b := range append(slices.Clip(u.underWay), next) {
+		if b.last != nil && !bytes.Equal(b.PreviousHash, hashOf(tip)) {
+			return false
+		}
+		tip = cmp.Or(b.last, tip)
+	}
+	return true
+}
+
+// read makes a batch of the next frames, up to an offset or the end of their chain.
 func (u *uploader) read(end uint64) (*batch, error) {
 	frames, err := u.ledger.spool.Read(u.next, int(min(uplink.CreditBytes, end-u.next)))
 	if err != nil {
@@ -105,8 +130,12 @@ func (u *uploader) read(end uint64) (*batch, error) {
 	b := &batch{Upload: &pb.Upload{Subject: u.cfg.Subject}}
 	for _, frame := range frames {
 		var spooled pb.Spooled
-		if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil {
+		if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil && frame.Offset >= u.ledger.salvaged {
 			return nil, err
+		}
+		begins := slices.ContainsFunc(spooled.Records, func(r *pb.SpoolRecord) bool { return r.GetBase() != nil })
+		if b.last != nil && (begins || frame.Offset != b.end) {
+			break
 		}
 		ends := false
 		for _, record := range spooled.Records {
@@ -129,7 +158,7 @@ func (b *batch) add(record *pb.SpoolRecord) {
 		if len(b.Entries) == 0 {
 			b.first, b.PreviousHash = step.Position, step.PreviousHash
 		}
-		b.Entries = append(b.Entries, step.Entry)
+		b.Entries, b.last = append(b.Entries, step.Entry), step
 	}
 }
 
@@ -150,7 +179,9 @@ func (u *uploader) land() {
 			return
 		}
 		u.underWay[0], u.underWay, u.refusal = nil, u.underWay[1:], nil
-		u.rejected = result.Verdict != pb.Verdict_ACCEPTED
+		if result.Verdict != pb.Verdict_ACCEPTED {
+			u.rejected = b.last
+		}
 		lost, release := u.ledger.advance(b, result)
 		if lost {
 			u.cfg.Log.Warn("the site rejected this tractor's steps", "from", b.first+uint64(result.SavedEntries), "reason", result.Refusal)

@@ -114,7 +114,7 @@ func (a *incarnation) loaded(l *load, err error) {
 	case a.epoch != 0 && (!held || authority.Epoch != a.epoch),
 		!held && (l.view == nil || l.bare || a.invited != l.run):
 		a.lose()
-	case refusal.Is(err, refusal.Stopped):
+	case refusal.Is(err, refusal.Stopped), refusal.Is(err, refusal.Offline):
 		a.halt(refusal.From(err))
 	case err != nil:
 		a.fail(refusal.From(err))

@@ -9,6 +9,7 @@ import (
 const (
 	suffix = ".spool"
 	magic  = "TSPL"
+	// A header counts only if no frame is sound, so another format must change the frames' checksums too.
 	format = 1
 
 	// A segment starts with the magic and the format.
@@ -32,11 +33,15 @@ func headerChecksum(offset uint64, header []byte) uint32 {
 	return chain.Checksum(salted[:])
 }
 
-func encodeFrame(offset uint64, data []byte) []byte {
-	frame := order.AppendUint32(make([]byte, 0, Size(len(data))), uint32(len(data)))
-	frame = order.AppendUint32(frame, chain.Checksum(data))
-	frame = order.AppendUint32(frame, headerChecksum(offset, frame))
-	return append(frame, data...)
+// place is where an offset lies in the file of a segment.
+func place(start, offset uint64) int { return int(segmentHeaderBytes + offset - start) }
+
+func appendFrame(out []byte, offset uint64, data []byte) []byte {
+	at := len(out)
+	out = order.AppendUint32(out, uint32(len(data)))
+	out = order.AppendUint32(out, chain.Checksum(data))
+	out = order.AppendUint32(out, headerChecksum(offset, out[at:]))
+	return append(out, data...)
 }
 
 // frameSize reads the header at the start of b, if it is sound.
@@ -47,14 +52,24 @@ func frameSize(offset uint64, b []byte) (size uint64, ok bool) {
 	return Size(int(order.Uint32(b))), true
 }
 
+// decodeFrame returns the data of the frame at the start of b, if that is whole and sound.
+func decodeFrame(offset uint64, b []byte) (data []byte, ok bool) {
+	size, ok := frameSize(offset, b)
+	if !ok || size > uint64(len(b)) || chain.Checksum(b[frameHeaderBytes:size]) != order.Uint32(b[4:]) {
+		return nil, false
+	}
+	return b[frameHeaderBytes:size:size], true
+}
+
 // decodeFrames returns the whole, sound frames at the start of b.
 func decodeFrames(offset uint64, b []byte) (frames []Frame) {
 	for {
-		size, ok := frameSize(offset, b)
-		if !ok || size > uint64(len(b)) || chain.Checksum(b[frameHeaderBytes:size]) != order.Uint32(b[4:]) {
+		data, ok := decodeFrame(offset, b)
+		if !ok {
 			return frames
 		}
-		frames = append(frames, Frame{b[frameHeaderBytes:size:size], offset, offset + size})
+		size := Size(len(data))
+		frames = append(frames, Frame{data, offset, offset + size})
 		offset, b = offset+size, b[size:]
 	}
 }

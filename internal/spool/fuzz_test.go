@@ -11,8 +11,8 @@ import (
 
 // Whatever a segment holds, a spool that opens takes a frame, and reads back just what it visited and that.
 func FuzzSegment(f *testing.F) {
-	f.Add(slices.Concat(segmentHeader(), encodeFrame(0, []byte("one")), encodeFrame(Size(3), nil), []byte("torn")), []byte("next"))
-	f.Add(slices.Concat(segmentHeader(), []byte("x"), encodeFrame(1, []byte("later"))), []byte{})
+	f.Add(slices.Concat(segmentHeader(), appendFrame(nil, 0, []byte("one")), appendFrame(nil, Size(3), nil), []byte("torn")), []byte("next"))
+	f.Add(slices.Concat(segmentHeader(), []byte("x"), appendFrame(nil, 1, []byte("later"))), []byte{})
 	f.Fuzz(func(t *testing.T, content, next []byte) {
 		fs := vfs.NewMem()
 		require.NoError(t, fs.MkdirAll("d", 0o700))
@@ -21,7 +21,7 @@ func FuzzSegment(f *testing.F) {
 		_, err = file.Write(slices.Clone(content))
 		require.NoError(t, errors.Join(err, file.Close()))
 		var want, got []string
-		s, err := Open(fs, "d", 0, 0, func(frame Frame) error {
+		s, err := Open(fs, "d", Bounds{}, func(frame Frame) error {
 			want = append(want, string(frame.Data))
 			return nil
 		})

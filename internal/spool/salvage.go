@@ -1,70 +1,111 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
+	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
-// Salvaged is the stretch of a spool that Salvage wrote.
-type Salvaged struct {
+// Damage is what Survey found.
+type Damage struct {
+	// All of the spool lies between these offsets. With End as Bounds.Salvaged, it opens.
 	Start, End uint64
-	// Replaced names the earlier files, oldest first. They must leave the folder before it is opened.
-	Replaced []string
+	// Files names the damaged segments.
+	Files []string
 }
 
-// Salvage copies the whole frames of a damaged spool to new segments after the old ones,
-// which it leaves as they are. rewrite gives the frames that stand for each, and is
-// told if it does not follow the one before.
-func Salvage(fs vfs.FS, dir string, rewrite func(data []byte, afterGap bool) [][]byte) (result Salvaged, err error) {
-	old := &Spool{fs: fs, dir: dir}
-	if err := old.list(); err != nil {
-		return result, err
+// Survey looks over a damaged spool. It is salvaged where it lies, so that takes no room on the disk.
+func Survey(fs vfs.FS, dir string) (found Damage, err error) {
+	s := &Spool{fs: fs, dir: dir}
+	if err := s.list(); err != nil {
+		return found, err
 	}
-	for _, start := range old.starts {
-		info, err := fs.Stat(old.path(start))
+	for i, start := range s.starts {
+		if _, err := s.check(i); errors.Is(err, ErrDamaged) {
+			found.Files = append(found.Files, fs.PathBase(s.path(start)))
+		} else if err != nil {
+			return found, err
+		}
+		content, err := s.readAround(start)
 		if err != nil {
-			return result, err
+			return found, err
 		}
-		result.Start = max(result.Start, start+uint64(info.Size())+1)
-		result.Replaced = append(result.Replaced, fs.PathBase(old.path(start)))
+		found.Start, found.End = s.starts[0], max(found.End, start+uint64(len(content))+1)
 	}
-	next := &Spool{fs: fs, dir: dir, end: result.Start}
-	if err := next.beginSegment(); err != nil {
-		return result, err
-	}
-	err = old.visitWhole(func(frame Frame, afterGap bool) error {
-		for _, data := range rewrite(frame.Data, afterGap) {
-			if _, err := next.Append(data); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	result.End = next.end
-	return result, errors.Join(err, next.Close())
+	return found, nil
 }
 
-// visitWhole looks for a frame at every byte that is not part of one.
-func (s *Spool) visitWhole(visit func(_ Frame, afterGap bool) error) error {
-	var expected uint64
-	for _, start := range s.starts {
-		content, err := s.readSegment(start)
+// readSalvaged is Read for the part that was salvaged. A frame with no data stands for the rest of a segment that has no more.
+func (s *Spool) readSalvaged(offset uint64, limit int) ([]Frame, error) {
+	i := s.segmentOf(offset)
+	if start := s.starts[i]; s.whole == nil || s.wholeOf != start {
+		content, err := s.readAround(start)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for at := segmentHeaderBytes; at < len(content); {
-			frames := decodeFrames(start+uint64(at-segmentHeaderBytes), content[at:])
-			if len(frames) == 0 {
-				at++
-			}
-			for _, frame := range frames {
-				if err := visit(frame, frame.Offset != expected); err != nil {
-					return err
-				}
-				expected, at = frame.End, at+int(frame.End-frame.Offset)
-			}
+		s.whole, s.wholeOf = wholeFrames(start, content), start
+	}
+	first, _ := slices.BinarySearchFunc(s.whole, offset, func(f Frame, offset uint64) int { return cmp.Compare(f.Offset, offset) })
+	frames := s.whole[first:]
+	if len(frames) == 0 || frames[0].End > s.starts[i+1] {
+		s.whole = nil
+		return []Frame{{Offset: offset, End: s.starts[i+1]}}, nil
+	}
+	count := 1
+	for count < len(frames) && frames[count].End <= min(offset+uint64(limit), s.starts[i+1]) {
+		count++
+	}
+	return frames[:count:count], nil
+}
+
+// wholeFrames looks for a frame at every byte that is not part of one.
+func wholeFrames(start uint64, content []byte) (whole []Frame) {
+	end := start
+	for at := segmentHeaderBytes; at < len(content); at++ {
+		if frames := decodeFrames(start+uint64(at-segmentHeaderBytes), content[at:]); len(frames) > 0 {
+			whole, end = append(whole, frames...), frames[len(frames)-1].End
+			at = place(start, end) - 1
 		}
 	}
-	return nil
+	if spare, found := findSpare(content, start, end); found {
+		whole = append(whole, spare)
+	}
+	return whole
+}
+
+// readAround reads a segment, with zeros for the blocks that the disk cannot read.
+func (s *Spool) readAround(start uint64) ([]byte, error) {
+	content, err := s.readSegment(start)
+	if !errors.Is(err, ErrDamaged) {
+		return content, err
+	}
+	content, err = s.readBlocks(start)
+	if env.Unreadable(err) {
+		return nil, nil
+	}
+	return content, err
+}
+
+func (s *Spool) readBlocks(start uint64) ([]byte, error) {
+	file, err := s.fs.Open(s.path(start))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.Size())
+	for at := 0; at < len(content); at += blockBytes {
+		if _, err := file.ReadAt(content[at:min(at+blockBytes, len(content))], int64(at)); err != nil && !errors.Is(err, io.EOF) && !env.Unreadable(err) {
+			return nil, err
+		}
+	}
+	return content, nil
 }

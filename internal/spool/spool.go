@@ -39,6 +39,9 @@ type Spool struct {
 	file   vfs.File
 	// last is the newest frame, which is what a tractor that is online reads.
 	last Frame
+	// salvaged is as in Bounds. whole holds the frames of the segment at wholeOf, which lies before it.
+	salvaged, wholeOf uint64
+	whole             []Frame
 }
 
 // Span returns the offsets between which frames can be read.
@@ -56,7 +59,8 @@ func (s *Spool) Append(data []byte) (Frame, error) {
 		}
 	}
 	frame := Frame{data, s.end, s.end + Size(len(data))}
-	if _, err := s.file.Write(encodeFrame(s.end, data)); err != nil {
+	at := place(s.starts[len(s.starts)-1], s.end)
+	if _, err := s.file.WriteAt(withSpare(at, frame), int64(at)); err != nil {
 		return Frame{}, err
 	}
 	if err := s.file.SyncData(); err != nil {
@@ -91,6 +95,7 @@ func (s *Spool) beginSegment() error {
 }
 
 // Read returns frames from an offset: at least one unless that is the end, and more while they fit in limit.
+// In a part that was salvaged there may be a gap before any of them.
 func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -103,10 +108,10 @@ func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 	if offset == s.last.Offset && s.last.End == s.end {
 		return []Frame{s.last}, nil
 	}
-	i, found := slices.BinarySearch(s.starts, offset)
-	if !found {
-		i--
+	if offset < s.salvaged {
+		return s.readSalvaged(offset, limit)
 	}
+	i := s.segmentOf(offset)
 	start, end, file := s.starts[i], s.end, s.file
 	if i+1 < len(s.starts) {
 		if file, err = s.fs.Open(s.path(start)); err != nil {
@@ -117,7 +122,7 @@ func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 	}
 	for size := min(end-offset, max(uint64(limit), frameHeaderBytes)); ; {
 		data := make([]byte, size)
-		if n, err := file.ReadAt(data, int64(segmentHeaderBytes+offset-start)); n < len(data) {
+		if n, err := file.ReadAt(data, int64(place(start, offset))); n < len(data) {
 			return nil, fmt.Errorf("reading %s: %w", s.path(start), err)
 		}
 		if frames = decodeFrames(offset, data); len(frames) > 0 {
@@ -129,6 +134,14 @@ func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 		}
 		size = whole
 	}
+}
+
+func (s *Spool) segmentOf(offset uint64) int {
+	i, found := slices.BinarySearch(s.starts, offset)
+	if !found {
+		i--
+	}
+	return i
 }
 
 // Trim deletes the segments that end at or before an offset.

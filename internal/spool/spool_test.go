@@ -5,9 +5,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -16,7 +18,7 @@ import (
 const dir = "/"
 
 func reopen(fs vfs.FS, first, flushed uint64) (s *Spool, frames []Frame, err error) {
-	s, err = Open(fs, dir, first, flushed, func(f Frame) error {
+	s, err = Open(fs, dir, Bounds{First: first, Flushed: flushed}, func(f Frame) error {
 		frames = append(frames, f)
 		return nil
 	})
@@ -90,13 +92,74 @@ func TestATornFrameIsDroppedAndStaysDropped(t *testing.T) {
 
 func TestDamageBeforeTheLastFrameIsRefused(t *testing.T) {
 	fs, s, want := filled(t, 3, 20)
-	for at := range segmentHeaderBytes + int(want[2].Offset) {
-		_, _, err := reopen(altered(t, fs, s.path(0), func(b []byte) []byte { b[at] ^= 4; return b }), 0, 0)
-		if at >= len(magic) && at < segmentHeaderBytes {
-			require.ErrorContains(t, err, "this version reads format 1")
-		} else {
-			require.ErrorIs(t, err, ErrDamaged, "byte %d", at)
+	for at := segmentHeaderBytes; at < place(0, want[2].Offset); at++ {
+		_, _, err := reopen(altered(t, fs, s.path(0), flip(at)), 0, 0)
+		require.ErrorIs(t, err, ErrDamaged, "byte %d", at)
+	}
+	_, _, err := reopen(altered(t, fs, s.path(0), func(b []byte) []byte { clear(b[segmentHeaderBytes:blockBytes]); return b }), 0, 0)
+	require.ErrorIs(t, err, ErrDamaged, "the spare shows that the frames in a blank block were flushed")
+}
+
+func flip(at int) func([]byte) []byte { return func(b []byte) []byte { b[at] ^= 4; return b } }
+
+func TestDamageToTheHeaderOrTheLastFrameLosesNothing(t *testing.T) {
+	fs, s, want := filled(t, 3, 20)
+	for at := range blockBytes + spareHeaderBytes + int(Size(len(want[2].Data))) {
+		if at >= segmentHeaderBytes && at < place(0, want[2].Offset) {
+			continue
 		}
+		disk := altered(t, fs, s.path(0), flip(at))
+		for range 2 {
+			next, frames, err := reopen(disk, 0, 0)
+			require.NoError(t, err, "byte %d", at)
+			require.Equal(t, want, frames)
+			frames, err = next.Read(0, blockBytes)
+			require.NoError(t, err)
+			require.Equal(t, want, frames)
+		}
+	}
+}
+
+func TestAnotherFormatIsNotTakenForDamage(t *testing.T) {
+	fs, s, _ := filled(t, 1, 20)
+	_, _, err := reopen(altered(t, fs, s.path(0), func([]byte) []byte { return []byte(magic + "\x02\x00\x00\x00frames of another kind") }), 0, 0)
+	require.ErrorContains(t, err, "this version reads format 1")
+	require.NotErrorIs(t, err, ErrDamaged)
+}
+
+func TestASalvagedSpoolGivesEveryFrameThatMissesTheBadBlocks(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fs, s, all := filled(t, 400, 100+random.IntN(8000))
+		hit := all[random.IntN(len(all))]
+		start := s.starts[s.segmentOf(hit.Offset)]
+		bad := int64(place(start, hit.Offset) / blockBytes)
+		disk := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Path == s.path(start) && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && op.Offset/blockBytes == bad) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		want := slices.DeleteFunc(slices.Clone(all), func(f Frame) bool {
+			lastOfSegment := slices.Contains(s.starts, f.End) || f.End == s.end
+			return s.starts[s.segmentOf(f.Offset)] == start && !lastOfSegment &&
+				int64(place(start, f.Offset)/blockBytes) <= bad && bad <= int64((place(start, f.End)-1)/blockBytes)
+		})
+
+		_, _, err := reopen(disk, 0, 0)
+		require.ErrorIs(t, err, ErrDamaged)
+		damage, err := Survey(disk, dir)
+		require.NoError(t, err)
+		require.Equal(t, []string{fs.PathBase(s.path(start))}, damage.Files)
+		salvaged, err := Open(disk, dir, Bounds{First: damage.Start, Flushed: damage.End, Salvaged: damage.End}, nil)
+		require.NoError(t, err)
+		var got []Frame
+		for offset := damage.Start; offset < damage.End; offset = got[len(got)-1].End {
+			frames, err := salvaged.Read(offset, random.IntN(40_000))
+			require.NoError(t, err)
+			got = append(got, frames...)
+		}
+		require.Equal(t, want, slices.DeleteFunc(got, func(f Frame) bool { return f.Data == nil }))
 	}
 }
 
