@@ -9,6 +9,7 @@ package tesselv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -749,7 +750,9 @@ type HostStatus struct {
 	// Why it is unwell, such as a stalled or full disk.
 	Trouble string `protobuf:"bytes,13,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Folders on the server that hold damaged data, which only an operator deletes.
-	SetAside      []string `protobuf:"bytes,20,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside []string `protobuf:"bytes,20,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// The actions that it holds back because their targets fail.
+	Breakers      []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +885,93 @@ func (x *HostStatus) GetSetAside() []string {
 	return nil
 }
 
+func (x *HostStatus) GetBreakers() []*Breaker {
+	if x != nil {
+		return x.Breakers
+	}
+	return nil
+}
+
+// Breaker is an action whose calls fail. Its host makes one at a time, as a probe, until one succeeds.
+type Breaker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// For the built-in kind, the target.
+	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// How the last call failed.
+	Reason       string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	FailedProbes uint32 `protobuf:"varint,4,opt,name=failed_probes,json=failedProbes,proto3" json:"failed_probes,omitempty"`
+	// When it opened, by its host's wall clock.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Breaker) Reset() {
+	*x = Breaker{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Breaker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Breaker) ProtoMessage() {}
+
+func (x *Breaker) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Breaker.ProtoReflect.Descriptor instead.
+func (*Breaker) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Breaker) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Breaker) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Breaker) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Breaker) GetFailedProbes() uint32 {
+	if x != nil {
+		return x.FailedProbes
+	}
+	return 0
+}
+
+func (x *Breaker) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type ShardStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -900,7 +990,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	mi := &file_tessel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1002,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	mi := &file_tessel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1015,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -974,7 +1064,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rServerRequest\x12\x12\n" +
@@ -1021,7 +1111,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vother_sites\x18\x06 \x03(\tR\n" +
 	"otherSites\x124\n" +
 	"\btractors\x18\n" +
-	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\"\xb0\x03\n" +
+	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\"\xe0\x03\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1041,7 +1131,14 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"handedOver\x12#\n" +
 	"\rfenced_writes\x18\f \x01(\x04R\ffencedWrites\x12\x18\n" +
 	"\atrouble\x18\r \x01(\tR\atrouble\x12\x1b\n" +
-	"\tset_aside\x18\x14 \x03(\tR\bsetAside\"\xa8\x01\n" +
+	"\tset_aside\x18\x14 \x03(\tR\bsetAside\x12.\n" +
+	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\"\xa4\x01\n" +
+	"\aBreaker\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
+	"\rfailed_probes\x18\x04 \x01(\rR\ffailedProbes\x120\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xa8\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1080,7 +1177,7 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(ServerState)(0),               // 0: tessel.v1.ServerState
 	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
@@ -1094,40 +1191,44 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*TakeOverSubjectRequest)(nil), // 9: tessel.v1.TakeOverSubjectRequest
 	(*SiteStatus)(nil),             // 10: tessel.v1.SiteStatus
 	(*HostStatus)(nil),             // 11: tessel.v1.HostStatus
-	(*ShardStatus)(nil),            // 12: tessel.v1.ShardStatus
-	(*TractorStatus)(nil),          // 13: tessel.v1.TractorStatus
-	(HostClass)(0),                 // 14: tessel.v1.HostClass
-	(*Description)(nil),            // 15: tessel.v1.Description
+	(*Breaker)(nil),                // 12: tessel.v1.Breaker
+	(*ShardStatus)(nil),            // 13: tessel.v1.ShardStatus
+	(*TractorStatus)(nil),          // 14: tessel.v1.TractorStatus
+	(HostClass)(0),                 // 15: tessel.v1.HostClass
+	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
+	(*Description)(nil),            // 17: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
 	11, // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	12, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	12, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	13, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	14, // 5: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	13, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	13, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	14, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	15, // 5: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	0,  // 6: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	1,  // 7: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 8: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 9: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 10: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 11: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 12: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 13: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 14: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 15: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	10, // 16: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 17: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 18: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 19: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 20: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	15, // 21: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	15, // 22: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 7: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	16, // 8: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	1,  // 9: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 10: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 11: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 12: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 13: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 14: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 15: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 16: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 17: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	10, // 18: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 19: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 20: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 21: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 22: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	17, // 23: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	17, // 24: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1144,7 +1245,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,6 +77,58 @@ func (CommitmentState) EnumDescriptor() ([]byte, []int) {
 	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{0}
 }
 
+// Repeat says whether an action may be sent again after an unknown outcome.
+type Repeat int32
+
+const (
+	Repeat_NEVER Repeat = 0
+	// The outside system drops repeats of a key.
+	Repeat_DEDUPLICATED Repeat = 1
+	// A repeat does no harm. Only such an action starts again after a restore.
+	Repeat_HARMLESS Repeat = 2
+)
+
+// Enum value maps for Repeat.
+var (
+	Repeat_name = map[int32]string{
+		0: "NEVER",
+		1: "DEDUPLICATED",
+		2: "HARMLESS",
+	}
+	Repeat_value = map[string]int32{
+		"NEVER":        0,
+		"DEDUPLICATED": 1,
+		"HARMLESS":     2,
+	}
+)
+
+func (x Repeat) Enum() *Repeat {
+	p := new(Repeat)
+	*p = x
+	return p
+}
+
+func (x Repeat) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Repeat) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_commitment_proto_enumTypes[1].Descriptor()
+}
+
+func (Repeat) Type() protoreflect.EnumType {
+	return &file_tessel_v1_commitment_proto_enumTypes[1]
+}
+
+func (x Repeat) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Repeat.Descriptor instead.
+func (Repeat) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+}
+
 // Basis is how the end of a commitment is known.
 type Basis int32
 
@@ -90,6 +142,8 @@ const (
 	Basis_RULING Basis = 3
 	// The action never started, so its key is free again.
 	Basis_UNSTARTED Basis = 4
+	// The outside system has closed the key that the application chose, so the action never ran and now cannot.
+	Basis_KEY_CLOSED Basis = 5
 )
 
 // Enum value maps for Basis.
@@ -100,6 +154,7 @@ var (
 		2: "LOOKUP",
 		3: "RULING",
 		4: "UNSTARTED",
+		5: "KEY_CLOSED",
 	}
 	Basis_value = map[string]int32{
 		"BASIS_UNSPECIFIED": 0,
@@ -107,6 +162,7 @@ var (
 		"LOOKUP":            2,
 		"RULING":            3,
 		"UNSTARTED":         4,
+		"KEY_CLOSED":        5,
 	}
 )
 
@@ -121,11 +177,11 @@ func (x Basis) String() string {
 }
 
 func (Basis) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_commitment_proto_enumTypes[1].Descriptor()
+	return file_tessel_v1_commitment_proto_enumTypes[2].Descriptor()
 }
 
 func (Basis) Type() protoreflect.EnumType {
-	return &file_tessel_v1_commitment_proto_enumTypes[1]
+	return &file_tessel_v1_commitment_proto_enumTypes[2]
 }
 
 func (x Basis) Number() protoreflect.EnumNumber {
@@ -134,7 +190,78 @@ func (x Basis) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Basis.Descriptor instead.
 func (Basis) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+}
+
+type Wait_Cause int32
+
+const (
+	Wait_CAUSE_UNSPECIFIED Wait_Cause = 0
+	// The site has yet to grant its key.
+	Wait_KEY Wait_Cause = 1
+	// No host runs its subject.
+	Wait_HOST Wait_Cause = 2
+	// An earlier host of its subject may still start an action.
+	Wait_LEASE Wait_Cause = 3
+	// Its subject is on a tractor, which releases nothing while it is out of touch.
+	Wait_TRACTOR Wait_Cause = 4
+	// Its target is failing.
+	Wait_BREAKER Wait_Cause = 5
+	// Its subject's host has no code for the action.
+	Wait_PERFORMER Wait_Cause = 6
+	// It waits behind other actions, or for its next try.
+	Wait_TURN Wait_Cause = 7
+)
+
+// Enum value maps for Wait_Cause.
+var (
+	Wait_Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "KEY",
+		2: "HOST",
+		3: "LEASE",
+		4: "TRACTOR",
+		5: "BREAKER",
+		6: "PERFORMER",
+		7: "TURN",
+	}
+	Wait_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED": 0,
+		"KEY":               1,
+		"HOST":              2,
+		"LEASE":             3,
+		"TRACTOR":           4,
+		"BREAKER":           5,
+		"PERFORMER":         6,
+		"TURN":              7,
+	}
+)
+
+func (x Wait_Cause) Enum() *Wait_Cause {
+	p := new(Wait_Cause)
+	*p = x
+	return p
+}
+
+func (x Wait_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Wait_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_commitment_proto_enumTypes[3].Descriptor()
+}
+
+func (Wait_Cause) Type() protoreflect.EnumType {
+	return &file_tessel_v1_commitment_proto_enumTypes[3]
+}
+
+func (x Wait_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Wait_Cause.Descriptor instead.
+func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // Commitment is an outside action that a subject owes, or owed.
@@ -146,7 +273,7 @@ type Commitment struct {
 	State   CommitmentState `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
 	Promise *Promise        `protobuf:"bytes,4,opt,name=promise,proto3" json:"promise,omitempty"`
 	// What the outside system is given: site/k/KEY for a key that the
-	// application chose, or else site/c/ID.
+	// application chose, or else site/c/ID. A fresh key is site/c/ID.N.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The position of the entry that opened it.
 	OpenedAt uint64 `protobuf:"varint,6,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
@@ -165,7 +292,13 @@ type Commitment struct {
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
 	// How many times in a row.
 	HandlerFailures uint32 `protobuf:"varint,15,opt,name=handler_failures,json=handlerFailures,proto3" json:"handler_failures,omitempty"`
-	// If not 0, the action may have run between a backup and its restore, so it is never started. See Entry.
+	// How many times it has gone on under a fresh key.
+	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
+	// How many times it was released under its present key although it may have run. See Repeat.
+	Repeats uint32 `protobuf:"varint,21,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
+	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
+	// If not 0, the action may have run between a backup and its restore, so only a harmless one is started. See Entry.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened      bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
@@ -308,6 +441,27 @@ func (x *Commitment) GetHandlerFailures() uint32 {
 	return 0
 }
 
+func (x *Commitment) GetFreshKeys() uint32 {
+	if x != nil {
+		return x.FreshKeys
+	}
+	return 0
+}
+
+func (x *Commitment) GetRepeats() uint32 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
+}
+
+func (x *Commitment) GetWait() *Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 func (x *Commitment) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -331,6 +485,7 @@ type Promise struct {
 	// If set, claimed for the whole site.
 	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Deadline      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Repeat        Repeat                 `protobuf:"varint,6,opt,name=repeat,proto3,enum=tessel.v1.Repeat" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +555,76 @@ func (x *Promise) GetDeadline() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Promise) GetRepeat() Repeat {
+	if x != nil {
+		return x.Repeat
+	}
+	return Repeat_NEVER
+}
+
+// Wait says why a commitment has not started.
+type Wait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause Wait_Cause             `protobuf:"varint,1,opt,name=cause,proto3,enum=tessel.v1.Wait_Cause" json:"cause,omitempty"`
+	// The same in words, with what else is known.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The host that runs its subject, if one does.
+	Host          string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Wait) GetCause() Wait_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Wait_CAUSE_UNSPECIFIED
+}
+
+func (x *Wait) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Wait) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 // Release names the one run that may start the action, once.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +637,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +649,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +662,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Release) GetRun() uint64 {
@@ -477,7 +702,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +714,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +727,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settlement) GetState() CommitmentState {
@@ -556,6 +781,7 @@ type CommitmentChange struct {
 	//	*CommitmentChange_Overdue
 	//	*CommitmentChange_Contradict
 	//	*CommitmentChange_HandlerRetried
+	//	*CommitmentChange_FreshKey
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
 	// so that the step lacks its decision and it will run again. It says why.
@@ -568,7 +794,7 @@ type CommitmentChange struct {
 
 func (x *CommitmentChange) Reset() {
 	*x = CommitmentChange{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +806,7 @@ func (x *CommitmentChange) String() string {
 func (*CommitmentChange) ProtoMessage() {}
 
 func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +819,7 @@ func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentChange.ProtoReflect.Descriptor instead.
 func (*CommitmentChange) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitmentChange) GetId() string {
@@ -700,6 +926,15 @@ func (x *CommitmentChange) GetHandlerRetried() bool {
 	return false
 }
 
+func (x *CommitmentChange) GetFreshKey() *FreshKey {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_FreshKey); ok {
+			return x.FreshKey
+		}
+	}
+	return nil
+}
+
 func (x *CommitmentChange) GetHandlerFailure() string {
 	if x != nil {
 		return x.HandlerFailure
@@ -727,12 +962,12 @@ type CommitmentChange_KeyGranted struct {
 }
 
 type CommitmentChange_Release struct {
-	// Releases the commitment to the run that wrote the entry.
+	// Releases the commitment to the run that wrote the entry. From in doubt, that is a repeat.
 	Release bool `protobuf:"varint,4,opt,name=release,proto3,oneof"`
 }
 
 type CommitmentChange_HandBack struct {
-	// Takes back a release that was never started.
+	// Takes back a release that was never started, from in doubt too.
 	HandBack bool `protobuf:"varint,5,opt,name=hand_back,json=handBack,proto3,oneof"`
 }
 
@@ -762,6 +997,11 @@ type CommitmentChange_HandlerRetried struct {
 	HandlerRetried bool `protobuf:"varint,13,opt,name=handler_retried,json=handlerRetried,proto3,oneof"`
 }
 
+type CommitmentChange_FreshKey struct {
+	// Takes it out of doubt, to wait for a new release.
+	FreshKey *FreshKey `protobuf:"bytes,20,opt,name=fresh_key,json=freshKey,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -782,11 +1022,83 @@ func (*CommitmentChange_Contradict) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_HandlerRetried) isCommitmentChange_Change() {}
 
+func (*CommitmentChange_FreshKey) isCommitmentChange_Change() {}
+
+// FreshKey replaces a key that the runtime made, under which the action never ran and never will.
+type FreshKey struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	OldKey string                 `protobuf:"bytes,1,opt,name=old_key,json=oldKey,proto3" json:"old_key,omitempty"`
+	NewKey string                 `protobuf:"bytes,2,opt,name=new_key,json=newKey,proto3" json:"new_key,omitempty"`
+	// How that is known: by LOOKUP, since the key is closed, or by REPORT of the run that had the release.
+	Basis         Basis  `protobuf:"varint,3,opt,name=basis,proto3,enum=tessel.v1.Basis" json:"basis,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreshKey) Reset() {
+	*x = FreshKey{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreshKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreshKey) ProtoMessage() {}
+
+func (x *FreshKey) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreshKey.ProtoReflect.Descriptor instead.
+func (*FreshKey) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FreshKey) GetOldKey() string {
+	if x != nil {
+		return x.OldKey
+	}
+	return ""
+}
+
+func (x *FreshKey) GetNewKey() string {
+	if x != nil {
+		return x.NewKey
+	}
+	return ""
+}
+
+func (x *FreshKey) GetBasis() Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Basis_BASIS_UNSPECIFIED
+}
+
+func (x *FreshKey) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x85\x05\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe3\x05\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -806,15 +1118,33 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"settlement\x12;\n" +
 	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
 	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12)\n" +
-	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12\x17\n" +
+	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12\x1d\n" +
+	"\n" +
+	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
+	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
+	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\"\x99\x01\n" +
+	"\breopened\x18) \x01(\bR\breopened\"\xc4\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x126\n" +
-	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"M\n" +
+	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12)\n" +
+	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\"\xd0\x01\n" +
+	"\x04Wait\x12+\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"o\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\a\n" +
+	"\x03KEY\x10\x01\x12\b\n" +
+	"\x04HOST\x10\x02\x12\t\n" +
+	"\x05LEASE\x10\x03\x12\v\n" +
+	"\aTRACTOR\x10\x04\x12\v\n" +
+	"\aBREAKER\x10\x05\x12\r\n" +
+	"\tPERFORMER\x10\x06\x12\b\n" +
+	"\x04TURN\x10\a\"M\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -825,7 +1155,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xe3\x03\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\x97\x04\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -841,16 +1171,26 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"contradict\x18\n" +
 	" \x01(\v2\x15.tessel.v1.SettlementH\x00R\n" +
 	"contradict\x12)\n" +
-	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x12'\n" +
+	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
+	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12\x0e\n" +
 	"\x02by\x18\f \x01(\tR\x02byB\b\n" +
-	"\x06change*i\n" +
+	"\x06change\"|\n" +
+	"\bFreshKey\x12\x17\n" +
+	"\aold_key\x18\x01 \x01(\tR\x06oldKey\x12\x17\n" +
+	"\anew_key\x18\x02 \x01(\tR\x06newKey\x12&\n" +
+	"\x05basis\x18\x03 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason*i\n" +
 	"\x0fCommitmentState\x12 \n" +
 	"\x1cCOMMITMENT_STATE_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tFULFILLED\x10\x02\x12\r\n" +
 	"\tCANCELLED\x10\x03\x12\f\n" +
-	"\bIN_DOUBT\x10\x04*Q\n" +
+	"\bIN_DOUBT\x10\x04*3\n" +
+	"\x06Repeat\x12\t\n" +
+	"\x05NEVER\x10\x00\x12\x10\n" +
+	"\fDEDUPLICATED\x10\x01\x12\f\n" +
+	"\bHARMLESS\x10\x02*a\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -859,7 +1199,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06LOOKUP\x10\x02\x12\n" +
 	"\n" +
 	"\x06RULING\x10\x03\x12\r\n" +
-	"\tUNSTARTED\x10\x04B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\tUNSTARTED\x10\x04\x12\x0e\n" +
+	"\n" +
+	"KEY_CLOSED\x10\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_commitment_proto_rawDescOnce sync.Once
@@ -873,35 +1215,44 @@ func file_tessel_v1_commitment_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_commitment_proto_rawDescData
 }
 
-var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tessel_v1_commitment_proto_goTypes = []any{
 	(CommitmentState)(0),          // 0: tessel.v1.CommitmentState
-	(Basis)(0),                    // 1: tessel.v1.Basis
-	(*Commitment)(nil),            // 2: tessel.v1.Commitment
-	(*Promise)(nil),               // 3: tessel.v1.Promise
-	(*Release)(nil),               // 4: tessel.v1.Release
-	(*Settlement)(nil),            // 5: tessel.v1.Settlement
-	(*CommitmentChange)(nil),      // 6: tessel.v1.CommitmentChange
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(Repeat)(0),                   // 1: tessel.v1.Repeat
+	(Basis)(0),                    // 2: tessel.v1.Basis
+	(Wait_Cause)(0),               // 3: tessel.v1.Wait.Cause
+	(*Commitment)(nil),            // 4: tessel.v1.Commitment
+	(*Promise)(nil),               // 5: tessel.v1.Promise
+	(*Wait)(nil),                  // 6: tessel.v1.Wait
+	(*Release)(nil),               // 7: tessel.v1.Release
+	(*Settlement)(nil),            // 8: tessel.v1.Settlement
+	(*CommitmentChange)(nil),      // 9: tessel.v1.CommitmentChange
+	(*FreshKey)(nil),              // 10: tessel.v1.FreshKey
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	0,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
-	3,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
-	4,  // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
-	5,  // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
-	5,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
-	7,  // 5: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	0,  // 6: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	1,  // 7: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	3,  // 8: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	5,  // 9: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	5,  // 10: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
+	7,  // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
+	8,  // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
+	8,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
+	6,  // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
+	11, // 6: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 7: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	3,  // 8: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	0,  // 9: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	2,  // 10: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	5,  // 11: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	8,  // 12: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	8,  // 13: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	10, // 14: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	2,  // 15: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -909,7 +1260,7 @@ func file_tessel_v1_commitment_proto_init() {
 	if File_tessel_v1_commitment_proto != nil {
 		return
 	}
-	file_tessel_v1_commitment_proto_msgTypes[4].OneofWrappers = []any{
+	file_tessel_v1_commitment_proto_msgTypes[5].OneofWrappers = []any{
 		(*CommitmentChange_Open)(nil),
 		(*CommitmentChange_KeyGranted)(nil),
 		(*CommitmentChange_Release)(nil),
@@ -920,14 +1271,15 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_Overdue)(nil),
 		(*CommitmentChange_Contradict)(nil),
 		(*CommitmentChange_HandlerRetried)(nil),
+		(*CommitmentChange_FreshKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_commitment_proto_rawDesc), len(file_tessel_v1_commitment_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   5,
+			NumEnums:      4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -736,7 +736,13 @@ type Confirm struct {
 	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// As in Upload.
-	Tractor       string `protobuf:"bytes,3,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	Tractor string `protobuf:"bytes,3,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	// With a subject: asks for a lease of this length, if that is longer than the host's own.
+	LeaseMs uint32 `protobuf:"varint,10,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// With a subject: it is accepted only if this commitment is open under the release at
+	// this position, and neither a ruling on it nor a wish to cancel it waits in the inbox.
+	Commitment    string `protobuf:"bytes,11,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	ReleasedAt    uint64 `protobuf:"varint,12,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +796,27 @@ func (x *Confirm) GetTractor() string {
 		return x.Tractor
 	}
 	return ""
+}
+
+func (x *Confirm) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *Confirm) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *Confirm) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
+	}
+	return 0
 }
 
 // Fence ends a run for the whole shard, for good.
@@ -1477,11 +1504,18 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"J\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
-	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\"O\n" +
+	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\"\xab\x01\n" +
 	"\aConfirm\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
-	"\atractor\x18\x03 \x01(\tR\atractor\"e\n" +
+	"\atractor\x18\x03 \x01(\tR\atractor\x12\x19\n" +
+	"\blease_ms\x18\n" +
+	" \x01(\rR\aleaseMs\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\v \x01(\tR\n" +
+	"commitment\x12\x1f\n" +
+	"\vreleased_at\x18\f \x01(\x04R\n" +
+	"releasedAt\"e\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

@@ -67,6 +67,8 @@ type Presence struct {
 	Introduced bool `protobuf:"varint,36,opt,name=introduced,proto3" json:"introduced,omitempty"`
 	// Lifetimes of this server that others knew of before it was introduced.
 	EarlierBoots []uint64 `protobuf:"fixed64,37,rep,packed,name=earlier_boots,json=earlierBoots,proto3" json:"earlier_boots,omitempty"`
+	// The actions that it can carry out, each as KIND/ACTION.
+	Actions []string `protobuf:"bytes,60,rep,name=actions,proto3" json:"actions,omitempty"`
 	// That of its site map.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -262,6 +264,13 @@ func (x *Presence) GetIntroduced() bool {
 func (x *Presence) GetEarlierBoots() []uint64 {
 	if x != nil {
 		return x.EarlierBoots
+	}
+	return nil
+}
+
+func (x *Presence) GetActions() []string {
+	if x != nil {
+		return x.Actions
 	}
 	return nil
 }
@@ -703,11 +712,80 @@ func (x *RescueReport) GetGroups() []*tesselv1.ShardLoss {
 	return nil
 }
 
+// Inquiry asks a host whether it is still at work on a commitment's action. The answer is a copy, with at_work set if it is.
+type Inquiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Commitment    string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	AtWork        bool                   `protobuf:"varint,4,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inquiry) Reset() {
+	*x = Inquiry{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inquiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inquiry) ProtoMessage() {}
+
+func (x *Inquiry) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
+func (*Inquiry) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Inquiry) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Inquiry) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Inquiry) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *Inquiry) GetAtWork() bool {
+	if x != nil {
+		return x.AtWork
+	}
+	return false
+}
+
 var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x97\t\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb1\t\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -737,7 +815,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"introduced\x18$ \x01(\bR\n" +
 	"introduced\x12#\n" +
-	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x10\n" +
+	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x18\n" +
+	"\aactions\x18< \x03(\tR\aactions\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x1a8\n" +
 	"\n" +
@@ -780,7 +859,14 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05force\x18\x03 \x03(\rR\x05force\"R\n" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
-	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groupsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\"r\n" +
+	"\aInquiry\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x03 \x01(\tR\n" +
+	"commitment\x12\x17\n" +
+	"\aat_work\x18\x04 \x01(\bR\x06atWorkB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_peer_proto_rawDescOnce sync.Once
@@ -794,7 +880,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),             // 0: tessel.cluster.Presence
 	(*Ask)(nil),                  // 1: tessel.cluster.Ask
@@ -804,38 +890,39 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Return)(nil),               // 5: tessel.cluster.Return
 	(*Rescue)(nil),               // 6: tessel.cluster.Rescue
 	(*RescueReport)(nil),         // 7: tessel.cluster.RescueReport
-	nil,                          // 8: tessel.cluster.Presence.LeadsEntry
-	nil,                          // 9: tessel.cluster.Presence.GroupsEntry
-	nil,                          // 10: tessel.cluster.Presence.FindingsEntry
-	nil,                          // 11: tessel.cluster.Presence.BootsEntry
-	(tesselv1.HostClass)(0),      // 12: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),  // 13: tessel.v1.HostStatus
-	(*Query)(nil),                // 14: tessel.cluster.Query
-	(*Result)(nil),               // 15: tessel.cluster.Result
-	(*Answer)(nil),               // 16: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 17: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 18: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),   // 19: tessel.v1.ShardLoss
-	(*GroupReport)(nil),          // 20: tessel.cluster.GroupReport
+	(*Inquiry)(nil),              // 8: tessel.cluster.Inquiry
+	nil,                          // 9: tessel.cluster.Presence.LeadsEntry
+	nil,                          // 10: tessel.cluster.Presence.GroupsEntry
+	nil,                          // 11: tessel.cluster.Presence.FindingsEntry
+	nil,                          // 12: tessel.cluster.Presence.BootsEntry
+	(tesselv1.HostClass)(0),      // 13: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),  // 14: tessel.v1.HostStatus
+	(*Query)(nil),                // 15: tessel.cluster.Query
+	(*Result)(nil),               // 16: tessel.cluster.Result
+	(*Answer)(nil),               // 17: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil), // 18: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),     // 19: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),   // 20: tessel.v1.ShardLoss
+	(*GroupReport)(nil),          // 21: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	12, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	8,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	9,  // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	13, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	10, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	11, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	13, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	9,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	10, // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	14, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	11, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	12, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
 	2,  // 6: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	14, // 7: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	15, // 7: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
 	2,  // 8: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	15, // 9: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
-	16, // 10: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	16, // 9: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	17, // 10: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
 	2,  // 11: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	17, // 12: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	18, // 12: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
 	2,  // 13: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	18, // 14: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	19, // 15: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	20, // 16: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	19, // 14: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	20, // 15: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	21, // 16: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -857,7 +944,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ type Query struct {
 	//	*Query_Recall
 	//	*Query_Subjects
 	//	*Query_Feed
+	//	*Query_Run
+	//	*Query_Owed
 	//	*Query_SiteStatus
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
@@ -215,6 +217,24 @@ func (x *Query) GetFeed() *ReadFeed {
 	return nil
 }
 
+func (x *Query) GetRun() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Run); ok {
+			return x.Run
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetOwed() *CountOwed {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Owed); ok {
+			return x.Owed
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetSiteStatus() uint64 {
 	if x != nil {
 		if x, ok := x.Query.(*Query_SiteStatus); ok {
@@ -300,6 +320,15 @@ type Query_Feed struct {
 	Feed *ReadFeed `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Query_Run struct {
+	// The id of a run, ended or not.
+	Run uint64 `protobuf:"fixed64,50,opt,name=run,proto3,oneof"`
+}
+
+type Query_Owed struct {
+	Owed *CountOwed `protobuf:"bytes,51,opt,name=owed,proto3,oneof"`
+}
+
 type Query_SiteStatus struct {
 	// Any shard's leader answers, once it has this version of the site map.
 	SiteStatus uint64 `protobuf:"varint,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
@@ -333,6 +362,10 @@ func (*Query_Subjects) isQuery_Query() {}
 
 func (*Query_Feed) isQuery_Query() {}
 
+func (*Query_Run) isQuery_Query() {}
+
+func (*Query_Owed) isQuery_Query() {}
+
 func (*Query_SiteStatus) isQuery_Query() {}
 
 type Answer struct {
@@ -354,6 +387,8 @@ type Answer struct {
 	//	*Answer_Recalled
 	//	*Answer_Subjects
 	//	*Answer_Feed
+	//	*Answer_Run
+	//	*Answer_Owed
 	//	*Answer_SiteStatus
 	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
@@ -532,6 +567,24 @@ func (x *Answer) GetFeed() *FeedPart {
 	return nil
 }
 
+func (x *Answer) GetRun() *Run {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Run); ok {
+			return x.Run
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetOwed() *Owed {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Owed); ok {
+			return x.Owed
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetSiteStatus() *tesselv1.SiteStatus {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_SiteStatus); ok {
@@ -605,6 +658,14 @@ type Answer_Feed struct {
 	Feed *FeedPart `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Answer_Run struct {
+	Run *Run `protobuf:"bytes,50,opt,name=run,proto3,oneof"`
+}
+
+type Answer_Owed struct {
+	Owed *Owed `protobuf:"bytes,51,opt,name=owed,proto3,oneof"`
+}
+
 type Answer_SiteStatus struct {
 	SiteStatus *tesselv1.SiteStatus `protobuf:"bytes,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
 }
@@ -638,6 +699,10 @@ func (*Answer_Recalled) isAnswer_Answer() {}
 func (*Answer_Subjects) isAnswer_Answer() {}
 
 func (*Answer_Feed) isAnswer_Answer() {}
+
+func (*Answer_Run) isAnswer_Answer() {}
+
+func (*Answer_Owed) isAnswer_Answer() {}
 
 func (*Answer_SiteStatus) isAnswer_Answer() {}
 
@@ -1770,11 +1835,117 @@ func (x *Remembered) GetAgeSeconds() uint32 {
 	return 0
 }
 
+// CountOwed counts a shard's unsettled commitments.
+type CountOwed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those with a deadline up to this are overdue.
+	NowUnixMs     int64 `protobuf:"varint,1,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountOwed) Reset() {
+	*x = CountOwed{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountOwed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountOwed) ProtoMessage() {}
+
+func (x *CountOwed) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountOwed.ProtoReflect.Descriptor instead.
+func (*CountOwed) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CountOwed) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+type Owed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Open          int64                  `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
+	InDoubt       int64                  `protobuf:"varint,2,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Overdue       int64                  `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owed) Reset() {
+	*x = Owed{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owed) ProtoMessage() {}
+
+func (x *Owed) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owed.ProtoReflect.Descriptor instead.
+func (*Owed) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Owed) GetOpen() int64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Owed) GetInDoubt() int64 {
+	if x != nil {
+		return x.InDoubt
+	}
+	return 0
+}
+
+func (x *Owed) GetOverdue() int64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf6\x06\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xbb\a\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1791,12 +1962,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x120\n" +
 	"\x06recall\x18\x17 \x01(\v2\x16.tessel.cluster.RecallH\x00R\x06recall\x12<\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12!\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12\x12\n" +
+	"\x03run\x182 \x01(\x06H\x00R\x03run\x12/\n" +
+	"\x04owed\x183 \x01(\v2\x19.tessel.cluster.CountOwedH\x00R\x04owed\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xdc\x06\n" +
+	"\x05query\"\xb1\a\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1814,7 +1987,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x126\n" +
 	"\brecalled\x18\x17 \x01(\v2\x18.tessel.cluster.RecalledH\x00R\brecalled\x124\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x128\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12'\n" +
+	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12*\n" +
+	"\x04owed\x183 \x01(\v2\x14.tessel.cluster.OwedH\x00R\x04owed\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatusB\b\n" +
 	"\x06answer\"o\n" +
@@ -1910,7 +2085,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
-	"ageSecondsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"ageSeconds\"+\n" +
+	"\tCountOwed\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"O\n" +
+	"\x04Owed\x12\x12\n" +
+	"\x04open\x18\x01 \x01(\x03R\x04open\x12\x19\n" +
+	"\bin_doubt\x18\x02 \x01(\x03R\ainDoubt\x12\x18\n" +
+	"\aoverdue\x18\x03 \x01(\x03R\aoverdueB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -1924,7 +2105,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -1944,88 +2125,93 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Recall)(nil),                          // 15: tessel.cluster.Recall
 	(*Recalled)(nil),                        // 16: tessel.cluster.Recalled
 	(*Remembered)(nil),                      // 17: tessel.cluster.Remembered
-	(*tesselv1.DescribeRequest)(nil),        // 18: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 19: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 20: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 21: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 22: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 23: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 24: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 25: tessel.cluster.ReadFeed
-	(*tesselv1.Refusal)(nil),                // 26: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 27: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 28: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 29: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 30: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 31: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 32: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 33: tessel.cluster.FeedPart
-	(*tesselv1.SiteStatus)(nil),             // 34: tessel.v1.SiteStatus
-	(*tesselv1.Receipt)(nil),                // 35: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 36: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 37: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 38: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 39: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 40: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 41: tessel.v1.RequestID
+	(*CountOwed)(nil),                       // 18: tessel.cluster.CountOwed
+	(*Owed)(nil),                            // 19: tessel.cluster.Owed
+	(*tesselv1.DescribeRequest)(nil),        // 20: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 21: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 22: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 23: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 24: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 25: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 26: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 27: tessel.cluster.ReadFeed
+	(*tesselv1.Refusal)(nil),                // 28: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 29: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 30: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 31: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 32: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 33: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 34: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 35: tessel.cluster.FeedPart
+	(*tesselv1.SiteStatus)(nil),             // 36: tessel.v1.SiteStatus
+	(*tesselv1.Receipt)(nil),                // 37: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 38: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 39: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 40: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 41: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 42: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 43: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	18, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	19, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	20, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	21, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	22, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	21, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	22, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	23, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	24, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	23, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	25, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	13, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	15, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	24, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	25, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
-	26, // 14: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	27, // 15: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	28, // 16: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 17: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	29, // 18: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	30, // 19: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 20: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 21: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 22: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	31, // 23: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 24: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	14, // 25: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	16, // 26: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	32, // 27: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	33, // 28: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	34, // 29: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	35, // 30: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 31: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	36, // 32: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	37, // 33: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	29, // 34: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	38, // 35: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 36: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 37: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	39, // 38: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	40, // 39: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 40: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 41: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	29, // 42: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 43: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 44: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	17, // 45: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	15, // 46: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	41, // 47: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	15, // 48: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	41, // 49: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	35, // 50: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	26, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	27, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	18, // 14: tessel.cluster.Query.owed:type_name -> tessel.cluster.CountOwed
+	28, // 15: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	29, // 16: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	30, // 17: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 18: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	31, // 19: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	32, // 20: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 21: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 22: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 23: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	33, // 24: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 25: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	14, // 26: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	16, // 27: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	34, // 28: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	35, // 29: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	6,  // 30: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	19, // 31: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
+	36, // 32: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	37, // 33: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	5,  // 34: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	38, // 35: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	39, // 36: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	31, // 37: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	40, // 38: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 39: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	6,  // 40: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	41, // 41: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	42, // 42: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 43: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 44: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	31, // 45: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 46: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 47: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	17, // 48: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	15, // 49: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	43, // 50: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	15, // 51: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	43, // 52: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	37, // 53: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2049,6 +2235,8 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Recall)(nil),
 		(*Query_Subjects)(nil),
 		(*Query_Feed)(nil),
+		(*Query_Run)(nil),
+		(*Query_Owed)(nil),
 		(*Query_SiteStatus)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
@@ -2067,6 +2255,8 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Recalled)(nil),
 		(*Answer_Subjects)(nil),
 		(*Answer_Feed)(nil),
+		(*Answer_Run)(nil),
+		(*Answer_Owed)(nil),
 		(*Answer_SiteStatus)(nil),
 	}
 	type x struct{}
@@ -2075,7 +2265,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -380,9 +380,11 @@ type RunRow struct {
 	// The run ended because its tractor started again.
 	Rebooted bool `protobuf:"varint,4,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	// For a tractor: the shard's clock at its first step or latest Confirm.
-	RenewedMs     uint64 `protobuf:"varint,5,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RenewedMs uint64 `protobuf:"varint,5,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
+	// When, by the shard's clock, the last of the longer leases that it asked for has surely lapsed.
+	ExtendedUntilMs uint64 `protobuf:"varint,10,opt,name=extended_until_ms,json=extendedUntilMs,proto3" json:"extended_until_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RunRow) Reset() {
@@ -446,6 +448,13 @@ func (x *RunRow) GetRebooted() bool {
 func (x *RunRow) GetRenewedMs() uint64 {
 	if x != nil {
 		return x.RenewedMs
+	}
+	return 0
+}
+
+func (x *RunRow) GetExtendedUntilMs() uint64 {
+	if x != nil {
+		return x.ExtendedUntilMs
 	}
 	return 0
 }
@@ -636,14 +645,16 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\aBarrier\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\"\x98\x01\n" +
+	"\brestored\x18( \x01(\bR\brestored\"\xc4\x01\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1a\n" +
 	"\brebooted\x18\x04 \x01(\bR\brebooted\x12\x1d\n" +
 	"\n" +
-	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\"\xa0\x01\n" +
+	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\x12*\n" +
+	"\x11extended_until_ms\x18\n" +
+	" \x01(\x04R\x0fextendedUntilMs\"\xa0\x01\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +

@@ -121,6 +121,7 @@ func (m *RunRow) CloneVT() *RunRow {
 	r.Stopped = m.Stopped
 	r.Rebooted = m.Rebooted
 	r.RenewedMs = m.RenewedMs
+	r.ExtendedUntilMs = m.ExtendedUntilMs
 	if rhs := m.Host; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Host }); ok {
 			r.Host = vtpb.CloneVT()
@@ -515,6 +516,11 @@ func (m *RunRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtendedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtendedUntilMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RenewedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewedMs))
 		i--
@@ -856,6 +862,9 @@ func (m *RunRow) SizeVT() (n int) {
 	}
 	if m.RenewedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewedMs))
+	}
+	if m.ExtendedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtendedUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1895,6 +1904,25 @@ func (m *RunRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedUntilMs", wireType)
+			}
+			m.ExtendedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtendedUntilMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3214,6 +3242,25 @@ func (m *RunRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewedMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedUntilMs", wireType)
+			}
+			m.ExtendedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtendedUntilMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

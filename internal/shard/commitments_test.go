@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 func (r *rig) report(ending tesselv1.CommitmentState) *pb.Command {
@@ -32,6 +33,12 @@ func ruled(r *rig)    { doubted(r); r.ok(st.Rule(job, "c", fulfilled)) }
 func overruled(r *rig) {
 	ruled(r)
 	r.ok(r.take(job, st.Settle("c", fulfilled, byRuling)))
+}
+
+// freshKey gives a commitment its nth fresh key.
+func freshKey(id string, n uint32) *tesselv1.CommitmentChange {
+	keys := &tesselv1.FreshKey{OldKey: subject.FreshKey(job, id, n-1), NewKey: subject.FreshKey(job, id, n), Basis: byLookup}
+	return &tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_FreshKey{FreshKey: keys}}
 }
 
 func told(situation func(*rig), ending tesselv1.CommitmentState) func(*rig) {
@@ -225,7 +232,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure = "it panicked"
-	for _, change := range (changes{st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+	for _, change := range (changes{freshKey("c", 1), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		unhandled, st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
 		c = shard.Fold(input, job, change, at)
@@ -235,7 +242,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	fields := c.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		require.Equal(t, field.Name() != "awaiting_key", c.ProtoReflect().Has(field), field.Name())
+		require.Equal(t, field.Name() != "awaiting_key" && field.Name() != "wait", c.ProtoReflect().Has(field), field.Name())
 	}
 }
 

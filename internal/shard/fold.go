@@ -32,9 +32,15 @@ func Fold(c *tesselv1.Commitment, owner string, change *tesselv1.CommitmentChang
 	case *tesselv1.CommitmentChange_KeyGranted:
 		next.AwaitingKey = false
 	case *tesselv1.CommitmentChange_Release:
+		if c.State == tesselv1.CommitmentState_IN_DOUBT || c.EchoMs > 0 {
+			next.State, next.Repeats = tesselv1.CommitmentState_OPEN, c.Repeats+1
+		}
 		next.Release = &tesselv1.Release{Run: entry.Run, Epoch: entry.Epoch, Position: entry.Position}
 	case *tesselv1.CommitmentChange_HandBack:
-		next.Release = nil
+		next.State, next.Release = tesselv1.CommitmentState_OPEN, nil
+	case *tesselv1.CommitmentChange_FreshKey:
+		next.State, next.Release, next.Repeats = tesselv1.CommitmentState_OPEN, nil, 0
+		next.IdempotencyKey, next.FreshKeys = change.FreshKey.GetNewKey(), c.FreshKeys+1
 	case *tesselv1.CommitmentChange_Doubt:
 		next.State, next.Doubt = tesselv1.CommitmentState_IN_DOUBT, change.Doubt
 	case *tesselv1.CommitmentChange_Settle:
@@ -66,6 +72,8 @@ func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {
 		Contradiction:   c.Contradiction,
 		HandlerFailure:  c.HandlerFailure,
 		HandlerFailures: c.HandlerFailures,
+		FreshKeys:       c.FreshKeys,
+		Repeats:         c.Repeats,
 		EchoMs:          c.EchoMs,
 		Reopened:        c.Reopened,
 	}

@@ -1,6 +1,9 @@
 package subject
 
-import "strings"
+import (
+	"strconv"
+	"strings"
+)
 
 // An idempotency key is a site's name, one of these marks, and the rest.
 const (
@@ -15,6 +18,14 @@ func IdempotencyKey(subject, commitment, chosen string) string {
 		return site + chosenKeyMark + chosen
 	}
 	return site + ownKeyMark + commitment
+}
+
+// FreshKey is the key that the runtime makes for a commitment once it has replaced n earlier ones.
+func FreshKey(subject, commitment string, n uint32) string {
+	if n > 0 {
+		commitment += "." + strconv.FormatUint(uint64(n), 10)
+	}
+	return IdempotencyKey(subject, commitment, "")
 }
 
 // FullKey returns a site's idempotency key as it is, and takes any other text for a key that the application chose.
