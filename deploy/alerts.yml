@@ -1,8 +1,18 @@
 # Prometheus rules. docs/monitoring.md says what to do for each alert.
-# Give each scrape target a label "site".
+# Give each Tessel server's scrape target, and no other, a label "site". alerts_test.yml tests these rules.
 groups:
   - name: tessel
     rules:
+      - alert: TesselSiteDown
+        expr: max by (site) (up{site!=""}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No server of {{ $labels.site }} answers Prometheus"}
+      - alert: TesselNotScraped
+        expr: absent(tessel_shards_led)
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Prometheus has no figures from any Tessel server"}
       - alert: TesselShardDown
         expr: min by (site) (tessel_shards_leaderless) > 0
         for: 15s
@@ -18,6 +28,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A server of {{ $labels.site }} is silent"}
+      - alert: TesselClockWrong
+        expr: abs(tessel_clock_skew_seconds) >= 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} is far from its site's"}
       - alert: TesselDiskTrouble
         expr: tessel_disk_trouble > 0
         for: 1m

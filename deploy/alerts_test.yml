@@ -1,13 +1,15 @@
 # promtool test rules deploy/alerts_test.yml
+evaluation_interval: 1m
 rule_files: [alerts.yml]
 tests:
   - name: a server is cut off, and is still scraped
+    interval: 1m
     input_series:
-      - {series: 'tessel_shards_degraded{site="east", instance="s1"}', values: 6x20}
-      - {series: 'tessel_shards_degraded{site="east", instance="s2"}', values: 6x20}
-      - {series: 'tessel_shards_degraded{site="east", instance="s3"}', values: 6x20}
-      - {series: 'tessel_shards_leaderless{site="east", instance="s1"}', values: 0x20}
-      - {series: 'tessel_shards_leaderless{site="east", instance="s3"}', values: 6x20}
+      - {series: 'tessel_shards_degraded{site="east", instance="s1"}', values: 6+0x20}
+      - {series: 'tessel_shards_degraded{site="east", instance="s2"}', values: 6+0x20}
+      - {series: 'tessel_shards_degraded{site="east", instance="s3"}', values: 6+0x20}
+      - {series: 'tessel_shards_leaderless{site="east", instance="s1"}', values: 0+0x20}
+      - {series: 'tessel_shards_leaderless{site="east", instance="s3"}', values: 6+0x20}
     alert_rule_test:
       - {eval_time: 11m, alertname: TesselShardDown}
       - eval_time: 11m
@@ -16,12 +18,13 @@ tests:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: Some shards of east have fewer than three copies}
   - name: every server of one site is down, and one of another
+    interval: 1m
     input_series:
-      - {series: 'up{site="east", instance="s1"}', values: 0x10}
-      - {series: 'up{site="east", instance="s2"}', values: 0x10}
-      - {series: 'up{site="west", instance="w1"}', values: 0x10}
-      - {series: 'up{site="west", instance="w2"}', values: 1x10}
-      - {series: 'tessel_shards_led{site="west", instance="w2"}', values: 12x10}
+      - {series: 'up{site="east", instance="s1"}', values: 0+0x10}
+      - {series: 'up{site="east", instance="s2"}', values: 0+0x10}
+      - {series: 'up{site="west", instance="w1"}', values: 0+0x10}
+      - {series: 'up{site="west", instance="w2"}', values: 1+0x10}
+      - {series: 'tessel_shards_led{site="west", instance="w2"}', values: 12+0x10}
     alert_rule_test:
       - {eval_time: 6m, alertname: TesselNotScraped}
       - eval_time: 2m

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/disk"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/metrics"
@@ -38,7 +39,7 @@ func (n *lifetime) startServer() error {
 	if err != nil {
 		return err
 	}
-	if err := n.visits.start(cfg); err != nil {
+	if err := n.visits.start(cfg, n.onSiteTime()); err != nil {
 		return err
 	}
 	n.parts.Add(n.visits.close)
@@ -77,18 +78,23 @@ func (n *lifetime) openDisk() (*disk.FS, *folder.Folder, *store.Store, error) {
 func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error) {
 	cfg := &n.cfg
 	requests := metrics.NewRequests()
-	machine := cfg.Env
-	machine.Clock = n.clock
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Ready: n.ready},
-		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: machine, Log: cfg.Log,
+		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: n.onSiteTime(), Log: cfg.Log,
 	})
 	if err != nil {
 		return err
 	}
 	n.parts.Add(n.gateway.Close)
 	return nil
+}
+
+// onSiteTime is the machine, with the site's time for its wall clock.
+func (n *lifetime) onSiteTime() env.Env {
+	machine := n.cfg.Env
+	machine.Clock = n.clock
+	return machine
 }
 
 func (n *lifetime) listen(purpose, address string) (net.Listener, error) {

@@ -20,21 +20,32 @@ func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteSt
 	if b.node.cfg.isServer() {
 		return b.node.status(ctx, mapVersion)
 	}
-	patience := relayedStatusTime
-	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline))
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, relayedStatusTime)
 	defer cancel()
-	if led := slices.IndexFunc(b.node.roster.View().Leaders, func(l roster.Leader) bool { return l.Term != 0 }); led >= 0 {
-		q := &pb.Query{Query: &pb.Query_SiteStatus{SiteStatus: mapVersion}, WaitMs: uint32(max(patience.Milliseconds()/2, 0))}
-		if answer, err := b.Query(ctx, uint32(led), q); err == nil {
+	if group, led := b.node.awaitAnyLeader(ctx); led {
+		deadline, _ := ctx.Deadline()
+		q := &pb.Query{Query: &pb.Query_SiteStatus{SiteStatus: mapVersion}, WaitMs: uint32(max(time.Until(deadline).Milliseconds()/2, 0))}
+		if answer, err := b.Query(ctx, group, q); err == nil {
 			return answer.GetSiteStatus()
 		}
 	}
 	status := b.node.status(ctx, mapVersion)
 	status.Problems = append(status.Problems, "no server of the site gave its status, so its tractors are not known")
 	return status
+}
+
+func (n *lifetime) awaitAnyLeader(ctx context.Context) (group uint32, ok bool) {
+	for {
+		view, changed := n.roster.Watch()
+		if led := slices.IndexFunc(view.Leaders, func(l roster.Leader) bool { return l.Term != 0 }); led >= 0 {
+			return uint32(led), true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, false
+		}
+	}
 }
 
 func (n *lifetime) answerStatus(ctx context.Context, mapVersion uint64, patience time.Duration) *pb.Answer {

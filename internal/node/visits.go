@@ -7,6 +7,7 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -22,7 +23,7 @@ type visits struct {
 	tasks  *wait.Group
 }
 
-func (v *visits) start(home *Config) error {
+func (v *visits) start(home *Config, machine env.Env) error {
 	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*lifetime{}, wait.NewGroup()
 	for site, other := range home.Others {
 		if site == home.Site {
@@ -31,7 +32,7 @@ func (v *visits) start(home *Config) error {
 		cfg := Config{
 			Cluster: home.Cluster, Site: site, Name: home.Site + "." + home.Name, guest: true,
 			Servers: other.Servers, Contacts: other.Contacts, Shards: other.Shards,
-			keys: home.keys, Env: home.Env, Log: home.Log.With("visiting", site),
+			keys: home.keys, Env: machine, Log: home.Log.With("visiting", site),
 		}
 		if other.Host {
 			cfg.Kinds = home.Kinds
