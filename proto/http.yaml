@@ -15,6 +15,9 @@ http:
     - {selector: tessel.v1.Subjects.GetCommitment, get: "/v1/commitments/{id}/of/{subject=**}"}
     - {selector: tessel.v1.Subjects.CancelCommitment, post: /v1/commitments/cancel, body: "*"}
     - {selector: tessel.v1.Subjects.ResolveCommitment, post: /v1/commitments/resolve, body: "*"}
+    - {selector: tessel.v1.Subjects.ListParked, get: /v1/parked}
+    - {selector: tessel.v1.Subjects.RetryParked, post: /v1/parked/retry, body: "*"}
+    - {selector: tessel.v1.Subjects.DiscardParked, post: /v1/parked/discard, body: "*"}
     - {selector: tessel.v1.Admin.GetSite, get: /v1/site}
     - {selector: tessel.v1.Admin.DrainServer, post: /v1/servers/drain, body: "*"}
     - {selector: tessel.v1.Admin.UndrainServer, post: /v1/servers/undrain, body: "*"}

@@ -644,8 +644,10 @@ type SiteStatus struct {
 	// The group that decides membership and placement.
 	Control *ShardStatus `protobuf:"bytes,5,opt,name=control,proto3" json:"control,omitempty"`
 	// The names of the other sites that this one knows.
-	OtherSites    []string         `protobuf:"bytes,6,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
-	Tractors      []*TractorStatus `protobuf:"bytes,10,rep,name=tractors,proto3" json:"tractors,omitempty"`
+	OtherSites []string         `protobuf:"bytes,6,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
+	Tractors   []*TractorStatus `protobuf:"bytes,10,rep,name=tractors,proto3" json:"tractors,omitempty"`
+	// Absent if nothing is stalled.
+	Stalled       *Stalled `protobuf:"bytes,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *SiteStatus) GetTractors() []*TractorStatus {
 	return nil
 }
 
+func (x *SiteStatus) GetStalled() *Stalled {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
+}
+
 type HostStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -752,7 +761,9 @@ type HostStatus struct {
 	// Folders on the server that hold damaged data, which only an operator deletes.
 	SetAside []string `protobuf:"bytes,20,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The actions that it holds back because their targets fail.
-	Breakers      []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
+	Breakers []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
+	// Of the shards that it leads and the handlers that it runs. Absent if nothing is stalled.
+	Stalled       *Stalled `protobuf:"bytes,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +899,13 @@ func (x *HostStatus) GetSetAside() []string {
 func (x *HostStatus) GetBreakers() []*Breaker {
 	if x != nil {
 		return x.Breakers
+	}
+	return nil
+}
+
+func (x *HostStatus) GetStalled() *Stalled {
+	if x != nil {
+		return x.Stalled
 	}
 	return nil
 }
@@ -1064,7 +1082,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rServerRequest\x12\x12\n" +
@@ -1100,7 +1118,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\bR\astopped\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xa2\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xd0\x02\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1111,7 +1129,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vother_sites\x18\x06 \x03(\tR\n" +
 	"otherSites\x124\n" +
 	"\btractors\x18\n" +
-	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\"\xe0\x03\n" +
+	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\x12,\n" +
+	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\x8e\x04\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1132,7 +1151,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rfenced_writes\x18\f \x01(\x04R\ffencedWrites\x12\x18\n" +
 	"\atrouble\x18\r \x01(\tR\atrouble\x12\x1b\n" +
 	"\tset_aside\x18\x14 \x03(\tR\bsetAside\x12.\n" +
-	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\"\xa4\x01\n" +
+	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12,\n" +
+	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xa4\x01\n" +
 	"\aBreaker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
@@ -1194,9 +1214,10 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*Breaker)(nil),                // 12: tessel.v1.Breaker
 	(*ShardStatus)(nil),            // 13: tessel.v1.ShardStatus
 	(*TractorStatus)(nil),          // 14: tessel.v1.TractorStatus
-	(HostClass)(0),                 // 15: tessel.v1.HostClass
-	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
-	(*Description)(nil),            // 17: tessel.v1.Description
+	(*Stalled)(nil),                // 15: tessel.v1.Stalled
+	(HostClass)(0),                 // 16: tessel.v1.HostClass
+	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
+	(*Description)(nil),            // 18: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
@@ -1204,31 +1225,33 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	13, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
 	13, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
 	14, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	15, // 5: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	0,  // 6: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	12, // 7: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	16, // 8: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	1,  // 9: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 10: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 11: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 12: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 13: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 14: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 15: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 16: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 17: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	10, // 18: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 19: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 20: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 21: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 22: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	17, // 23: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	17, // 24: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 5: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	16, // 6: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	0,  // 7: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	12, // 8: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	15, // 9: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	17, // 10: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	1,  // 11: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 12: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 13: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 14: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 15: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 16: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 17: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 18: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 19: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	10, // 20: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 21: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 22: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 23: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 24: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	18, // 25: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	18, // 26: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1237,6 +1260,7 @@ func file_tessel_v1_admin_proto_init() {
 		return
 	}
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_subjects_proto_init()
 	file_tessel_v1_tractor_proto_init()
 	type x struct{}

@@ -45,7 +45,11 @@ type InboxItem struct {
 	// As in Entry.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// Set if a tractor ran the request, at this position, while this copy waited. The copy then leaves without running.
-	AnsweredAt    uint64 `protobuf:"varint,12,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
+	AnsweredAt uint64 `protobuf:"varint,12,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
+	// Set if this is a parked item, back for another try: its id.
+	ParkedId uint64 `protobuf:"varint,50,opt,name=parked_id,json=parkedId,proto3" json:"parked_id,omitempty"`
+	// Set if the item is to leave without running. The journal gives this refusal for it.
+	Discard       *Refusal `protobuf:"bytes,51,opt,name=discard,proto3" json:"discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +209,20 @@ func (x *InboxItem) GetAnsweredAt() uint64 {
 		return x.AnsweredAt
 	}
 	return 0
+}
+
+func (x *InboxItem) GetParkedId() uint64 {
+	if x != nil {
+		return x.ParkedId
+	}
+	return 0
+}
+
+func (x *InboxItem) GetDiscard() *Refusal {
+	if x != nil {
+		return x.Discard
+	}
+	return nil
 }
 
 type isInboxItem_Item interface {
@@ -1023,7 +1041,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xf8\x04\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc3\x05\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1040,7 +1058,9 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
-	"answeredAtB\x06\n" +
+	"answeredAt\x12\x1b\n" +
+	"\tparked_id\x182 \x01(\x04R\bparkedId\x12,\n" +
+	"\adiscard\x183 \x01(\v2\x12.tessel.v1.RefusalR\adiscardB\x06\n" +
 	"\x04item\"J\n" +
 	"\fHandlerRetry\x12\x1e\n" +
 	"\n" +
@@ -1132,12 +1152,13 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*KeyVerdict)(nil),            // 9: tessel.v1.KeyVerdict
 	(*MoveWish)(nil),              // 10: tessel.v1.MoveWish
 	(*RunEnded)(nil),              // 11: tessel.v1.RunEnded
-	(*RequestID)(nil),             // 12: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 14: tessel.v1.Timer
-	(*Release)(nil),               // 15: tessel.v1.Release
-	(*Settlement)(nil),            // 16: tessel.v1.Settlement
-	(*HandOver)(nil),              // 17: tessel.v1.HandOver
+	(*Refusal)(nil),               // 12: tessel.v1.Refusal
+	(*RequestID)(nil),             // 13: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 15: tessel.v1.Timer
+	(*Release)(nil),               // 16: tessel.v1.Release
+	(*Settlement)(nil),            // 17: tessel.v1.Settlement
+	(*HandOver)(nil),              // 18: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1150,18 +1171,19 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	11, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
 	10, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
 	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
-	12, // 10: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	13, // 11: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	14, // 12: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	15, // 13: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	16, // 14: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	16, // 15: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	17, // 16: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 10: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	13, // 11: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	14, // 12: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	15, // 13: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	16, // 14: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	17, // 15: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	17, // 16: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	18, // 17: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }

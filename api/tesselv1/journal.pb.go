@@ -101,7 +101,9 @@ type Entry struct {
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
-	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// Set if the inbox item was not used up, but parked for another try. The step then has no request and no cause.
+	Parked        *Parking `protobuf:"bytes,50,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *Entry) GetEchoMs() uint64 {
 		return x.EchoMs
 	}
 	return 0
+}
+
+func (x *Entry) GetParked() *Parking {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
 }
 
 // JournalEntry is an entry with its link in the chain.
@@ -698,6 +707,68 @@ func (x *Cause) GetTimer() string {
 	return ""
 }
 
+// Parking records a failed try of a message, a timer or a queued request.
+type Parking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a request, only the command is set.
+	Cause         *Cause     `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Request       *RequestID `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Failure       *Refusal   `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parking) Reset() {
+	*x = Parking{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parking) ProtoMessage() {}
+
+func (x *Parking) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parking.ProtoReflect.Descriptor instead.
+func (*Parking) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Parking) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *Parking) GetRequest() *RequestID {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Parking) GetFailure() *Refusal {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 // Message is a command for another subject.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +781,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Message) GetTo() string {
@@ -773,7 +844,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +856,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +869,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timer) GetName() string {
@@ -844,7 +915,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +927,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +940,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -911,7 +982,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\x9d\x04\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xc9\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -927,7 +998,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
 	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
 	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12\x17\n" +
-	"\aecho_ms\x18( \x01(\x04R\x06echoMs\"\\\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12*\n" +
+	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +
@@ -958,7 +1030,11 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12#\n" +
 	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x14\n" +
-	"\x05timer\x18\x04 \x01(\tR\x05timer\"G\n" +
+	"\x05timer\x18\x04 \x01(\tR\x05timer\"\x8f\x01\n" +
+	"\aParking\x12&\n" +
+	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
+	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
+	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"G\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -995,7 +1071,7 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
@@ -1006,35 +1082,40 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*HandOver)(nil),              // 6: tessel.v1.HandOver
 	(*Handled)(nil),               // 7: tessel.v1.Handled
 	(*Cause)(nil),                 // 8: tessel.v1.Cause
-	(*Message)(nil),               // 9: tessel.v1.Message
-	(*Timer)(nil),                 // 10: tessel.v1.Timer
-	(*Snapshot)(nil),              // 11: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 13: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 14: tessel.v1.RequestID
-	(*Refusal)(nil),               // 15: tessel.v1.Refusal
+	(*Parking)(nil),               // 9: tessel.v1.Parking
+	(*Message)(nil),               // 10: tessel.v1.Message
+	(*Timer)(nil),                 // 11: tessel.v1.Timer
+	(*Snapshot)(nil),              // 12: tessel.v1.Snapshot
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 14: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 15: tessel.v1.RequestID
+	(*Refusal)(nil),               // 16: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	12, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	13, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
 	7,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
 	3,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	13, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
-	9,  // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
-	10, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
+	14, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	10, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
+	11, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
 	6,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
 	8,  // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
-	1,  // 9: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	5,  // 10: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 11: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	14, // 12: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	15, // 13: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	12, // 14: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 9: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
+	1,  // 10: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	5,  // 11: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 12: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	15, // 13: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	16, // 14: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	8,  // 15: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	15, // 16: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	16, // 17: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	13, // 18: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1050,7 +1131,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

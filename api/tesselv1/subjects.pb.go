@@ -355,6 +355,12 @@ type Description struct {
 	RejectedCount uint64         `protobuf:"varint,16,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
 	// In a provisional description: how many of the newest entries are not yet saved.
 	ProvisionalCount uint64 `protobuf:"varint,17,opt,name=provisional_count,json=provisionalCount,proto3" json:"provisional_count,omitempty"`
+	// As ListParked gives it. The count is of messages, timers and queued requests, and is whole.
+	Parked      []*Parked `protobuf:"bytes,50,rep,name=parked,proto3" json:"parked,omitempty"`
+	ParkedCount uint32    `protobuf:"varint,51,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
+	// The count is of messages and claims, and is whole.
+	Undelivered      []*Undelivered `protobuf:"bytes,52,rep,name=undelivered,proto3" json:"undelivered,omitempty"`
+	UndeliveredCount uint32         `protobuf:"varint,53,opt,name=undelivered_count,json=undeliveredCount,proto3" json:"undelivered_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -504,6 +510,34 @@ func (x *Description) GetRejectedCount() uint64 {
 func (x *Description) GetProvisionalCount() uint64 {
 	if x != nil {
 		return x.ProvisionalCount
+	}
+	return 0
+}
+
+func (x *Description) GetParked() []*Parked {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
+}
+
+func (x *Description) GetParkedCount() uint32 {
+	if x != nil {
+		return x.ParkedCount
+	}
+	return 0
+}
+
+func (x *Description) GetUndelivered() []*Undelivered {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
+}
+
+func (x *Description) GetUndeliveredCount() uint32 {
+	if x != nil {
+		return x.UndeliveredCount
 	}
 	return 0
 }
@@ -1241,7 +1275,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\"}\n" +
@@ -1262,7 +1296,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xd8\x04\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\x8d\x06\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1283,7 +1317,11 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x06timers\x18\x0e \x03(\v2\x13.tessel.v1.SetTimerR\x06timers\x122\n" +
 	"\atractor\x18\x0f \x01(\v2\x18.tessel.v1.TractorStatusR\atractor\x12%\n" +
 	"\x0erejected_count\x18\x10 \x01(\x04R\rrejectedCount\x12+\n" +
-	"\x11provisional_count\x18\x11 \x01(\x04R\x10provisionalCount\"\xc7\x02\n" +
+	"\x11provisional_count\x18\x11 \x01(\x04R\x10provisionalCount\x12)\n" +
+	"\x06parked\x182 \x03(\v2\x11.tessel.v1.ParkedR\x06parked\x12!\n" +
+	"\fparked_count\x183 \x01(\rR\vparkedCount\x128\n" +
+	"\vundelivered\x184 \x03(\v2\x16.tessel.v1.UndeliveredR\vundelivered\x12+\n" +
+	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\"\xc7\x02\n" +
 	"\x12ReadJournalRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
@@ -1343,7 +1381,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending2\x97\a\n" +
+	"\apending\x18\x02 \x01(\bR\apending2\xfc\b\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -1360,7 +1398,11 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fListCommitments\x12!.tessel.v1.ListCommitmentsRequest\x1a\x19.tessel.v1.CommitmentPage\x12G\n" +
 	"\rGetCommitment\x12\x1f.tessel.v1.GetCommitmentRequest\x1a\x15.tessel.v1.Commitment\x12J\n" +
 	"\x10CancelCommitment\x12\".tessel.v1.CancelCommitmentRequest\x1a\x12.tessel.v1.Decided\x12L\n" +
-	"\x11ResolveCommitment\x12#.tessel.v1.ResolveCommitmentRequest\x1a\x12.tessel.v1.DecidedB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x11ResolveCommitment\x12#.tessel.v1.ResolveCommitmentRequest\x1a\x12.tessel.v1.Decided\x12A\n" +
+	"\n" +
+	"ListParked\x12\x1c.tessel.v1.ListParkedRequest\x1a\x15.tessel.v1.ParkedPage\x12L\n" +
+	"\vRetryParked\x12\x1d.tessel.v1.RetryParkedRequest\x1a\x1e.tessel.v1.RetryParkedResponse\x12R\n" +
+	"\rDiscardParked\x12\x1f.tessel.v1.DiscardParkedRequest\x1a .tessel.v1.DiscardParkedResponseB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_subjects_proto_rawDescOnce sync.Once
@@ -1400,14 +1442,22 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*InboxItem)(nil),                // 21: tessel.v1.InboxItem
 	(*SetTimer)(nil),                 // 22: tessel.v1.SetTimer
 	(*TractorStatus)(nil),            // 23: tessel.v1.TractorStatus
-	(*Snapshot)(nil),                 // 24: tessel.v1.Snapshot
-	(*RejectedStep)(nil),             // 25: tessel.v1.RejectedStep
-	(CommitmentState)(0),             // 26: tessel.v1.CommitmentState
-	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
-	(*FollowFeedRequest)(nil),        // 28: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),      // 29: tessel.v1.ListSubjectsRequest
-	(*FeedPage)(nil),                 // 30: tessel.v1.FeedPage
-	(*SubjectPage)(nil),              // 31: tessel.v1.SubjectPage
+	(*Parked)(nil),                   // 24: tessel.v1.Parked
+	(*Undelivered)(nil),              // 25: tessel.v1.Undelivered
+	(*Snapshot)(nil),                 // 26: tessel.v1.Snapshot
+	(*RejectedStep)(nil),             // 27: tessel.v1.RejectedStep
+	(CommitmentState)(0),             // 28: tessel.v1.CommitmentState
+	(*timestamppb.Timestamp)(nil),    // 29: google.protobuf.Timestamp
+	(*FollowFeedRequest)(nil),        // 30: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),      // 31: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),        // 32: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),       // 33: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),     // 34: tessel.v1.DiscardParkedRequest
+	(*FeedPage)(nil),                 // 35: tessel.v1.FeedPage
+	(*SubjectPage)(nil),              // 36: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),               // 37: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),      // 38: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),    // 39: tessel.v1.DiscardParkedResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	16, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -1419,46 +1469,54 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	21, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
 	22, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
 	23, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
-	19, // 9: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	24, // 10: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	19, // 11: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	25, // 12: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	26, // 13: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	27, // 14: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	20, // 15: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	26, // 16: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	20, // 17: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	16, // 18: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	0,  // 19: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	3,  // 20: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	4,  // 21: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	6,  // 22: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	6,  // 23: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	28, // 24: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	8,  // 25: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	29, // 26: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	10, // 27: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	12, // 28: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	13, // 29: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	14, // 30: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	17, // 31: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 32: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	17, // 33: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 34: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	7,  // 35: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	7,  // 36: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	30, // 37: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	9,  // 38: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	31, // 39: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	11, // 40: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	20, // 41: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	15, // 42: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	15, // 43: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 9: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
+	25, // 10: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
+	19, // 11: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	26, // 12: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	19, // 13: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	27, // 14: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	28, // 15: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	29, // 16: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	20, // 17: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	28, // 18: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	20, // 19: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	16, // 20: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	0,  // 21: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	3,  // 22: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	4,  // 23: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	6,  // 24: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	6,  // 25: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	30, // 26: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	8,  // 27: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	31, // 28: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	10, // 29: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	12, // 30: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	13, // 31: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	14, // 32: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	32, // 33: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	33, // 34: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	34, // 35: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	17, // 36: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 37: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	17, // 38: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 39: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	7,  // 40: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	7,  // 41: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	35, // 42: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	9,  // 43: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	36, // 44: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	11, // 45: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	20, // 46: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	15, // 47: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	15, // 48: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	37, // 49: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	38, // 50: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	39, // 51: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	36, // [36:52] is the sub-list for method output_type
+	20, // [20:36] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -1471,6 +1529,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_inbox_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_listing_proto_init()
+	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_tractor_proto_init()
 	type x struct{}

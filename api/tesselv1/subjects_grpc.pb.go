@@ -32,6 +32,9 @@ const (
 	Subjects_GetCommitment_FullMethodName     = "/tessel.v1.Subjects/GetCommitment"
 	Subjects_CancelCommitment_FullMethodName  = "/tessel.v1.Subjects/CancelCommitment"
 	Subjects_ResolveCommitment_FullMethodName = "/tessel.v1.Subjects/ResolveCommitment"
+	Subjects_ListParked_FullMethodName        = "/tessel.v1.Subjects/ListParked"
+	Subjects_RetryParked_FullMethodName       = "/tessel.v1.Subjects/RetryParked"
+	Subjects_DiscardParked_FullMethodName     = "/tessel.v1.Subjects/DiscardParked"
 )
 
 // SubjectsClient is the client API for Subjects service.
@@ -65,6 +68,12 @@ type SubjectsClient interface {
 	CancelCommitment(ctx context.Context, in *CancelCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling.
 	ResolveCommitment(ctx context.Context, in *ResolveCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
+	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
+	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ParkedPage, error)
+	// RetryParked has all of a subject's parked work tried at once, and brings it back if it is set aside.
+	RetryParked(ctx context.Context, in *RetryParkedRequest, opts ...grpc.CallOption) (*RetryParkedResponse, error)
+	// DiscardParked gives up a parked message, timer or queued request, for good.
+	DiscardParked(ctx context.Context, in *DiscardParkedRequest, opts ...grpc.CallOption) (*DiscardParkedResponse, error)
 }
 
 type subjectsClient struct {
@@ -226,6 +235,36 @@ func (c *subjectsClient) ResolveCommitment(ctx context.Context, in *ResolveCommi
 	return out, nil
 }
 
+func (c *subjectsClient) ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ParkedPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ParkedPage)
+	err := c.cc.Invoke(ctx, Subjects_ListParked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *subjectsClient) RetryParked(ctx context.Context, in *RetryParkedRequest, opts ...grpc.CallOption) (*RetryParkedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetryParkedResponse)
+	err := c.cc.Invoke(ctx, Subjects_RetryParked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *subjectsClient) DiscardParked(ctx context.Context, in *DiscardParkedRequest, opts ...grpc.CallOption) (*DiscardParkedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiscardParkedResponse)
+	err := c.cc.Invoke(ctx, Subjects_DiscardParked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SubjectsServer is the server API for Subjects service.
 // All implementations must embed UnimplementedSubjectsServer
 // for forward compatibility.
@@ -257,6 +296,12 @@ type SubjectsServer interface {
 	CancelCommitment(context.Context, *CancelCommitmentRequest) (*Decided, error)
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling.
 	ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error)
+	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
+	ListParked(context.Context, *ListParkedRequest) (*ParkedPage, error)
+	// RetryParked has all of a subject's parked work tried at once, and brings it back if it is set aside.
+	RetryParked(context.Context, *RetryParkedRequest) (*RetryParkedResponse, error)
+	// DiscardParked gives up a parked message, timer or queued request, for good.
+	DiscardParked(context.Context, *DiscardParkedRequest) (*DiscardParkedResponse, error)
 	mustEmbedUnimplementedSubjectsServer()
 }
 
@@ -305,6 +350,15 @@ func (UnimplementedSubjectsServer) CancelCommitment(context.Context, *CancelComm
 }
 func (UnimplementedSubjectsServer) ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveCommitment not implemented")
+}
+func (UnimplementedSubjectsServer) ListParked(context.Context, *ListParkedRequest) (*ParkedPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListParked not implemented")
+}
+func (UnimplementedSubjectsServer) RetryParked(context.Context, *RetryParkedRequest) (*RetryParkedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetryParked not implemented")
+}
+func (UnimplementedSubjectsServer) DiscardParked(context.Context, *DiscardParkedRequest) (*DiscardParkedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardParked not implemented")
 }
 func (UnimplementedSubjectsServer) mustEmbedUnimplementedSubjectsServer() {}
 func (UnimplementedSubjectsServer) testEmbeddedByValue()                  {}
@@ -536,6 +590,60 @@ func _Subjects_ResolveCommitment_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Subjects_ListParked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListParkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).ListParked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_ListParked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).ListParked(ctx, req.(*ListParkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Subjects_RetryParked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetryParkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).RetryParked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_RetryParked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).RetryParked(ctx, req.(*RetryParkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Subjects_DiscardParked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscardParkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).DiscardParked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_DiscardParked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).DiscardParked(ctx, req.(*DiscardParkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Subjects_ServiceDesc is the grpc.ServiceDesc for Subjects service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -582,6 +690,18 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResolveCommitment",
 			Handler:    _Subjects_ResolveCommitment_Handler,
+		},
+		{
+			MethodName: "ListParked",
+			Handler:    _Subjects_ListParked_Handler,
+		},
+		{
+			MethodName: "RetryParked",
+			Handler:    _Subjects_RetryParked_Handler,
+		},
+		{
+			MethodName: "DiscardParked",
+			Handler:    _Subjects_DiscardParked_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

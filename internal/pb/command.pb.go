@@ -266,6 +266,8 @@ type Command struct {
 	//	*Command_Delivered
 	//	*Command_ServerState
 	//	*Command_Upload
+	//	*Command_Unpark
+	//	*Command_Trial
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -398,6 +400,24 @@ func (x *Command) GetUpload() *Upload {
 	return nil
 }
 
+func (x *Command) GetUnpark() *Unpark {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Unpark); ok {
+			return x.Unpark
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTrial() *Trial {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Trial); ok {
+			return x.Trial
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -445,6 +465,14 @@ type Command_Upload struct {
 	Upload *Upload `protobuf:"bytes,12,opt,name=upload,proto3,oneof"`
 }
 
+type Command_Unpark struct {
+	Unpark *Unpark `protobuf:"bytes,50,opt,name=unpark,proto3,oneof"`
+}
+
+type Command_Trial struct {
+	Trial *Trial `protobuf:"bytes,51,opt,name=trial,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -464,6 +492,10 @@ func (*Command_Delivered) isCommand_Command() {}
 func (*Command_ServerState) isCommand_Command() {}
 
 func (*Command_Upload) isCommand_Command() {}
+
+func (*Command_Unpark) isCommand_Command() {}
+
+func (*Command_Trial) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -1350,7 +1382,9 @@ type Result struct {
 	// For an Upload that is denied: how many of its entries are saved all the same.
 	SavedEntries uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
 	// For an Upload that is denied: all its other entries are listed as rejected. Without this the tractor must keep them.
-	Listed        bool `protobuf:"varint,13,opt,name=listed,proto3" json:"listed,omitempty"`
+	Listed bool `protobuf:"varint,13,opt,name=listed,proto3" json:"listed,omitempty"`
+	// For a Post of a request that was not known before: its sequence in the inbox.
+	QueuedAs      uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,11 +1489,18 @@ func (x *Result) GetListed() bool {
 	return false
 }
 
+func (x *Result) GetQueuedAs() uint64 {
+	if x != nil {
+		return x.QueuedAs
+	}
+	return 0
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -1474,7 +1515,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xab\x04\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x8c\x05\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1485,7 +1526,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\adeliver\x18\a \x01(\v2\x17.tessel.cluster.ParcelsH\x00R\adeliver\x129\n" +
 	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x12C\n" +
 	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
-	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06uploadB\t\n" +
+	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x120\n" +
+	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
+	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trialB\t\n" +
 	"\acommand\"[\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -1551,7 +1594,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\xf7\x02\n" +
+	"\vdestination\"\x94\x03\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1563,7 +1606,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
-	"\x06listed\x18\r \x01(\bR\x06listed*`\n" +
+	"\x06listed\x18\r \x01(\bR\x06listed\x12\x1b\n" +
+	"\tqueued_as\x182 \x01(\x04R\bqueuedAs*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -1605,13 +1649,15 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Result)(nil),              // 14: tessel.cluster.Result
 	(*Slice)(nil),               // 15: tessel.cluster.Slice
 	(*SetServerState)(nil),      // 16: tessel.cluster.SetServerState
-	(*tesselv1.Snapshot)(nil),   // 17: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),     // 18: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),  // 19: tessel.v1.InboxItem
-	(*tesselv1.Message)(nil),    // 20: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 21: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 22: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 23: tessel.v1.Receipt
+	(*Unpark)(nil),              // 17: tessel.cluster.Unpark
+	(*Trial)(nil),               // 18: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),   // 19: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),     // 20: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),  // 21: tessel.v1.InboxItem
+	(*tesselv1.Message)(nil),    // 22: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil), // 23: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),    // 24: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),    // 25: tessel.v1.Receipt
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	15, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -1626,22 +1672,24 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	13, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
 	16, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 11: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	17, // 12: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	18, // 13: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	17, // 14: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	19, // 15: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	12, // 16: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	20, // 17: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	21, // 18: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 19: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	22, // 20: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	23, // 21: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	13, // 22: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 12: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	18, // 13: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	19, // 14: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	20, // 15: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	19, // 16: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	21, // 17: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	12, // 18: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	22, // 19: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	23, // 20: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 21: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	24, // 22: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	25, // 23: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	13, // 24: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1650,6 +1698,7 @@ func file_tessel_cluster_command_proto_init() {
 		return
 	}
 	file_tessel_cluster_compare_proto_init()
+	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Step)(nil),
@@ -1662,6 +1711,8 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Delivered)(nil),
 		(*Command_ServerState)(nil),
 		(*Command_Upload)(nil),
+		(*Command_Unpark)(nil),
+		(*Command_Trial)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*Parcels_To)(nil),

@@ -41,6 +41,7 @@ type Query struct {
 	//	*Query_Recall
 	//	*Query_Subjects
 	//	*Query_Feed
+	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_Owed
 	//	*Query_SiteStatus
@@ -217,6 +218,15 @@ func (x *Query) GetFeed() *ReadFeed {
 	return nil
 }
 
+func (x *Query) GetParked() *tesselv1.ListParkedRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Parked); ok {
+			return x.Parked
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRun() uint64 {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Run); ok {
@@ -320,6 +330,11 @@ type Query_Feed struct {
 	Feed *ReadFeed `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Query_Parked struct {
+	// Lists this shard only.
+	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
+}
+
 type Query_Run struct {
 	// The id of a run, ended or not.
 	Run uint64 `protobuf:"fixed64,50,opt,name=run,proto3,oneof"`
@@ -362,6 +377,8 @@ func (*Query_Subjects) isQuery_Query() {}
 
 func (*Query_Feed) isQuery_Query() {}
 
+func (*Query_Parked) isQuery_Query() {}
+
 func (*Query_Run) isQuery_Query() {}
 
 func (*Query_Owed) isQuery_Query() {}
@@ -387,6 +404,7 @@ type Answer struct {
 	//	*Answer_Recalled
 	//	*Answer_Subjects
 	//	*Answer_Feed
+	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_Owed
 	//	*Answer_SiteStatus
@@ -567,6 +585,15 @@ func (x *Answer) GetFeed() *FeedPart {
 	return nil
 }
 
+func (x *Answer) GetParked() *tesselv1.ParkedPage {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Parked); ok {
+			return x.Parked
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetRun() *Run {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Run); ok {
@@ -658,6 +685,10 @@ type Answer_Feed struct {
 	Feed *FeedPart `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Answer_Parked struct {
+	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
+}
+
 type Answer_Run struct {
 	Run *Run `protobuf:"bytes,50,opt,name=run,proto3,oneof"`
 }
@@ -700,6 +731,8 @@ func (*Answer_Subjects) isAnswer_Answer() {}
 
 func (*Answer_Feed) isAnswer_Answer() {}
 
+func (*Answer_Parked) isAnswer_Answer() {}
+
 func (*Answer_Run) isAnswer_Answer() {}
 
 func (*Answer_Owed) isAnswer_Answer() {}
@@ -712,7 +745,9 @@ type Outcome struct {
 	Receipt *tesselv1.Receipt      `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Digest  uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The lane has gone on to a later request, so this one must not run.
-	Superseded    bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// How the request last failed, if it is parked.
+	Failure       *tesselv1.Refusal `protobuf:"bytes,50,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +801,13 @@ func (x *Outcome) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *Outcome) GetFailure() *tesselv1.Refusal {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
 }
 
 // Load asks for all that an incarnation needs. A subject that does not exist
@@ -842,7 +884,10 @@ type Image struct {
 	// As in Begin.
 	Takeover string `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// The next epoch follows this, if it is above the last.
-	EpochFloor    uint64 `protobuf:"varint,40,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	EpochFloor uint64 `protobuf:"varint,40,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// While the subject is vacant: whether its last holder was fenced, and the trials that have not ended.
+	Fenced        bool     `protobuf:"varint,50,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Trials        []*Trial `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +997,20 @@ func (x *Image) GetEpochFloor() uint64 {
 		return x.EpochFloor
 	}
 	return 0
+}
+
+func (x *Image) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *Image) GetTrials() []*Trial {
+	if x != nil {
+		return x.Trials
+	}
+	return nil
 }
 
 // Authority says who may write a subject's journal.
@@ -1945,7 +2004,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xbb\a\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf3\a\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -1962,14 +2021,15 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x120\n" +
 	"\x06recall\x18\x17 \x01(\v2\x16.tessel.cluster.RecallH\x00R\x06recall\x12<\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x12\x12\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x126\n" +
+	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x12/\n" +
 	"\x04owed\x183 \x01(\v2\x19.tessel.cluster.CountOwedH\x00R\x04owed\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xb1\a\n" +
+	"\x05query\"\xe2\a\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -1987,21 +2047,23 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x126\n" +
 	"\brecalled\x18\x17 \x01(\v2\x18.tessel.cluster.RecalledH\x00R\brecalled\x124\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12'\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12/\n" +
+	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12*\n" +
 	"\x04owed\x183 \x01(\v2\x14.tessel.cluster.OwedH\x00R\x04owed\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatusB\b\n" +
-	"\x06answer\"o\n" +
+	"\x06answer\"\x9d\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"I\n" +
+	"superseded\x12,\n" +
+	"\afailure\x182 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"I\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
-	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xb9\x03\n" +
+	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\x80\x04\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2015,7 +2077,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\btakeover\x18\n" +
 	" \x01(\tR\btakeover\x12\x1f\n" +
 	"\vepoch_floor\x18( \x01(\x04R\n" +
-	"epochFloor\"\x86\x01\n" +
+	"epochFloor\x12\x16\n" +
+	"\x06fenced\x182 \x01(\bR\x06fenced\x12-\n" +
+	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
@@ -2135,22 +2199,25 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.ListRejectedRequest)(nil),    // 25: tessel.v1.ListRejectedRequest
 	(*tesselv1.ListSubjectsRequest)(nil),    // 26: tessel.v1.ListSubjectsRequest
 	(*ReadFeed)(nil),                        // 27: tessel.cluster.ReadFeed
-	(*tesselv1.Refusal)(nil),                // 28: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 29: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 30: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 31: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 32: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 33: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 34: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 35: tessel.cluster.FeedPart
-	(*tesselv1.SiteStatus)(nil),             // 36: tessel.v1.SiteStatus
-	(*tesselv1.Receipt)(nil),                // 37: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 38: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 39: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 40: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 41: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 42: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 43: tessel.v1.RequestID
+	(*tesselv1.ListParkedRequest)(nil),      // 28: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 29: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 30: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 31: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 32: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 33: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 34: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 35: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 36: tessel.cluster.FeedPart
+	(*tesselv1.ParkedPage)(nil),             // 37: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 38: tessel.v1.SiteStatus
+	(*tesselv1.Receipt)(nil),                // 39: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 40: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 41: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 42: tessel.v1.SetTimer
+	(*Trial)(nil),                           // 43: tessel.cluster.Trial
+	(*tesselv1.Host)(nil),                   // 44: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 45: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 46: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -2167,51 +2234,55 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	15, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
 	26, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
 	27, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
-	18, // 14: tessel.cluster.Query.owed:type_name -> tessel.cluster.CountOwed
-	28, // 15: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	29, // 16: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	30, // 17: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 18: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	31, // 19: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	32, // 20: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 21: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 22: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 23: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	33, // 24: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 25: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	14, // 26: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	16, // 27: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	34, // 28: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	35, // 29: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	6,  // 30: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	19, // 31: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
-	36, // 32: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	37, // 33: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	5,  // 34: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	38, // 35: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	39, // 36: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	31, // 37: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	40, // 38: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 39: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	6,  // 40: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	41, // 41: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	42, // 42: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 43: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 44: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	31, // 45: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 46: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 47: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	17, // 48: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	15, // 49: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	43, // 50: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	15, // 51: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	43, // 52: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	37, // 53: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	28, // 14: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	18, // 15: tessel.cluster.Query.owed:type_name -> tessel.cluster.CountOwed
+	29, // 16: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	30, // 17: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	31, // 18: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 19: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	32, // 20: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	33, // 21: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 22: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 23: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 24: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	34, // 25: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 26: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	14, // 27: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	16, // 28: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	35, // 29: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	36, // 30: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	37, // 31: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 32: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	19, // 33: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
+	38, // 34: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	39, // 35: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	29, // 36: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 37: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	40, // 38: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	41, // 39: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	32, // 40: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	42, // 41: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 42: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	43, // 43: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	6,  // 44: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	44, // 45: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	45, // 46: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 47: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 48: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	32, // 49: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 50: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	4,  // 51: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	17, // 52: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	15, // 53: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	46, // 54: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	15, // 55: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	46, // 56: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	39, // 57: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2220,6 +2291,7 @@ func file_tessel_cluster_query_proto_init() {
 		return
 	}
 	file_tessel_cluster_feed_proto_init()
+	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Describe)(nil),
 		(*Query_Journal)(nil),
@@ -2235,6 +2307,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Recall)(nil),
 		(*Query_Subjects)(nil),
 		(*Query_Feed)(nil),
+		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_Owed)(nil),
 		(*Query_SiteStatus)(nil),
@@ -2255,6 +2328,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Recalled)(nil),
 		(*Answer_Subjects)(nil),
 		(*Answer_Feed)(nil),
+		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_Owed)(nil),
 		(*Answer_SiteStatus)(nil),

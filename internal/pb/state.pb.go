@@ -55,8 +55,13 @@ type SubjectRow struct {
 	// While there is no pin: the last one that there was.
 	LastPin       string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
 	RejectedSteps uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The messages, timers and requests that are parked.
+	ParkedItems int64 `protobuf:"varint,50,opt,name=parked_items,json=parkedItems,proto3" json:"parked_items,omitempty"`
+	ParkedBytes int64 `protobuf:"varint,51,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
+	// The inbox's messages and requests up to this sequence are indexed by sender.
+	IndexedThrough uint64 `protobuf:"varint,52,opt,name=indexed_through,json=indexedThrough,proto3" json:"indexed_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {
@@ -232,6 +237,27 @@ func (x *SubjectRow) GetLastPin() string {
 func (x *SubjectRow) GetRejectedSteps() uint64 {
 	if x != nil {
 		return x.RejectedSteps
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetParkedItems() int64 {
+	if x != nil {
+		return x.ParkedItems
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetParkedBytes() int64 {
+	if x != nil {
+		return x.ParkedBytes
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetIndexedThrough() uint64 {
+	if x != nil {
+		return x.IndexedThrough
 	}
 	return 0
 }
@@ -606,7 +632,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xd6\x05\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xc5\x06\n" +
 	"\n" +
 	"SubjectRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -636,7 +662,10 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\foutbox_items\x18\x12 \x01(\x03R\voutboxItems\x12!\n" +
 	"\foutbox_bytes\x18\x13 \x01(\x03R\voutboxBytes\x12\x19\n" +
 	"\blast_pin\x18\x18 \x01(\tR\alastPin\x12%\n" +
-	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\"j\n" +
+	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12!\n" +
+	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
+	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
+	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +

@@ -46,6 +46,9 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.OutboxBytes = m.OutboxBytes
 	r.LastPin = m.LastPin
 	r.RejectedSteps = m.RejectedSteps
+	r.ParkedItems = m.ParkedItems
+	r.ParkedBytes = m.ParkedBytes
+	r.IndexedThrough = m.IndexedThrough
 	if rhs := m.Barriers; rhs != nil {
 		tmpContainer := make([]*Barrier, len(rhs))
 		for k, v := range rhs {
@@ -215,6 +218,27 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IndexedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexedThrough))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.ParkedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParkedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ParkedItems != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParkedItems))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RejectedSteps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedSteps))
@@ -787,6 +811,15 @@ func (m *SubjectRow) SizeVT() (n int) {
 	}
 	if m.RejectedSteps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedSteps))
+	}
+	if m.ParkedItems != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParkedItems))
+	}
+	if m.ParkedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParkedBytes))
+	}
+	if m.IndexedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexedThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1453,6 +1486,63 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectedSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParkedItems", wireType)
+			}
+			m.ParkedItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParkedItems |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParkedBytes", wireType)
+			}
+			m.ParkedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParkedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexedThrough", wireType)
+			}
+			m.IndexedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexedThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2783,6 +2873,63 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectedSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParkedItems", wireType)
+			}
+			m.ParkedItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParkedItems |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParkedBytes", wireType)
+			}
+			m.ParkedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParkedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexedThrough", wireType)
+			}
+			m.IndexedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexedThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
