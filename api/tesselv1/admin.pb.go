@@ -647,7 +647,9 @@ type SiteStatus struct {
 	OtherSites []string         `protobuf:"bytes,6,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
 	Tractors   []*TractorStatus `protobuf:"bytes,10,rep,name=tractors,proto3" json:"tractors,omitempty"`
 	// Absent if nothing is stalled.
-	Stalled       *Stalled `protobuf:"bytes,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled *Stalled `protobuf:"bytes,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Who runs what, of the hosts that are heard and all known tractors.
+	Code          []*CodeInUse `protobuf:"bytes,77,rep,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *SiteStatus) GetTractors() []*TractorStatus {
 func (x *SiteStatus) GetStalled() *Stalled {
 	if x != nil {
 		return x.Stalled
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetCode() []*CodeInUse {
+	if x != nil {
+		return x.Code
 	}
 	return nil
 }
@@ -1082,7 +1091,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rServerRequest\x12\x12\n" +
@@ -1118,7 +1127,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\bR\astopped\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xd0\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xfa\x02\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1130,7 +1139,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"otherSites\x124\n" +
 	"\btractors\x18\n" +
 	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\x12,\n" +
-	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\x8e\x04\n" +
+	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12(\n" +
+	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\x8e\x04\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1215,9 +1225,10 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),            // 13: tessel.v1.ShardStatus
 	(*TractorStatus)(nil),          // 14: tessel.v1.TractorStatus
 	(*Stalled)(nil),                // 15: tessel.v1.Stalled
-	(HostClass)(0),                 // 16: tessel.v1.HostClass
-	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
-	(*Description)(nil),            // 18: tessel.v1.Description
+	(*CodeInUse)(nil),              // 16: tessel.v1.CodeInUse
+	(HostClass)(0),                 // 17: tessel.v1.HostClass
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*Description)(nil),            // 19: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
@@ -1226,32 +1237,33 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	13, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
 	14, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
 	15, // 5: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	16, // 6: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	0,  // 7: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	12, // 8: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	15, // 9: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	17, // 10: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	1,  // 11: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 12: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 13: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 14: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 15: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 16: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 17: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 18: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 19: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	10, // 20: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 21: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 22: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 23: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 24: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	18, // 25: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	18, // 26: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 6: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	17, // 7: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	0,  // 8: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	12, // 9: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	15, // 10: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	18, // 11: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	1,  // 12: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 13: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 14: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 15: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 16: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 17: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 18: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 19: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 20: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	10, // 21: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 22: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	10, // 23: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 24: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 25: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	19, // 26: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	19, // 27: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1259,6 +1271,7 @@ func file_tessel_v1_admin_proto_init() {
 	if File_tessel_v1_admin_proto != nil {
 		return
 	}
+	file_tessel_v1_code_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_subjects_proto_init()

@@ -103,7 +103,9 @@ type Entry struct {
 	// taken it before, and then run on for up to this long. No action that it opens is started.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// Set if the inbox item was not used up, but parked for another try. The step then has no request and no cause.
-	Parked        *Parking `protobuf:"bytes,50,opt,name=parked,proto3" json:"parked,omitempty"`
+	Parked *Parking `protobuf:"bytes,50,opt,name=parked,proto3" json:"parked,omitempty"`
+	// One of its events may be the journal's first of that type and version. From then on only a host that reads them is given the subject.
+	NewForm       bool `protobuf:"varint,77,opt,name=new_form,json=newForm,proto3" json:"new_form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Entry) GetParked() *Parking {
 		return x.Parked
 	}
 	return nil
+}
+
+func (x *Entry) GetNewForm() bool {
+	if x != nil {
+		return x.NewForm
+	}
+	return false
 }
 
 // JournalEntry is an entry with its link in the chain.
@@ -440,7 +449,9 @@ type Host struct {
 	// Random for each lifetime of the process.
 	Boot uint64 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	// How long after asking its shard the host may start an outside action.
-	LeaseMs       uint32 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LeaseMs uint32 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The newest version of Tessel's messages and rules that it knows. The first release leaves it out.
+	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +510,13 @@ func (x *Host) GetBoot() uint64 {
 func (x *Host) GetLeaseMs() uint32 {
 	if x != nil {
 		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *Host) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -982,7 +1000,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xc9\x04\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xe4\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -999,7 +1017,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
 	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12*\n" +
-	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\"\\\n" +
+	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
+	"\bnew_form\x18M \x01(\bR\anewForm\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +
@@ -1011,12 +1030,13 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05Begin\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x1c\n" +
 	"\tunvouched\x18\x02 \x01(\bR\tunvouched\x12\x1a\n" +
-	"\btakeover\x18\x03 \x01(\tR\btakeover\"u\n" +
+	"\btakeover\x18\x03 \x01(\tR\btakeover\"\x8f\x01\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x19\n" +
-	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\"2\n" +
+	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"2\n" +
 	"\bHandOver\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa3\x01\n" +

@@ -34,8 +34,12 @@ type TractorStatus struct {
 	// It runs its subject, as far as it knows.
 	Holds bool `protobuf:"varint,5,opt,name=holds,proto3" json:"holds,omitempty"`
 	// What it has recorded and not yet synced.
-	BacklogSteps  uint64 `protobuf:"varint,6,opt,name=backlog_steps,json=backlogSteps,proto3" json:"backlog_steps,omitempty"`
-	BacklogBytes  uint64 `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	BacklogSteps uint64 `protobuf:"varint,6,opt,name=backlog_steps,json=backlogSteps,proto3" json:"backlog_steps,omitempty"`
+	BacklogBytes uint64 `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// As in Host.
+	Version uint32 `protobuf:"varint,77,opt,name=version,proto3" json:"version,omitempty"`
+	// Why its code cannot run its subject, if it cannot. The subject then stays on a server.
+	CannotRead    string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +123,20 @@ func (x *TractorStatus) GetBacklogBytes() uint64 {
 	return 0
 }
 
+func (x *TractorStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TractorStatus) GetCannotRead() string {
+	if x != nil {
+		return x.CannotRead
+	}
+	return ""
+}
+
 // RejectedStep is a provisional entry that will never be in the journal.
 type RejectedStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,7 +203,7 @@ var File_tessel_v1_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xf4\x01\n" +
+	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xaf\x02\n" +
 	"\rTractorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -193,7 +211,10 @@ const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\fsilent_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds\x12#\n" +
 	"\rbacklog_steps\x18\x06 \x01(\x04R\fbacklogSteps\x12#\n" +
-	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\"b\n" +
+	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x12\x18\n" +
+	"\aversion\x18M \x01(\rR\aversion\x12\x1f\n" +
+	"\vcannot_read\x18N \x01(\tR\n" +
+	"cannotRead\"b\n" +
 	"\fRejectedStep\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +

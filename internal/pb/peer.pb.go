@@ -72,7 +72,9 @@ type Presence struct {
 	// That of its site map.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
-	ClockSkewMs   int64 `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	ClockSkewMs   int64                  `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	Code          *tesselv1.Code         `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
+	Unreadable    []*tesselv1.Unreadable `protobuf:"bytes,78,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,20 @@ func (x *Presence) GetClockSkewMs() int64 {
 		return x.ClockSkewMs
 	}
 	return 0
+}
+
+func (x *Presence) GetCode() *tesselv1.Code {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *Presence) GetUnreadable() []*tesselv1.Unreadable {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 // Ask goes to a shard's leader.
@@ -785,7 +801,8 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb1\t\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\n" +
+	"\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -818,7 +835,11 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x18\n" +
 	"\aactions\x18< \x03(\tR\aactions\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\"\n" +
-	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x1a8\n" +
+	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12#\n" +
+	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x125\n" +
+	"\n" +
+	"unreadable\x18N \x03(\v2\x15.tessel.v1.UnreadableR\n" +
+	"unreadable\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -897,13 +918,15 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	nil,                          // 12: tessel.cluster.Presence.BootsEntry
 	(tesselv1.HostClass)(0),      // 13: tessel.v1.HostClass
 	(*tesselv1.HostStatus)(nil),  // 14: tessel.v1.HostStatus
-	(*Query)(nil),                // 15: tessel.cluster.Query
-	(*Result)(nil),               // 16: tessel.cluster.Result
-	(*Answer)(nil),               // 17: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 18: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 19: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),   // 20: tessel.v1.ShardLoss
-	(*GroupReport)(nil),          // 21: tessel.cluster.GroupReport
+	(*tesselv1.Code)(nil),        // 15: tessel.v1.Code
+	(*tesselv1.Unreadable)(nil),  // 16: tessel.v1.Unreadable
+	(*Query)(nil),                // 17: tessel.cluster.Query
+	(*Result)(nil),               // 18: tessel.cluster.Result
+	(*Answer)(nil),               // 19: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil), // 20: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),     // 21: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),   // 22: tessel.v1.ShardLoss
+	(*GroupReport)(nil),          // 23: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	13, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
@@ -912,22 +935,24 @@ var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	14, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
 	11, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
 	12, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	2,  // 6: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	15, // 7: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 8: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	16, // 9: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
-	17, // 10: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 11: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	18, // 12: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 13: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	19, // 14: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	20, // 15: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	21, // 16: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 6: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	16, // 7: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	2,  // 8: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	17, // 9: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 10: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	18, // 11: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	19, // 12: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 13: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	20, // 14: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 15: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	21, // 16: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	22, // 17: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	23, // 18: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }

@@ -886,8 +886,10 @@ type Image struct {
 	// The next epoch follows this, if it is above the last.
 	EpochFloor uint64 `protobuf:"varint,40,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// While the subject is vacant: whether its last holder was fenced, and the trials that have not ended.
-	Fenced        bool     `protobuf:"varint,50,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	Trials        []*Trial `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
+	Fenced bool     `protobuf:"varint,50,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Trials []*Trial `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
+	// The newest version of each event that the journal is known to hold.
+	Forms         []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *Image) GetFenced() bool {
 func (x *Image) GetTrials() []*Trial {
 	if x != nil {
 		return x.Trials
+	}
+	return nil
+}
+
+func (x *Image) GetForms() []*tesselv1.Form {
+	if x != nil {
+		return x.Forms
 	}
 	return nil
 }
@@ -1404,10 +1413,12 @@ func (x *Held) GetPinned() []string {
 
 // GetStanding asks how a tractor stands with its subject.
 type GetStanding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Tractor       string                 `protobuf:"bytes,2,opt,name=tractor,proto3" json:"tractor,omitempty"`
-	InboxAfter    uint64                 `protobuf:"varint,3,opt,name=inbox_after,json=inboxAfter,proto3" json:"inbox_after,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Subject    string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Tractor    string                 `protobuf:"bytes,2,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	InboxAfter uint64                 `protobuf:"varint,3,opt,name=inbox_after,json=inboxAfter,proto3" json:"inbox_after,omitempty"`
+	// The version that the tractor's link speaks. Its server sets this.
+	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1474,13 @@ func (x *GetStanding) GetInboxAfter() uint64 {
 	return 0
 }
 
+func (x *GetStanding) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Standing struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority *Authority             `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -1477,7 +1495,9 @@ type Standing struct {
 	// If a tractor holds the subject: that run is known to be silent.
 	HolderSilent bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
 	// On a restored site: the epochs up to this were the earlier site's.
-	EpochFloor    uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// If no tractor holds the subject: what a host must read to run it.
+	Needs         []*tesselv1.Form `protobuf:"bytes,77,rep,name=needs,proto3" json:"needs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1586,13 @@ func (x *Standing) GetEpochFloor() uint64 {
 		return x.EpochFloor
 	}
 	return 0
+}
+
+func (x *Standing) GetNeeds() []*tesselv1.Form {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
 }
 
 // GetBase asks for what a tractor needs to take its subject up.
@@ -2004,7 +2031,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf3\a\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf3\a\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2063,7 +2090,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\afailure\x182 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"I\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
-	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\x80\x04\n" +
+	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xa7\x04\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2079,7 +2106,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vepoch_floor\x18( \x01(\x04R\n" +
 	"epochFloor\x12\x16\n" +
 	"\x06fenced\x182 \x01(\bR\x06fenced\x12-\n" +
-	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\"\x86\x01\n" +
+	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12%\n" +
+	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
@@ -2107,12 +2135,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1a\n" +
 	"\breleases\x18\x03 \x01(\rR\breleases\x12\x16\n" +
-	"\x06pinned\x18\x04 \x03(\tR\x06pinned\"b\n" +
+	"\x06pinned\x18\x04 \x03(\tR\x06pinned\"|\n" +
 	"\vGetStanding\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1f\n" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
-	"inboxAfter\"\xc7\x02\n" +
+	"inboxAfter\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xee\x02\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2122,7 +2151,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
 	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
-	"epochFloor\"k\n" +
+	"epochFloor\x12%\n" +
+	"\x05needs\x18M \x03(\v2\x0f.tessel.v1.FormR\x05needs\"k\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
@@ -2215,9 +2245,10 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.JournalEntry)(nil),           // 41: tessel.v1.JournalEntry
 	(*tesselv1.SetTimer)(nil),               // 42: tessel.v1.SetTimer
 	(*Trial)(nil),                           // 43: tessel.cluster.Trial
-	(*tesselv1.Host)(nil),                   // 44: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 45: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 46: tessel.v1.RequestID
+	(*tesselv1.Form)(nil),                   // 44: tessel.v1.Form
+	(*tesselv1.Host)(nil),                   // 45: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 46: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 47: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -2264,25 +2295,27 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	42, // 41: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
 	8,  // 42: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
 	43, // 43: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	6,  // 44: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	44, // 45: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	45, // 46: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 47: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 48: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	32, // 49: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 50: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	4,  // 51: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	17, // 52: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	15, // 53: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	46, // 54: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	15, // 55: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	46, // 56: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	39, // 57: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	44, // 44: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 45: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	45, // 46: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	46, // 47: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 48: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 49: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	32, // 50: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 51: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	44, // 52: tessel.cluster.Standing.needs:type_name -> tessel.v1.Form
+	4,  // 53: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	17, // 54: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	15, // 55: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	47, // 56: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	15, // 57: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	47, // 58: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	39, // 59: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

@@ -628,11 +628,56 @@ func (x *RequestRow) GetPosition() uint64 {
 	return 0
 }
 
+// FormsRow holds the newest version of each event in the entries that were marked `new_form`.
+type FormsRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forms         []*tesselv1.Form       `protobuf:"bytes,1,rep,name=forms,proto3" json:"forms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormsRow) Reset() {
+	*x = FormsRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormsRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormsRow) ProtoMessage() {}
+
+func (x *FormsRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormsRow.ProtoReflect.Descriptor instead.
+func (*FormsRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FormsRow) GetForms() []*tesselv1.Form {
+	if x != nil {
+		return x.Forms
+	}
+	return nil
+}
+
 var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xc5\x06\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xc5\x06\n" +
 	"\n" +
 	"SubjectRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -696,7 +741,9 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bpositionB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\bposition\x18\x04 \x01(\x04R\bposition\"1\n" +
+	"\bFormsRow\x12%\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05formsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_state_proto_rawDescOnce sync.Once
@@ -710,7 +757,7 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
 	(*Ouster)(nil),              // 1: tessel.cluster.Ouster
@@ -718,19 +765,22 @@ var file_tessel_cluster_state_proto_goTypes = []any{
 	(*RunRow)(nil),              // 3: tessel.cluster.RunRow
 	(*CommitmentRow)(nil),       // 4: tessel.cluster.CommitmentRow
 	(*RequestRow)(nil),          // 5: tessel.cluster.RequestRow
-	(*tesselv1.Host)(nil),       // 6: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 7: tessel.v1.Commitment
+	(*FormsRow)(nil),            // 6: tessel.cluster.FormsRow
+	(*tesselv1.Host)(nil),       // 7: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 8: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 9: tessel.v1.Form
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
 	1, // 0: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
 	2, // 1: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	6, // 2: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	7, // 3: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 2: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	8, // 3: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	9, // 4: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_state_proto_init() }
@@ -744,7 +794,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -235,7 +235,9 @@ type Down struct {
 	// In answer to a link: the API address of the server that leads the subject's shard, if that is another.
 	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Why the server ends the link. Nothing follows it.
-	Refusal       *tesselv1.Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *tesselv1.Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// In answer to a heartbeat: the version that the link speaks.
+	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *Down) GetRefusal() *tesselv1.Refusal {
 	return nil
 }
 
+func (x *Down) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // TractorLink is how one lifetime of a tractor stands.
 type TractorLink struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -341,7 +350,13 @@ type TractorLink struct {
 	// In a server's report: how long ago it last heard the tractor.
 	UnheardMs uint32 `protobuf:"varint,9,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
 	// For how much longer it starts no action, since an earlier run may still.
-	QuietMs       uint64 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	QuietMs uint64 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	// The version that the link speaks. Its server sets this.
+	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	// For its subject's kind alone. It is sent when a link comes into use, and only some of a server's reports repeat it.
+	Code *tesselv1.Code `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
+	// As in tessel.v1.TractorStatus.
+	CannotRead    string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +459,27 @@ func (x *TractorLink) GetQuietMs() uint64 {
 		return x.QuietMs
 	}
 	return 0
+}
+
+func (x *TractorLink) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TractorLink) GetCode() *tesselv1.Code {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *TractorLink) GetCannotRead() string {
+	if x != nil {
+		return x.CannotRead
+	}
+	return ""
 }
 
 // TractorLinks is a server's report of all the links in use that it has.
@@ -1178,7 +1214,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcf\x01\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcf\x01\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1193,7 +1229,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x17.tessel.cluster.CommandH\x00R\acommand\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x15.tessel.cluster.QueryH\x00R\x05query\x12,\n" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04sendB\x06\n" +
-	"\x04call\"\x98\x02\n" +
+	"\x04call\"\xb2\x02\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1202,7 +1238,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04wake\x18\x05 \x01(\bR\x04wake\x12\x16\n" +
 	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x16\n" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
-	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\xa4\x02\n" +
+	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\x84\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1217,7 +1254,11 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
 	"unheard_ms\x18\t \x01(\rR\tunheardMs\x12\x19\n" +
 	"\bquiet_ms\x18\n" +
-	" \x01(\x04R\aquietMs\"v\n" +
+	" \x01(\x04R\aquietMs\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\x12#\n" +
+	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x1f\n" +
+	"\vcannot_read\x18N \x01(\tR\n" +
+	"cannotRead\"v\n" +
 	"\fTractorLinks\x121\n" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +
@@ -1304,11 +1345,12 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Answer)(nil),               // 17: tessel.cluster.Answer
 	(*tesselv1.Receipt)(nil),     // 18: tessel.v1.Receipt
 	(*tesselv1.Refusal)(nil),     // 19: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),    // 20: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 21: tessel.v1.Report
-	(*Base)(nil),                 // 22: tessel.cluster.Base
-	(*tesselv1.InboxItem)(nil),   // 23: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 24: tessel.v1.Commitment
+	(*tesselv1.Code)(nil),        // 20: tessel.v1.Code
+	(*tesselv1.Snapshot)(nil),    // 21: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 22: tessel.v1.Report
+	(*Base)(nil),                 // 23: tessel.cluster.Base
+	(*tesselv1.InboxItem)(nil),   // 24: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 25: tessel.v1.Commitment
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
@@ -1319,27 +1361,28 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	17, // 5: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
 	18, // 6: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
 	19, // 7: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
-	3,  // 8: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	3,  // 9: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
-	6,  // 10: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	7,  // 11: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	20, // 12: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	21, // 13: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	8,  // 14: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	22, // 15: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	9,  // 16: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	10, // 17: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	23, // 18: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	24, // 19: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	10, // 20: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	22, // 21: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	8,  // 22: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	12, // 23: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 8: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	3,  // 9: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
+	3,  // 10: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
+	6,  // 11: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	7,  // 12: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	21, // 13: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	22, // 14: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	8,  // 15: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	23, // 16: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	9,  // 17: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	10, // 18: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	24, // 19: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	25, // 20: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	10, // 21: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	23, // 22: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	8,  // 23: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	12, // 24: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
