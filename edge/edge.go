@@ -49,7 +49,7 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 		return nil, err
 	}
 	return edge.Start(edge.Config{
-		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen,
+		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen, APIHosts: cfg.APIHosts,
 		Kinds: hosted.Kinds(hosted.WithLog(cfg.Targets, kinds)), Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
 		TLS: cfg.TLSFiles(), Env: env.Real(), Log: cfg.Logger(),
 	})

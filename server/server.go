@@ -44,7 +44,7 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	}
 	own := node.Config{
 		DataDir: cfg.DataDir, Rack: cfg.Rack, Others: map[string]node.OtherSite{},
-		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise,
+		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
 	}
 	for name, site := range cfg.Sites {
 		own.Others[name] = node.OtherSite{Servers: launch.Members(site.Servers), Contacts: launch.Members(site.Contacts), Shards: site.Shards, Host: site.Host}

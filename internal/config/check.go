@@ -55,7 +55,7 @@ func (s Server) Complete() (Server, error) {
 	}
 	s.APIListen = cmp.Or(s.APIListen, DefaultAPI)
 	s.APIAdvertise = cmp.Or(s.APIAdvertise, s.APIListen)
-	mistakes = append(mistakes, cmp.Or(checkListen("api_listen", s.APIListen, anywhere), checkReachable("api_advertise", s.APIAdvertise)))
+	mistakes = append(mistakes, cmp.Or(checkListen("api_listen", s.APIListen, anywhere), checkReachable("api_advertise", s.APIAdvertise)), checkHosts(s.APIHosts))
 
 	var badTargets error
 	s.Targets, badTargets = completeTargets(s.Targets)
@@ -123,6 +123,16 @@ func checkReachable(key, address string) error {
 		return fmt.Errorf("%s must name a host that others can dial, not %q", key, address)
 	}
 	return err
+}
+
+func checkHosts(hosts []string) (mistakes error) {
+	for _, host := range hosts {
+		u, err := url.Parse("//" + host)
+		if err != nil || u.Host != host || u.Hostname() == "" || strings.Contains(host, "*") || u.Port() != "" && !validPort(u.Port()) {
+			mistakes = errors.Join(mistakes, fmt.Errorf("api_hosts takes NAME or NAME:PORT, with no scheme, path or wildcard, not %q", host))
+		}
+	}
+	return mistakes
 }
 
 func hostOf(key, address string) (string, error) {

@@ -58,6 +58,8 @@ type Server struct {
 	APIListen string `yaml:"api_listen"`
 	// APIAdvertise is the address that clients are told. It defaults to APIListen.
 	APIAdvertise string `yaml:"api_advertise"`
+	// APIHosts are further names, as NAME or NAME:PORT, under which the HTTP API is reached, such as a proxy's.
+	APIHosts []string `yaml:"api_hosts,omitempty"`
 	// InsecureNetwork allows listening beyond loopback with no credential, although
 	// traffic is then neither encrypted nor authenticated.
 	InsecureNetwork bool `yaml:"insecure_network"`

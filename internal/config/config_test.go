@@ -109,6 +109,17 @@ func TestListeningBeyondLoopbackMustBeAskedFor(t *testing.T) {
 	require.ErrorContains(t, err, "api_advertise")
 }
 
+func TestPublishedHostsAreNamesNotURLs(t *testing.T) {
+	path := write(t, example(t))
+	settings, err := LoadServer(path, Flags{"api_hosts": "tessel.example, proxy:8080"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"tessel.example", "proxy:8080"}, settings.APIHosts)
+	for _, bad := range []string{"https://tessel.example", "tessel.example/yard", "*", "a,", "a:0", ":80"} {
+		_, err := LoadServer(path, Flags{"api_hosts": bad})
+		require.ErrorContains(t, err, "api_hosts takes", bad)
+	}
+}
+
 func TestWorkerSettings(t *testing.T) {
 	shared, _, _ := strings.Cut(example(t), "data_dir")
 	_, err := LoadWorker(write(t, shared), Flags{"name": "w1"})

@@ -55,6 +55,7 @@ func (s *Server) settings() []Setting {
 		text("rack", "this server's rack", &s.Rack),
 		text("api_listen", "where to listen for clients (default "+DefaultAPI+")", &s.APIListen),
 		text("api_advertise", "the API address that clients are told", &s.APIAdvertise),
+		apiHosts(&s.APIHosts),
 		insecureNetwork(&s.InsecureNetwork),
 	)
 }
@@ -74,6 +75,17 @@ func insecureNetwork(field *bool) Setting {
 func text(key, help string, field *string) Setting {
 	return Setting{Key: key, Help: help, set: func(v string) error {
 		*field = v
+		return nil
+	}}
+}
+
+func apiHosts(field *[]string) Setting {
+	return list("api_hosts", "further names under which the HTTP API is reached, such as a proxy's, as NAME[:PORT],...", field)
+}
+
+func list(key, help string, field *[]string) Setting {
+	return Setting{Key: key, Help: help, set: func(v string) error {
+		*field = strings.Split(strings.ReplaceAll(v, " ", ""), ",")
 		return nil
 	}}
 }

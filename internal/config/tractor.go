@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -30,6 +29,8 @@ type Tractor struct {
 	DataDir string   `yaml:"data_dir"`
 	// APIListen is where on-board software finds the API. It defaults to DefaultTractorAPI.
 	APIListen string `yaml:"api_listen"`
+	// APIHosts are further names, as NAME or NAME:PORT, under which the HTTP API is reached, such as a proxy's.
+	APIHosts []string `yaml:"api_hosts,omitempty"`
 	// InsecureNetwork allows listening beyond loopback, although traffic is
 	// neither encrypted nor authenticated.
 	InsecureNetwork bool `yaml:"insecure_network"`
@@ -64,7 +65,7 @@ func (t Tractor) Complete() (Tractor, error) {
 	t.APIListen, t.Lease = cmp.Or(t.APIListen, DefaultTractorAPI), cmp.Or(t.Lease, limits.TractorLease)
 	t.SpoolMiB = cmp.Or(t.SpoolMiB, limits.SpoolBytes>>20)
 	_, badSubject := subject.Parse(t.Subject)
-	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, t.InsecureNetwork)}
+	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, t.InsecureNetwork), checkHosts(t.APIHosts)}
 	if t.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
@@ -102,12 +103,10 @@ func (t *Tractor) settings() []Setting {
 	return append([]Setting{
 		text("name", "this tractor's name", &t.Name),
 		text("subject", "the subject that it carries, as SITE/KIND/NAME", &t.Subject),
-		{Key: "uplinks", Help: "API addresses of the site's servers, as HOST:PORT,...", set: func(v string) error {
-			t.Uplinks = strings.Split(strings.ReplaceAll(v, " ", ""), ",")
-			return nil
-		}},
+		list("uplinks", "API addresses of the site's servers, as HOST:PORT,...", &t.Uplinks),
 		text("data_dir", "the folder for its spool", &t.DataDir),
 		text("api_listen", "where to listen for on-board software (default "+DefaultTractorAPI+")", &t.APIListen),
+		apiHosts(&t.APIHosts),
 		insecureNetwork(&t.InsecureNetwork),
 		{Key: "lease", Help: "how long it keeps its subject without reaching the site (default 30m)", set: func(v string) (err error) {
 			t.Lease, err = time.ParseDuration(v)

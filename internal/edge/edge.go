@@ -42,7 +42,9 @@ type Config struct {
 	DataDir string
 	// APIListen is where on-board software finds the API. Empty serves none.
 	APIListen string
-	Kinds     []kind.Hosted
+	// APIHosts are further names under which that API is reached over HTTP.
+	APIHosts []string
+	Kinds    []kind.Hosted
 	// Lease is for how long the tractor may start released actions, and keeps its
 	// subject, without reaching the site. Zero means limits.TractorLease.
 	Lease time.Duration
@@ -128,7 +130,7 @@ func (t *Tractor) start(site string) (err error) {
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring,
 	})
 	t.host = host.New(host.Config{
-		Self: t.self, Shards: 1, Kinds: cfg.Kinds, Cluster: localShard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: localShard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
 	t.parts.AddStop(func() {
 		t.tasks.Stop()
@@ -148,7 +150,10 @@ func (t *Tractor) serve(site string) error {
 	if err != nil {
 		return fmt.Errorf("listening for the API: %w", err)
 	}
-	api, err := gateway.Start(gateway.Config{Site: site, Shards: 1, Backend: backend{t}, Listener: listener, Env: t.cfg.Env, Log: t.cfg.Log})
+	api, err := gateway.Start(gateway.Config{
+		Site: site, Shards: 1, Backend: backend{t}, Listener: listener, Env: t.cfg.Env, Log: t.cfg.Log,
+		Addresses: []string{t.cfg.APIListen}, Hosts: t.cfg.APIHosts,
+	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

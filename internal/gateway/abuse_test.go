@@ -60,7 +60,7 @@ func (r *rig) newAPI() tesselv1.SubjectsClient {
 
 func (r *rig) startPost(length int, body string) net.Conn {
 	conn := r.dial()
-	_, _ = fmt.Fprintf(conn, "POST /v1/subjects/%s HTTP/1.1\r\nHost: server\r\nContent-Length: %d\r\n\r\n%s", tractor, length, body)
+	_, _ = fmt.Fprintf(conn, "POST /v1/subjects/%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", tractor, length, body)
 	return conn
 }
 

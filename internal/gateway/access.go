@@ -96,9 +96,11 @@ func (p *proof) allowRole(needed trust.Role, what string) *tesselv1.Refusal {
 	return nil
 }
 
+func isProbe(r *http.Request) bool { return access[r.Method+" "+r.URL.Path] == anyone }
+
 // allowHTTP comes before a body is read or a route is chosen.
 func (p *proof) allowHTTP(r *http.Request) *tesselv1.Refusal {
-	if access[r.Method+" "+r.URL.Path] == anyone {
+	if isProbe(r) {
 		return nil
 	}
 	return p.allowRole(trust.Read, "the API")

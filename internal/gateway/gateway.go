@@ -75,6 +75,9 @@ type Config struct {
 	Monitor *Monitor
 	// Listener is closed by Close.
 	Listener net.Listener
+	// Addresses are the process's own, and Hosts those that a proxy or an alias gives it.
+	// Over HTTP it answers to their names, its credential's, localhost and IP addresses.
+	Addresses, Hosts []string
 	// With Keys, callers must use TLS and have the role for each call.
 	Keys *trust.Keys
 	Env  env.Env
@@ -103,7 +106,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), config.Uplink, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(),
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys,
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {
@@ -112,7 +115,7 @@ func Start(config Config) (*Gateway, error) {
 	var ctx context.Context
 	ctx, g.stop = context.WithCancel(context.Background())
 	g.grpc = newGRPCServer(subjects, &g.calls)
-	g.http = newHTTPServer(ctx, routes, &g.calls, log)
+	g.http = newHTTPServer(ctx, routes, origins{config.Addresses, config.Hosts, config.Keys}, &g.calls, log)
 	g.running.Go(func() { g.splitter.run(ctx) })
 	// Both serve until Close, since their listeners have no other way to fail.
 	g.running.Go(func() { _ = g.grpc.Serve(g.splitter.grpc) })

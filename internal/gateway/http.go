@@ -16,14 +16,14 @@ import (
 
 // newHTTPServer puts the checks that every route needs in front of routes.
 // There is no http.ServeMux on the way, since it would tidy subjects' names.
-func newHTTPServer(ctx context.Context, routes http.Handler, calls *gate, log *slog.Logger) *http.Server {
+func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, calls *gate, log *slog.Logger) *http.Server {
 	serve := func(w http.ResponseWriter, r *http.Request) error {
 		from := connOf(r.Context())
 		if refused := from.proof.allowHTTP(r); refused != nil {
 			return refused
 		}
-		if err := checkOrigin(r); err != nil {
-			return err
+		if refused := pages.check(r); refused != nil {
+			return refused
 		}
 		from.welcome()
 		body := &heldBody{from: from}
@@ -58,22 +58,6 @@ func newHTTPServer(ctx context.Context, routes http.Handler, calls *gate, log *s
 
 // requestKey finds the *http.Request in a call's context.
 type requestKey struct{}
-
-// checkOrigin keeps other sites' pages from using a browser to reach the API.
-// The content type cannot do that job, since any is accepted.
-func checkOrigin(r *http.Request) error {
-	asWrite := http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}
-	if new(http.CrossOriginProtection).Check(&asWrite) != nil && !opensConsole(r) {
-		return refusal.New(refusal.Forbidden, "a browser may not call the API from another origin")
-	}
-	// A page can also point its own name at loopback, and so pass as the same origin.
-	fromBrowser := r.Header.Get("Origin") != "" || r.Header.Get("Sec-Fetch-Site") != ""
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	if fromBrowser && local != nil && apiwire.IsLoopback(local.String()) && !apiwire.IsLoopback(r.Host) {
-		return refusal.New(refusal.Forbidden, "a browser must call a server on loopback by a loopback address, not %.100q", r.Host)
-	}
-	return nil
-}
 
 // heldBody counts a request's body against its connection, from its first byte until it is answered.
 type heldBody struct {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -30,11 +31,11 @@ type web struct {
 	backend *gatewaytest.Backend
 }
 
-func newWeb(t *testing.T) *web {
+func newWeb(t *testing.T, adjust ...func(*gateway.Config)) *web {
 	listener, err := env.Real().Net.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	w := &web{T: t, address: listener.Addr().String(), site: gatewaytest.NewSite()}
-	w.backend, _ = gatewaytest.Serve(t, w.site, &tesselv1.Routes{Site: "north"}, listener)
+	w.backend, _ = gatewaytest.Serve(t, w.site, &tesselv1.Routes{Site: "north"}, listener, adjust...)
 	return w
 }
 

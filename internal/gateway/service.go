@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 // service is the API behind both protocols. Its errors are refusals.
@@ -28,6 +29,7 @@ type service struct {
 	crowd   *crowd
 	monitor *Monitor
 	backup  func(context.Context, io.Writer, uint32) error
+	keys    *trust.Keys
 	running *sync.WaitGroup
 }
 

@@ -20,7 +20,7 @@ import (
 const (
 	AuthorityFile   = "authority.pem"
 	CertificateFile = "ca.crt"
-	RevocationsFile = "revocations.pem"
+	RevocationsFile = trust.RevocationsFile
 	OperatorFile    = "operator.pem"
 	// issuedDir has the certificate of every credential, so that one can be revoked after it is lost.
 	issuedDir = "issued"

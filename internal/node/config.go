@@ -57,7 +57,9 @@ type Config struct {
 	PeerListen, APIListen string
 	// The advertised addresses default to those listed or listened on.
 	PeerAdvertise, APIAdvertise string
-	Kinds                       []kind.Hosted
+	// APIHosts are further names under which the HTTP API is reached.
+	APIHosts []string
+	Kinds    []kind.Hosted
 	// TLS names the credential, if there is one. keys are what it holds, for every lifetime and guest.
 	TLS  trust.Files
 	keys *trust.Keys

@@ -31,6 +31,8 @@ type Conn struct {
 	keys  *Keys
 	peer  Identity
 	doubt error
+	// shownReach is that of this end's credential at the handshake.
+	shownReach Reach
 }
 
 // Peer says who is at the other end, or why that is not proved.
@@ -114,7 +116,9 @@ func (d *Door) Admit(ctx context.Context, raw net.Conn) (*Conn, error) {
 }
 
 func (c *Conn) config() *tls.Config {
-	own := &c.keys.current.Load().own
+	ring := c.keys.current.Load()
+	own := &ring.own
+	c.shownReach = ring.identity.SendTo
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return own, nil },

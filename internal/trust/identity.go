@@ -44,6 +44,14 @@ type Identity struct {
 	Site string
 	// Subject is the one that a tractor may host.
 	Subject string
+	// SendTo is what a tractor's messages may address.
+	SendTo Reach
+}
+
+// Is reports whether two credentials are of one holder, whatever their reach.
+func (id Identity) Is(other Identity) bool {
+	id.SendTo = other.SendTo
+	return id == other
 }
 
 func (id Identity) String() string {
@@ -62,6 +70,9 @@ func (id Identity) Check() error {
 	if id.Site != "" && !hasSite || id.Subject != "" && id.Role != Tractor {
 		return errors.New("only a server or worker is tied to a site, and only a tractor to a subject")
 	}
+	if id.SendTo != "" && id.Role != Tractor {
+		return errors.New("only a tractor's credential names what it may send to")
+	}
 	switch id.Role {
 	case Read, Send, Operate:
 		if id.Name == "" || len(id.Name) > maxNameBytes {
@@ -72,7 +83,7 @@ func (id Identity) Check() error {
 		return errors.Join(subject.CheckLabel("name", id.Name), subject.CheckLabel("site", id.Site))
 	case Tractor:
 		_, err := subject.Parse(id.Subject)
-		return errors.Join(subject.CheckLabel("name", id.Name), err)
+		return errors.Join(subject.CheckLabel("name", id.Name), err, id.SendTo.check())
 	}
 	return fmt.Errorf("role %q is not read, send, operate, server, worker or tractor", id.Role)
 }
@@ -87,7 +98,7 @@ const (
 )
 
 func (id Identity) uri() *url.URL {
-	fields := url.Values{"role": {string(id.Role)}, "name": {id.Name}, "site": {id.Site}, "subject": {id.Subject}}
+	fields := url.Values{"role": {string(id.Role)}, "name": {id.Name}, "site": {id.Site}, "subject": {id.Subject}, "send_to": {string(id.SendTo)}}
 	return &url.URL{Scheme: uriScheme, Opaque: uriFormat, RawQuery: fields.Encode()}
 }
 
@@ -95,7 +106,10 @@ func identityOf(certificate *x509.Certificate) (Identity, error) {
 	for _, uri := range certificate.URIs {
 		if uri.Scheme == uriScheme && uri.Opaque == uriFormat {
 			fields := uri.Query()
-			id := Identity{Role(fields.Get("role")), fields.Get("name"), fields.Get("site"), fields.Get("subject")}
+			id := Identity{Role(fields.Get("role")), fields.Get("name"), fields.Get("site"), fields.Get("subject"), Reach(fields.Get("send_to"))}
+			if id.Role == Tractor && !fields.Has("send_to") {
+				id.SendTo = Everywhere
+			}
 			return id, id.Check()
 		}
 	}

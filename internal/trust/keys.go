@@ -76,16 +76,24 @@ func Load(machine env.Env, files Files) (*Keys, error) {
 // LoadAs is Load for a process that knows who it must be.
 func LoadAs(machine env.Env, files Files, want Identity) (*Keys, error) {
 	k, err := Load(machine, files)
-	if k != nil && k.current.Load().identity != want {
+	if k != nil && !k.Identity().Is(want) {
 		return nil, fmt.Errorf("credential %s is that of %v, and this process is %v", files.Credential, k.current.Load().identity, want)
 	}
 	return k, err
 }
 
+// Identity is who the process's own credential says that it is.
+func (k *Keys) Identity() Identity { return k.current.Load().identity }
+
 // Check reports that the process's own credential is revoked or has expired.
 func (k *Keys) Check() error {
 	ring := k.current.Load()
 	return ring.checkStanding(ring.own.Leaf, k.env.Clock.Now())
+}
+
+// Names reports whether the process's own credential is for a host name.
+func (k *Keys) Names(host string) bool {
+	return k != nil && k.current.Load().own.Leaf.VerifyHostname(host) == nil
 }
 
 // readFile takes an empty path for an empty file.
@@ -107,7 +115,7 @@ func (k *Keys) parse(credential, revocations []byte) (*keyring, error) {
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", k.files.Credential, err)
 	}
-	if k.files.Revocations == "" {
+	if k.files.Revocations == "" && revocations == nil {
 		return ring, nil
 	}
 	list, err := parseRevocations(ring.list, authorities)
@@ -197,7 +205,7 @@ func (k *Keys) adopt(log *slog.Logger, credential, list []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case ring.identity != old.identity:
+	case !ring.identity.Is(old.identity):
 		return fmt.Errorf("credential %s is now that of %v, not %v", k.files.Credential, ring.identity, old.identity)
 	case ring.edition.Cmp(&old.edition) < 0:
 		return errors.New("the list of revocations is older than the one in use")
@@ -212,7 +220,8 @@ func (k *Keys) closeUnwelcome(now time.Time) {
 	ring := k.current.Load()
 	k.mu.Lock()
 	for c, certificate := range k.open {
-		if ring.checkStanding(certificate, now) != nil {
+		// A server holds a tractor to the reach that it showed when it connected.
+		if ring.checkStanding(certificate, now) != nil || c.shownReach != ring.identity.SendTo {
 			unwelcome = append(unwelcome, c)
 		}
 	}
