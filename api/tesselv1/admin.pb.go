@@ -289,7 +289,7 @@ type ShardLoss struct {
 	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// The last index of the shard's log that survives. Whatever was saved after it is lost.
 	Kept uint64 `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
-	// If not 0, a witness knows that the log reached this index. If 0, entries may still be lost.
+	// If not 0, a server knows that the log reached this index. If 0, entries may still be lost.
 	Witnessed uint64 `protobuf:"varint,5,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// The replicas that go on.
 	Survivors []string `protobuf:"bytes,6,rep,name=survivors,proto3" json:"survivors,omitempty"`
@@ -1010,7 +1010,10 @@ type ShardStatus struct {
 	// Servers without whose answer a restarted replica cannot take part.
 	WaitingFor []string `protobuf:"bytes,5,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Its replicas are being moved.
-	Moving        bool `protobuf:"varint,6,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,6,opt,name=moving,proto3" json:"moving,omitempty"`
+	// Replicas that have lost their copies, so that saved steps may be missing. The shard
+	// waits for a disk that has them, or for AbandonServers.
+	LostCopies    []string `protobuf:"bytes,10,rep,name=lost_copies,json=lostCopies,proto3" json:"lost_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1088,13 @@ func (x *ShardStatus) GetMoving() bool {
 		return x.Moving
 	}
 	return false
+}
+
+func (x *ShardStatus) GetLostCopies() []string {
+	if x != nil {
+		return x.LostCopies
+	}
+	return nil
 }
 
 var File_tessel_v1_admin_proto protoreflect.FileDescriptor
@@ -1168,7 +1178,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
 	"\rfailed_probes\x18\x04 \x01(\rR\ffailedProbes\x120\n" +
-	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xa8\x01\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc9\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1176,7 +1186,10 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06copies\x18\x04 \x01(\rR\x06copies\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x03(\tR\n" +
 	"waitingFor\x12\x16\n" +
-	"\x06moving\x18\x06 \x01(\bR\x06moving*_\n" +
+	"\x06moving\x18\x06 \x01(\bR\x06moving\x12\x1f\n" +
+	"\vlost_copies\x18\n" +
+	" \x03(\tR\n" +
+	"lostCopies*_\n" +
 	"\vServerState\x12\x1c\n" +
 	"\x18SERVER_STATE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

@@ -71,6 +71,8 @@ type Presence struct {
 	Actions []string `protobuf:"bytes,60,rep,name=actions,proto3" json:"actions,omitempty"`
 	// That of its site map.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	// From a founder that has no map and no replica: a random id, which is stored on its disk.
+	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
 	ClockSkewMs   int64                  `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	Code          *tesselv1.Code         `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
@@ -280,6 +282,13 @@ func (x *Presence) GetActions() []string {
 func (x *Presence) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Presence) GetUnusedDisk() uint64 {
+	if x != nil {
+		return x.UnusedDisk
 	}
 	return 0
 }
@@ -801,7 +810,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xae\n" +
 	"\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
@@ -834,7 +843,9 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"introduced\x12#\n" +
 	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x18\n" +
 	"\aactions\x18< \x03(\tR\aactions\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\x12\"\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12\x1f\n" +
+	"\vunused_disk\x18K \x01(\x06R\n" +
+	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12#\n" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x125\n" +
 	"\n" +

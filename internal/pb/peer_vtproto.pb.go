@@ -40,6 +40,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.FlushLagMs = m.FlushLagMs
 	r.Introduced = m.Introduced
 	r.Era = m.Era
+	r.UnusedDisk = m.UnusedDisk
 	r.ClockSkewMs = m.ClockSkewMs
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -412,6 +413,14 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xea
+	}
+	if m.UnusedDisk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnusedDisk))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd9
 	}
 	if len(m.Actions) > 0 {
 		for iNdEx := len(m.Actions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1339,6 +1348,9 @@ func (m *Presence) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnusedDisk != 0 {
+		n += 10
 	}
 	if m.Code != nil {
 		if size, ok := interface{}(m.Code).(interface {
@@ -2633,6 +2645,16 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Actions = append(m.Actions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedDisk", wireType)
+			}
+			m.UnusedDisk = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedDisk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 77:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
@@ -5058,6 +5080,16 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Actions = append(m.Actions, stringValue)
 			iNdEx = postIndex
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedDisk", wireType)
+			}
+			m.UnusedDisk = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedDisk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 77:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)

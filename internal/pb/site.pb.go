@@ -112,11 +112,13 @@ func (x *SiteMap) GetEra() uint64 {
 }
 
 type Server struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	State         tesselv1.ServerState   `protobuf:"varint,4,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Rack    string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	State   tesselv1.ServerState   `protobuf:"varint,4,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
+	// The unused_disk that a founder announced when the site was founded.
+	FoundingDisk  uint64 `protobuf:"fixed64,10,opt,name=founding_disk,json=foundingDisk,proto3" json:"founding_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Server) GetState() tesselv1.ServerState {
 		return x.State
 	}
 	return tesselv1.ServerState(0)
+}
+
+func (x *Server) GetFoundingDisk() uint64 {
+	if x != nil {
+		return x.FoundingDisk
+	}
+	return 0
 }
 
 // Placement says where one group's replicas belong.
@@ -382,8 +391,10 @@ type GroupReport struct {
 	// From the leader: the replicas that are live and up to date.
 	Copies uint32 `protobuf:"varint,2,opt,name=copies,proto3" json:"copies,omitempty"`
 	// From the leader: commands a second, roughly.
-	Load          uint32   `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
-	WaitingFor    []uint64 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Load       uint32   `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
+	WaitingFor []uint64 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Replicas that have lost their copies, if that keeps this one waiting.
+	LostCopies    []uint64 `protobuf:"varint,10,rep,packed,name=lost_copies,json=lostCopies,proto3" json:"lost_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +457,13 @@ func (x *GroupReport) GetWaitingFor() []uint64 {
 	return nil
 }
 
+func (x *GroupReport) GetLostCopies() []uint64 {
+	if x != nil {
+		return x.LostCopies
+	}
+	return nil
+}
+
 var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
@@ -457,12 +475,14 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tessel.cluster.ServerR\aservers\x121\n" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\"x\n" +
+	"\x03era\x18( \x01(\x04R\x03era\"\x9d\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12,\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\"g\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12#\n" +
+	"\rfounding_disk\x18\n" +
+	" \x01(\x06R\ffoundingDisk\"g\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04want\x18\x01 \x03(\x04R\x04want\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\x04R\aleaving\x12\x16\n" +
@@ -475,13 +495,16 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x17.tessel.cluster.SiteMapR\x03map\"V\n" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\"t\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\"\x95\x01\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
 	"\x04load\x18\x03 \x01(\rR\x04load\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\x04R\n" +
-	"waitingForB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"waitingFor\x12\x1f\n" +
+	"\vlost_copies\x18\n" +
+	" \x03(\x04R\n" +
+	"lostCopiesB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_site_proto_rawDescOnce sync.Once
