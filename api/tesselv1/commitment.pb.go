@@ -211,6 +211,8 @@ const (
 	Wait_PERFORMER Wait_Cause = 6
 	// It waits behind other actions, or for its next try.
 	Wait_TURN Wait_Cause = 7
+	// Only a tractor may start it, and none runs its subject.
+	Wait_ON_BOARD Wait_Cause = 8
 )
 
 // Enum value maps for Wait_Cause.
@@ -224,6 +226,7 @@ var (
 		5: "BREAKER",
 		6: "PERFORMER",
 		7: "TURN",
+		8: "ON_BOARD",
 	}
 	Wait_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -234,6 +237,7 @@ var (
 		"BREAKER":           5,
 		"PERFORMER":         6,
 		"TURN":              7,
+		"ON_BOARD":          8,
 	}
 )
 
@@ -483,9 +487,13 @@ type Promise struct {
 	Version uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, claimed for the whole site.
-	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Repeat        Repeat                 `protobuf:"varint,6,opt,name=repeat,proto3,enum=tessel.v1.Repeat" json:"repeat,omitempty"`
+	Key      string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Deadline *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Repeat   Repeat                 `protobuf:"varint,6,opt,name=repeat,proto3,enum=tessel.v1.Repeat" json:"repeat,omitempty"`
+	// Only a tractor may start it.
+	OnBoard bool `protobuf:"varint,7,opt,name=on_board,json=onBoard,proto3" json:"on_board,omitempty"`
+	// If set, the action is to ask the outside system about this chosen key, which closes the key if it is unused.
+	LooksUp       string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +568,20 @@ func (x *Promise) GetRepeat() Repeat {
 		return x.Repeat
 	}
 	return Repeat_NEVER
+}
+
+func (x *Promise) GetOnBoard() bool {
+	if x != nil {
+		return x.OnBoard
+	}
+	return false
+}
+
+func (x *Promise) GetLooksUp() string {
+	if x != nil {
+		return x.LooksUp
+	}
+	return ""
 }
 
 // Wait says why a commitment has not started.
@@ -1124,18 +1146,20 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\"\xc4\x01\n" +
+	"\breopened\x18) \x01(\bR\breopened\"\xfa\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x126\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12)\n" +
-	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\"\xd0\x01\n" +
+	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\x12\x19\n" +
+	"\bon_board\x18\a \x01(\bR\aonBoard\x12\x19\n" +
+	"\blooks_up\x18\b \x01(\tR\alooksUp\"\xde\x01\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"o\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"}\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03KEY\x10\x01\x12\b\n" +
@@ -1144,7 +1168,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\aTRACTOR\x10\x04\x12\v\n" +
 	"\aBREAKER\x10\x05\x12\r\n" +
 	"\tPERFORMER\x10\x06\x12\b\n" +
-	"\x04TURN\x10\a\"M\n" +
+	"\x04TURN\x10\a\x12\f\n" +
+	"\bON_BOARD\x10\b\"M\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -851,11 +851,13 @@ func (x *Message) GetData() []byte {
 // Timer is a command that a subject will send to itself. Setting one replaces
 // the timer of the same name, and one with no due time only cancels it.
 type Timer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Due           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=due,proto3" json:"due,omitempty"`
-	Command       string                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Due     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=due,proto3" json:"due,omitempty"`
+	Command string                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	Data    []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// If set, a timer that is due also waits for this.
+	When          *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +920,66 @@ func (x *Timer) GetData() []byte {
 	return nil
 }
 
+func (x *Timer) GetWhen() *TractorPresence {
+	if x != nil {
+		return x.When
+	}
+	return nil
+}
+
+// TractorPresence says that the tractor of a subject in the same site is silent, or else that it is heard.
+type TractorPresence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Silent        bool                   `protobuf:"varint,2,opt,name=silent,proto3" json:"silent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TractorPresence) Reset() {
+	*x = TractorPresence{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TractorPresence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TractorPresence) ProtoMessage() {}
+
+func (x *TractorPresence) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TractorPresence.ProtoReflect.Descriptor instead.
+func (*TractorPresence) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TractorPresence) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *TractorPresence) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
 // Snapshot is a subject's state as of one entry.
 type Snapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -933,7 +995,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1007,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1020,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -1058,12 +1120,16 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"w\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x84\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
+	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
+	"\x0fTractorPresence\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
+	"\x06silent\x18\x02 \x01(\bR\x06silent\"\x84\x01\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
@@ -1091,7 +1157,7 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
@@ -1105,18 +1171,19 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*Parking)(nil),               // 9: tessel.v1.Parking
 	(*Message)(nil),               // 10: tessel.v1.Message
 	(*Timer)(nil),                 // 11: tessel.v1.Timer
-	(*Snapshot)(nil),              // 12: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 14: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 15: tessel.v1.RequestID
-	(*Refusal)(nil),               // 16: tessel.v1.Refusal
+	(*TractorPresence)(nil),       // 12: tessel.v1.TractorPresence
+	(*Snapshot)(nil),              // 13: tessel.v1.Snapshot
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 15: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 16: tessel.v1.RequestID
+	(*Refusal)(nil),               // 17: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	13, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	14, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
 	7,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
 	3,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	14, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	15, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
 	10, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
 	11, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
 	6,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
@@ -1125,17 +1192,18 @@ var file_tessel_v1_journal_proto_depIdxs = []int32{
 	1,  // 10: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
 	5,  // 11: tessel.v1.Begin.host:type_name -> tessel.v1.Host
 	0,  // 12: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	15, // 13: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	16, // 14: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	16, // 13: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	17, // 14: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
 	8,  // 15: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	15, // 16: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	16, // 17: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	13, // 18: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 16: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	17, // 17: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	14, // 18: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	12, // 19: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1151,7 +1219,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -355,6 +355,8 @@ type Description struct {
 	RejectedCount uint64         `protobuf:"varint,16,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
 	// In a provisional description: how many of the newest entries are not yet saved.
 	ProvisionalCount uint64 `protobuf:"varint,17,opt,name=provisional_count,json=provisionalCount,proto3" json:"provisional_count,omitempty"`
+	// Set while the subject starts no action, because an earlier host still may.
+	ActionWait *ActionWait `protobuf:"bytes,40,opt,name=action_wait,json=actionWait,proto3" json:"action_wait,omitempty"`
 	// As ListParked gives it. The count is of messages, timers and queued requests, and is whole.
 	Parked      []*Parked `protobuf:"bytes,50,rep,name=parked,proto3" json:"parked,omitempty"`
 	ParkedCount uint32    `protobuf:"varint,51,opt,name=parked_count,json=parkedCount,proto3" json:"parked_count,omitempty"`
@@ -514,6 +516,13 @@ func (x *Description) GetProvisionalCount() uint64 {
 	return 0
 }
 
+func (x *Description) GetActionWait() *ActionWait {
+	if x != nil {
+		return x.ActionWait
+	}
+	return nil
+}
+
 func (x *Description) GetParked() []*Parked {
 	if x != nil {
 		return x.Parked
@@ -542,6 +551,67 @@ func (x *Description) GetUndeliveredCount() uint32 {
 	return 0
 }
 
+type ActionWait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// It ends by itself after so long, and at about this time.
+	RemainingMs   uint64                 `protobuf:"varint,2,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionWait) Reset() {
+	*x = ActionWait{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionWait) ProtoMessage() {}
+
+func (x *ActionWait) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionWait.ProtoReflect.Descriptor instead.
+func (*ActionWait) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ActionWait) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ActionWait) GetRemainingMs() uint64 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
+func (x *ActionWait) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type ReadJournalRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -568,7 +638,7 @@ type ReadJournalRequest struct {
 
 func (x *ReadJournalRequest) Reset() {
 	*x = ReadJournalRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[6]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +650,7 @@ func (x *ReadJournalRequest) String() string {
 func (*ReadJournalRequest) ProtoMessage() {}
 
 func (x *ReadJournalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[6]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +663,7 @@ func (x *ReadJournalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadJournalRequest.ProtoReflect.Descriptor instead.
 func (*ReadJournalRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadJournalRequest) GetSubject() string {
@@ -684,7 +754,7 @@ type JournalPage struct {
 
 func (x *JournalPage) Reset() {
 	*x = JournalPage{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[7]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +766,7 @@ func (x *JournalPage) String() string {
 func (*JournalPage) ProtoMessage() {}
 
 func (x *JournalPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[7]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +779,7 @@ func (x *JournalPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalPage.ProtoReflect.Descriptor instead.
 func (*JournalPage) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JournalPage) GetEntries() []*JournalEntry {
@@ -758,7 +828,7 @@ type ListRejectedRequest struct {
 
 func (x *ListRejectedRequest) Reset() {
 	*x = ListRejectedRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +840,7 @@ func (x *ListRejectedRequest) String() string {
 func (*ListRejectedRequest) ProtoMessage() {}
 
 func (x *ListRejectedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[8]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +853,7 @@ func (x *ListRejectedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectedRequest.ProtoReflect.Descriptor instead.
 func (*ListRejectedRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRejectedRequest) GetSubject() string {
@@ -819,7 +889,7 @@ type RejectedPage struct {
 
 func (x *RejectedPage) Reset() {
 	*x = RejectedPage{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +901,7 @@ func (x *RejectedPage) String() string {
 func (*RejectedPage) ProtoMessage() {}
 
 func (x *RejectedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[9]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +914,7 @@ func (x *RejectedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejectedPage.ProtoReflect.Descriptor instead.
 func (*RejectedPage) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RejectedPage) GetSteps() []*RejectedStep {
@@ -884,7 +954,7 @@ type ListCommitmentsRequest struct {
 
 func (x *ListCommitmentsRequest) Reset() {
 	*x = ListCommitmentsRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +966,7 @@ func (x *ListCommitmentsRequest) String() string {
 func (*ListCommitmentsRequest) ProtoMessage() {}
 
 func (x *ListCommitmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[10]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +979,7 @@ func (x *ListCommitmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitmentsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitmentsRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListCommitmentsRequest) GetSubject() string {
@@ -979,7 +1049,7 @@ type CommitmentPage struct {
 
 func (x *CommitmentPage) Reset() {
 	*x = CommitmentPage{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1061,7 @@ func (x *CommitmentPage) String() string {
 func (*CommitmentPage) ProtoMessage() {}
 
 func (x *CommitmentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[11]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1074,7 @@ func (x *CommitmentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentPage.ProtoReflect.Descriptor instead.
 func (*CommitmentPage) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitmentPage) GetCommitments() []*Commitment {
@@ -1031,7 +1101,7 @@ type GetCommitmentRequest struct {
 
 func (x *GetCommitmentRequest) Reset() {
 	*x = GetCommitmentRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1113,7 @@ func (x *GetCommitmentRequest) String() string {
 func (*GetCommitmentRequest) ProtoMessage() {}
 
 func (x *GetCommitmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[12]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1126,7 @@ func (x *GetCommitmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitmentRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitmentRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetCommitmentRequest) GetSubject() string {
@@ -1085,7 +1155,7 @@ type CancelCommitmentRequest struct {
 
 func (x *CancelCommitmentRequest) Reset() {
 	*x = CancelCommitmentRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1167,7 @@ func (x *CancelCommitmentRequest) String() string {
 func (*CancelCommitmentRequest) ProtoMessage() {}
 
 func (x *CancelCommitmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[13]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1180,7 @@ func (x *CancelCommitmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommitmentRequest.ProtoReflect.Descriptor instead.
 func (*CancelCommitmentRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelCommitmentRequest) GetSubject() string {
@@ -1155,7 +1225,7 @@ type ResolveCommitmentRequest struct {
 
 func (x *ResolveCommitmentRequest) Reset() {
 	*x = ResolveCommitmentRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[14]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1237,7 @@ func (x *ResolveCommitmentRequest) String() string {
 func (*ResolveCommitmentRequest) ProtoMessage() {}
 
 func (x *ResolveCommitmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[14]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1250,7 @@ func (x *ResolveCommitmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCommitmentRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCommitmentRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{14}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveCommitmentRequest) GetSubject() string {
@@ -1229,7 +1299,7 @@ type Decided struct {
 
 func (x *Decided) Reset() {
 	*x = Decided{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[15]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1311,7 @@ func (x *Decided) String() string {
 func (*Decided) ProtoMessage() {}
 
 func (x *Decided) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[15]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1324,7 @@ func (x *Decided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decided.ProtoReflect.Descriptor instead.
 func (*Decided) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{15}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decided) GetCommitment() *Commitment {
@@ -1296,7 +1366,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\x8d\x06\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xc5\x06\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1317,11 +1387,18 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x06timers\x18\x0e \x03(\v2\x13.tessel.v1.SetTimerR\x06timers\x122\n" +
 	"\atractor\x18\x0f \x01(\v2\x18.tessel.v1.TractorStatusR\atractor\x12%\n" +
 	"\x0erejected_count\x18\x10 \x01(\x04R\rrejectedCount\x12+\n" +
-	"\x11provisional_count\x18\x11 \x01(\x04R\x10provisionalCount\x12)\n" +
+	"\x11provisional_count\x18\x11 \x01(\x04R\x10provisionalCount\x126\n" +
+	"\vaction_wait\x18( \x01(\v2\x15.tessel.v1.ActionWaitR\n" +
+	"actionWait\x12)\n" +
 	"\x06parked\x182 \x03(\v2\x11.tessel.v1.ParkedR\x06parked\x12!\n" +
 	"\fparked_count\x183 \x01(\rR\vparkedCount\x128\n" +
 	"\vundelivered\x184 \x03(\v2\x16.tessel.v1.UndeliveredR\vundelivered\x12+\n" +
-	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\"\xc7\x02\n" +
+	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\"w\n" +
+	"\n" +
+	"ActionWait\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12!\n" +
+	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xc7\x02\n" +
 	"\x12ReadJournalRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
@@ -1416,7 +1493,7 @@ func file_tessel_v1_subjects_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_subjects_proto_rawDescData
 }
 
-var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*SendBatch)(nil),                // 0: tessel.v1.SendBatch
 	(*ReceiptBatch)(nil),             // 1: tessel.v1.ReceiptBatch
@@ -1424,99 +1501,102 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*GetOutcomeRequest)(nil),        // 3: tessel.v1.GetOutcomeRequest
 	(*DescribeRequest)(nil),          // 4: tessel.v1.DescribeRequest
 	(*Description)(nil),              // 5: tessel.v1.Description
-	(*ReadJournalRequest)(nil),       // 6: tessel.v1.ReadJournalRequest
-	(*JournalPage)(nil),              // 7: tessel.v1.JournalPage
-	(*ListRejectedRequest)(nil),      // 8: tessel.v1.ListRejectedRequest
-	(*RejectedPage)(nil),             // 9: tessel.v1.RejectedPage
-	(*ListCommitmentsRequest)(nil),   // 10: tessel.v1.ListCommitmentsRequest
-	(*CommitmentPage)(nil),           // 11: tessel.v1.CommitmentPage
-	(*GetCommitmentRequest)(nil),     // 12: tessel.v1.GetCommitmentRequest
-	(*CancelCommitmentRequest)(nil),  // 13: tessel.v1.CancelCommitmentRequest
-	(*ResolveCommitmentRequest)(nil), // 14: tessel.v1.ResolveCommitmentRequest
-	(*Decided)(nil),                  // 15: tessel.v1.Decided
-	(*SendRequest)(nil),              // 16: tessel.v1.SendRequest
-	(*Receipt)(nil),                  // 17: tessel.v1.Receipt
-	(*Host)(nil),                     // 18: tessel.v1.Host
-	(*JournalEntry)(nil),             // 19: tessel.v1.JournalEntry
-	(*Commitment)(nil),               // 20: tessel.v1.Commitment
-	(*InboxItem)(nil),                // 21: tessel.v1.InboxItem
-	(*SetTimer)(nil),                 // 22: tessel.v1.SetTimer
-	(*TractorStatus)(nil),            // 23: tessel.v1.TractorStatus
-	(*Parked)(nil),                   // 24: tessel.v1.Parked
-	(*Undelivered)(nil),              // 25: tessel.v1.Undelivered
-	(*Snapshot)(nil),                 // 26: tessel.v1.Snapshot
-	(*RejectedStep)(nil),             // 27: tessel.v1.RejectedStep
-	(CommitmentState)(0),             // 28: tessel.v1.CommitmentState
-	(*timestamppb.Timestamp)(nil),    // 29: google.protobuf.Timestamp
-	(*FollowFeedRequest)(nil),        // 30: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),      // 31: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),        // 32: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),       // 33: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),     // 34: tessel.v1.DiscardParkedRequest
-	(*FeedPage)(nil),                 // 35: tessel.v1.FeedPage
-	(*SubjectPage)(nil),              // 36: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),               // 37: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),      // 38: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),    // 39: tessel.v1.DiscardParkedResponse
+	(*ActionWait)(nil),               // 6: tessel.v1.ActionWait
+	(*ReadJournalRequest)(nil),       // 7: tessel.v1.ReadJournalRequest
+	(*JournalPage)(nil),              // 8: tessel.v1.JournalPage
+	(*ListRejectedRequest)(nil),      // 9: tessel.v1.ListRejectedRequest
+	(*RejectedPage)(nil),             // 10: tessel.v1.RejectedPage
+	(*ListCommitmentsRequest)(nil),   // 11: tessel.v1.ListCommitmentsRequest
+	(*CommitmentPage)(nil),           // 12: tessel.v1.CommitmentPage
+	(*GetCommitmentRequest)(nil),     // 13: tessel.v1.GetCommitmentRequest
+	(*CancelCommitmentRequest)(nil),  // 14: tessel.v1.CancelCommitmentRequest
+	(*ResolveCommitmentRequest)(nil), // 15: tessel.v1.ResolveCommitmentRequest
+	(*Decided)(nil),                  // 16: tessel.v1.Decided
+	(*SendRequest)(nil),              // 17: tessel.v1.SendRequest
+	(*Receipt)(nil),                  // 18: tessel.v1.Receipt
+	(*Host)(nil),                     // 19: tessel.v1.Host
+	(*JournalEntry)(nil),             // 20: tessel.v1.JournalEntry
+	(*Commitment)(nil),               // 21: tessel.v1.Commitment
+	(*InboxItem)(nil),                // 22: tessel.v1.InboxItem
+	(*SetTimer)(nil),                 // 23: tessel.v1.SetTimer
+	(*TractorStatus)(nil),            // 24: tessel.v1.TractorStatus
+	(*Parked)(nil),                   // 25: tessel.v1.Parked
+	(*Undelivered)(nil),              // 26: tessel.v1.Undelivered
+	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
+	(*Snapshot)(nil),                 // 28: tessel.v1.Snapshot
+	(*RejectedStep)(nil),             // 29: tessel.v1.RejectedStep
+	(CommitmentState)(0),             // 30: tessel.v1.CommitmentState
+	(*FollowFeedRequest)(nil),        // 31: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),      // 32: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),        // 33: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),       // 34: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),     // 35: tessel.v1.DiscardParkedRequest
+	(*FeedPage)(nil),                 // 36: tessel.v1.FeedPage
+	(*SubjectPage)(nil),              // 37: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),               // 38: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),      // 39: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),    // 40: tessel.v1.DiscardParkedResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
-	16, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
-	17, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
+	17, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
+	18, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
 	2,  // 2: tessel.v1.ReceiptBatch.routes:type_name -> tessel.v1.Routes
-	18, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
-	19, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
-	20, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
-	21, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
-	22, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
-	23, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
-	24, // 9: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
-	25, // 10: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
-	19, // 11: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	26, // 12: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	19, // 13: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	27, // 14: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	28, // 15: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	29, // 16: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	20, // 17: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	28, // 18: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	20, // 19: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	16, // 20: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	0,  // 21: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	3,  // 22: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	4,  // 23: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	6,  // 24: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	6,  // 25: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	30, // 26: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	8,  // 27: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	31, // 28: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	10, // 29: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	12, // 30: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	13, // 31: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	14, // 32: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	32, // 33: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	33, // 34: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	34, // 35: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	17, // 36: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 37: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	17, // 38: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 39: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	7,  // 40: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	7,  // 41: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	35, // 42: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	9,  // 43: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	36, // 44: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	11, // 45: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	20, // 46: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	15, // 47: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	15, // 48: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	37, // 49: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	38, // 50: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	39, // 51: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	36, // [36:52] is the sub-list for method output_type
-	20, // [20:36] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
+	20, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
+	21, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
+	22, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
+	23, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
+	24, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
+	6,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
+	25, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
+	26, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
+	27, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	20, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	28, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	20, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	29, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	30, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	27, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	21, // 19: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	30, // 20: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	21, // 21: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	17, // 22: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	0,  // 23: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	3,  // 24: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	4,  // 25: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	7,  // 26: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	7,  // 27: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	31, // 28: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	9,  // 29: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	32, // 30: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	11, // 31: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	13, // 32: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	14, // 33: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	15, // 34: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	33, // 35: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	34, // 36: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	35, // 37: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	18, // 38: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 39: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	18, // 40: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 41: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	8,  // 42: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	8,  // 43: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	36, // 44: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	10, // 45: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	37, // 46: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	12, // 47: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	21, // 48: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	16, // 49: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	16, // 50: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	38, // 51: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	39, // 52: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	40, // 53: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	38, // [38:54] is the sub-list for method output_type
+	22, // [22:38] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -1538,7 +1618,7 @@ func file_tessel_v1_subjects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_subjects_proto_rawDesc), len(file_tessel_v1_subjects_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

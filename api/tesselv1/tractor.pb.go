@@ -36,6 +36,8 @@ type TractorStatus struct {
 	// What it has recorded and not yet synced.
 	BacklogSteps uint64 `protobuf:"varint,6,opt,name=backlog_steps,json=backlogSteps,proto3" json:"backlog_steps,omitempty"`
 	BacklogBytes uint64 `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// Set while it starts no action, because an earlier run still may. Its subject's description says which.
+	ActionsWaitUntil *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=actions_wait_until,json=actionsWaitUntil,proto3" json:"actions_wait_until,omitempty"`
 	// As in Host.
 	Version uint32 `protobuf:"varint,77,opt,name=version,proto3" json:"version,omitempty"`
 	// Why its code cannot run its subject, if it cannot. The subject then stays on a server.
@@ -123,6 +125,13 @@ func (x *TractorStatus) GetBacklogBytes() uint64 {
 	return 0
 }
 
+func (x *TractorStatus) GetActionsWaitUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ActionsWaitUntil
+	}
+	return nil
+}
+
 func (x *TractorStatus) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -203,7 +212,7 @@ var File_tessel_v1_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xaf\x02\n" +
+	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xf9\x02\n" +
 	"\rTractorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -211,7 +220,8 @@ const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\fsilent_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds\x12#\n" +
 	"\rbacklog_steps\x18\x06 \x01(\x04R\fbacklogSteps\x12#\n" +
-	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x12\x18\n" +
+	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x12H\n" +
+	"\x12actions_wait_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x10actionsWaitUntil\x12\x18\n" +
 	"\aversion\x18M \x01(\rR\aversion\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
 	"cannotRead\"b\n" +
@@ -241,12 +251,13 @@ var file_tessel_v1_tractor_proto_goTypes = []any{
 }
 var file_tessel_v1_tractor_proto_depIdxs = []int32{
 	2, // 0: tessel.v1.TractorStatus.silent_since:type_name -> google.protobuf.Timestamp
-	3, // 1: tessel.v1.RejectedStep.entry:type_name -> tessel.v1.Entry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: tessel.v1.TractorStatus.actions_wait_until:type_name -> google.protobuf.Timestamp
+	3, // 2: tessel.v1.RejectedStep.entry:type_name -> tessel.v1.Entry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_tractor_proto_init() }

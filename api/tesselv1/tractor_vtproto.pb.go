@@ -34,6 +34,7 @@ func (m *TractorStatus) CloneVT() *TractorStatus {
 	r.Holds = m.Holds
 	r.BacklogSteps = m.BacklogSteps
 	r.BacklogBytes = m.BacklogBytes
+	r.ActionsWaitUntil = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ActionsWaitUntil).CloneVT())
 	r.Version = m.Version
 	r.CannotRead = m.CannotRead
 	if len(m.unknownFields) > 0 {
@@ -115,6 +116,16 @@ func (m *TractorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.ActionsWaitUntil != nil {
+		size, err := (*timestamppb1.Timestamp)(m.ActionsWaitUntil).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.BacklogBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogBytes))
@@ -257,6 +268,10 @@ func (m *TractorStatus) SizeVT() (n int) {
 	}
 	if m.BacklogBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogBytes))
+	}
+	if m.ActionsWaitUntil != nil {
+		l = (*timestamppb1.Timestamp)(m.ActionsWaitUntil).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -510,6 +525,42 @@ func (m *TractorStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActionsWaitUntil", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ActionsWaitUntil == nil {
+				m.ActionsWaitUntil = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.ActionsWaitUntil).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 77:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -967,6 +1018,42 @@ func (m *TractorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActionsWaitUntil", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ActionsWaitUntil == nil {
+				m.ActionsWaitUntil = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.ActionsWaitUntil).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 77:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -268,6 +268,7 @@ type Command struct {
 	//	*Command_Upload
 	//	*Command_Unpark
 	//	*Command_Trial
+	//	*Command_FireTimer
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -418,6 +419,15 @@ func (x *Command) GetTrial() *Trial {
 	return nil
 }
 
+func (x *Command) GetFireTimer() *FireTimer {
+	if x != nil {
+		if x, ok := x.Command.(*Command_FireTimer); ok {
+			return x.FireTimer
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -473,6 +483,10 @@ type Command_Trial struct {
 	Trial *Trial `protobuf:"bytes,51,opt,name=trial,proto3,oneof"`
 }
 
+type Command_FireTimer struct {
+	FireTimer *FireTimer `protobuf:"bytes,40,opt,name=fire_timer,json=fireTimer,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -496,6 +510,8 @@ func (*Command_Upload) isCommand_Command() {}
 func (*Command_Unpark) isCommand_Command() {}
 
 func (*Command_Trial) isCommand_Command() {}
+
+func (*Command_FireTimer) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -922,6 +938,59 @@ func (x *Fence) GetTractor() string {
 	return ""
 }
 
+// FireTimer fires a timer whose tractor is now as the timer wants it. Nothing happens if it has fired or was replaced.
+type FireTimer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Timer         *tesselv1.FiredTimer   `protobuf:"bytes,2,opt,name=timer,proto3" json:"timer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FireTimer) Reset() {
+	*x = FireTimer{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FireTimer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FireTimer) ProtoMessage() {}
+
+func (x *FireTimer) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
+func (*FireTimer) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FireTimer) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *FireTimer) GetTimer() *tesselv1.FiredTimer {
+	if x != nil {
+		return x.Timer
+	}
+	return nil
+}
+
 // Takeover ends one subject's epoch without its holder's help.
 type Takeover struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -941,7 +1010,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1022,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1035,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1028,7 +1097,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1109,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1122,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -1132,7 +1201,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1213,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1226,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1265,7 +1334,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1346,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1359,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1383,6 +1452,8 @@ type Result struct {
 	SavedEntries uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
 	// For an Upload that is denied: all its other entries are listed as rejected. Without this the tractor must keep them.
 	Listed bool `protobuf:"varint,13,opt,name=listed,proto3" json:"listed,omitempty"`
+	// For an Upload that is denied: it only has to wait for room in its subject's outbox.
+	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For a Post of a request that was not known before: its sequence in the inbox.
 	QueuedAs      uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1391,7 +1462,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1474,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1487,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -1489,6 +1560,13 @@ func (x *Result) GetListed() bool {
 	return false
 }
 
+func (x *Result) GetHeldBack() bool {
+	if x != nil {
+		return x.HeldBack
+	}
+	return false
+}
+
 func (x *Result) GetQueuedAs() uint64 {
 	if x != nil {
 		return x.QueuedAs
@@ -1515,7 +1593,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x8c\x05\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xc8\x05\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1528,7 +1606,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
 	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x120\n" +
 	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
-	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trialB\t\n" +
+	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
+	"\n" +
+	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimerB\t\n" +
 	"\acommand\"[\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -1563,7 +1643,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x18\n" +
-	"\atractor\x18\x04 \x01(\tR\atractor\"\x9d\x01\n" +
+	"\atractor\x18\x04 \x01(\tR\atractor\"R\n" +
+	"\tFireTimer\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12+\n" +
+	"\x05timer\x18\x02 \x01(\v2\x15.tessel.v1.FiredTimerR\x05timer\"\x9d\x01\n" +
 	"\bTakeover\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1594,7 +1677,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\x94\x03\n" +
+	"\vdestination\"\xb1\x03\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1607,6 +1690,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"mapVersion\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
 	"\x06listed\x18\r \x01(\bR\x06listed\x12\x1b\n" +
+	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
@@ -1630,7 +1714,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: tessel.cluster.Verdict
 	(*Batch)(nil),               // 1: tessel.cluster.Batch
@@ -1642,54 +1726,58 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Post)(nil),                // 7: tessel.cluster.Post
 	(*Confirm)(nil),             // 8: tessel.cluster.Confirm
 	(*Fence)(nil),               // 9: tessel.cluster.Fence
-	(*Takeover)(nil),            // 10: tessel.cluster.Takeover
-	(*Parcels)(nil),             // 11: tessel.cluster.Parcels
-	(*Parcel)(nil),              // 12: tessel.cluster.Parcel
-	(*Delivered)(nil),           // 13: tessel.cluster.Delivered
-	(*Result)(nil),              // 14: tessel.cluster.Result
-	(*Slice)(nil),               // 15: tessel.cluster.Slice
-	(*SetServerState)(nil),      // 16: tessel.cluster.SetServerState
-	(*Unpark)(nil),              // 17: tessel.cluster.Unpark
-	(*Trial)(nil),               // 18: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),   // 19: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),     // 20: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),  // 21: tessel.v1.InboxItem
-	(*tesselv1.Message)(nil),    // 22: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 23: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 24: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 25: tessel.v1.Receipt
+	(*FireTimer)(nil),           // 10: tessel.cluster.FireTimer
+	(*Takeover)(nil),            // 11: tessel.cluster.Takeover
+	(*Parcels)(nil),             // 12: tessel.cluster.Parcels
+	(*Parcel)(nil),              // 13: tessel.cluster.Parcel
+	(*Delivered)(nil),           // 14: tessel.cluster.Delivered
+	(*Result)(nil),              // 15: tessel.cluster.Result
+	(*Slice)(nil),               // 16: tessel.cluster.Slice
+	(*SetServerState)(nil),      // 17: tessel.cluster.SetServerState
+	(*Unpark)(nil),              // 18: tessel.cluster.Unpark
+	(*Trial)(nil),               // 19: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),   // 20: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),     // 21: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),  // 22: tessel.v1.InboxItem
+	(*tesselv1.FiredTimer)(nil), // 23: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),    // 24: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil), // 25: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),    // 26: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),    // 27: tessel.v1.Receipt
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	15, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	16, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
 	4,  // 2: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 3: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 4: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
 	8,  // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
 	9,  // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	10, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	11, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	13, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	16, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	11, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	12, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	14, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	17, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 11: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	17, // 12: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	18, // 13: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	19, // 14: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	20, // 15: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	19, // 16: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	21, // 17: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	12, // 18: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	22, // 19: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	23, // 20: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 21: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	24, // 22: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	25, // 23: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	13, // 24: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 12: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	19, // 13: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	10, // 14: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	20, // 15: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	21, // 16: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	20, // 17: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	22, // 18: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	23, // 19: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	13, // 20: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	24, // 21: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	25, // 22: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 23: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	26, // 24: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	27, // 25: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	14, // 26: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1713,17 +1801,18 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Upload)(nil),
 		(*Command_Unpark)(nil),
 		(*Command_Trial)(nil),
+		(*Command_FireTimer)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[10].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[11].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[11].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[12].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[12].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -1733,7 +1822,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -746,6 +746,8 @@ type Outcome struct {
 	Digest  uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The lane has gone on to a later request, so this one must not run.
 	Superseded bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// As in RequestRow.
+	Contested bool `protobuf:"varint,40,opt,name=contested,proto3" json:"contested,omitempty"`
 	// How the request last failed, if it is parked.
 	Failure       *tesselv1.Refusal `protobuf:"bytes,50,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -799,6 +801,13 @@ func (x *Outcome) GetDigest() uint64 {
 func (x *Outcome) GetSuperseded() bool {
 	if x != nil {
 		return x.Superseded
+	}
+	return false
+}
+
+func (x *Outcome) GetContested() bool {
+	if x != nil {
+		return x.Contested
 	}
 	return false
 }
@@ -2080,13 +2089,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04owed\x183 \x01(\v2\x14.tessel.cluster.OwedH\x00R\x04owed\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatusB\b\n" +
-	"\x06answer\"\x9d\x01\n" +
+	"\x06answer\"\xbb\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\x12,\n" +
+	"superseded\x12\x1c\n" +
+	"\tcontested\x18( \x01(\bR\tcontested\x12,\n" +
 	"\afailure\x182 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"I\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +

@@ -565,7 +565,9 @@ type RequestRow struct {
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Digest   uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The entry that answers the request, or 0 while it is queued.
-	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	// A tractor ran this request while another with the same id was queued, which therefore never runs.
+	Contested     bool `protobuf:"varint,40,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *RequestRow) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *RequestRow) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
 }
 
 // FormsRow holds the newest version of each event in the entries that were marked `new_form`.
@@ -735,13 +744,14 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"commitment\x12\x18\n" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1a\n" +
 	"\borphaned\x18\x03 \x01(\tR\borphaned\x12\"\n" +
-	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\"v\n" +
+	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"1\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1c\n" +
+	"\tcontested\x18( \x01(\bR\tcontested\"1\n" +
 	"\bFormsRow\x12%\n" +
 	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05formsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
