@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/exactjson"
 )
 
 // codec turns a T into bytes and back.
@@ -21,15 +24,25 @@ func newCodec[T any](r role) (codec[T], error) {
 		return codec[T]{role: r}, fmt.Errorf("use the type %v, not a pointer to it", t.Elem())
 	}
 	binary, err := binaryForm.covers(t, true)
+	// A time's own binary form drops its zone.
+	binary = binary && (!r.exact || !isTime(t))
 	if err == nil && !binary {
 		err = checkJSON(t, r.exact)
 	}
 	return codec[T]{role: r, binary: binary}, err
 }
 
+// isTime reports whether t is time.Time, or a struct that only embeds it.
+func isTime(t reflect.Type) bool {
+	return t == reflect.TypeFor[time.Time]() || t.Kind() == reflect.Struct && t.NumField() == 1 && t.Field(0).Anonymous && isTime(t.Field(0).Type)
+}
+
 func (c codec[T]) encode(value *T) ([]byte, error) {
 	if c.binary {
 		return any(value).(encoding.BinaryMarshaler).MarshalBinary()
+	}
+	if c.role.exact {
+		return exactjson.Marshal(value)
 	}
 	return json.Marshal(value)
 }
@@ -38,6 +51,10 @@ func (c codec[T]) decode(data []byte) (value T, err error) {
 	switch {
 	case c.binary:
 		err = any(&value).(encoding.BinaryUnmarshaler).UnmarshalBinary(data)
+	case c.role.exact:
+		if err = decodeStrictly(exactjson.JSON(data), &value); err == nil {
+			err = exactjson.Patch(data, &value)
+		}
 	case c.role.strict:
 		err = decodeStrictly(data, &value)
 	default:

@@ -65,21 +65,6 @@ func TestStateThatJSONWouldLoseIsRefused(t *testing.T) {
 	}
 }
 
-func TestStateCannotLeaveOutAnEmptyMap(t *testing.T) {
-	type omitting struct {
-		Items map[string]int `json:"items,omitempty"`
-	}
-	type keeping struct {
-		Items map[string]int `json:"omitempty,omitzero"`
-		Notes []string       `json:",omitempty"`
-	}
-	require.Contains(t, defining[omitting](), "omitting.Items is a map tagged omitempty")
-	require.Contains(t, defining[map[string][]*omitting](), ".Items is a map tagged omitempty")
-	require.Empty(t, defining[keeping]())
-	// An event is applied as it was stored, the first time too.
-	require.Empty(t, panicText(func() { tessel.Event(tessel.Define[int]("k"), "e", func(*int, omitting) {}) }))
-}
-
 func TestStateThatSurvivesIsAccepted(t *testing.T) {
 	require.Empty(t, defining[struct {
 		base

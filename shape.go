@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 )
 
@@ -31,18 +30,31 @@ func (f form) covers(t reflect.Type, addressable bool) (bool, error) {
 	case !addressable && !t.Implements(f.writer):
 		return false, fmt.Errorf("JSON does not call the pointer method %s of a %v inside a map", write, t)
 	}
-	if t.Kind() == reflect.Struct && t.NumField() > 1 {
-		for field := range t.Fields() {
-			if field.Anonymous && (field.Type.Implements(f.writer) || reflect.PointerTo(field.Type).Implements(f.writer)) {
-				return false, fmt.Errorf("%v embeds %v, whose %s would drop the other fields; name the field", t, field.Type, write)
-			}
-		}
+	if err := f.checkEmbedded(t); err != nil {
+		return false, err
 	}
 	return true, nil
 }
 
+// checkEmbedded fails if t may have the form's methods from a value, at any depth, that has other fields beside it.
+func (f form) checkEmbedded(t reflect.Type) error {
+	if t.Kind() != reflect.Struct {
+		return nil
+	}
+	for field := range t.Fields() {
+		if !field.Anonymous || !field.Type.Implements(f.writer) && !reflect.PointerTo(field.Type).Implements(f.writer) {
+			continue
+		}
+		if t.NumField() > 1 {
+			return fmt.Errorf("%v embeds %v, whose %s would drop the other fields; name the field", t, field.Type, f.writer.Method(0).Name)
+		}
+		return f.checkEmbedded(field.Type)
+	}
+	return nil
+}
+
 // checkJSON fails if encoding/json would lose part of a t. Unless exact, it
-// allows the losses that a type asks for: interfaces, fields tagged "-" and maps tagged omitempty.
+// allows the losses that a type asks for: interfaces, and fields tagged "-".
 func checkJSON(t reflect.Type, exact bool) error {
 	w := shapeWalk{exact: exact, seen: map[place]bool{}}
 	if err := w.value(place{t, true}, t.String()); err != nil {
@@ -107,7 +119,7 @@ func (w shapeWalk) fields(p place, path string, owners map[string]string) error 
 
 func (w shapeWalk) field(field reflect.StructField, addressable bool, path string, owners map[string]string) error {
 	tag := field.Tag.Get("json")
-	name, options, _ := strings.Cut(tag, ",")
+	name, _, _ := strings.Cut(tag, ",")
 	switch {
 	case field.Name == "_", tag == "-" && !w.exact:
 		return nil
@@ -119,9 +131,6 @@ func (w shapeWalk) field(field reflect.StructField, addressable bool, path strin
 		return fmt.Errorf("%s is an embedded pointer", path)
 	case !field.IsExported():
 		return fmt.Errorf("%s is unexported", path)
-	case w.exact && field.Type.Kind() == reflect.Map && slices.Contains(strings.Split(options, ","), "omitempty"):
-		// An event that writes to it would panic, but only after a restore. A nil slice does as well as an empty one.
-		return fmt.Errorf("%s is a map tagged omitempty, so an empty one would come back nil", path)
 	}
 	name = cmp.Or(name, field.Name)
 	if owner, taken := owners[name]; taken {

@@ -2,11 +2,13 @@ package tessel
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/exactjson"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -33,7 +35,7 @@ func (k *Kind[S]) restore(version uint32, data []byte) (*state[S], error) {
 	if version == k.snapshots.version && !k.snapshots.binary {
 		// A field added without a new version would come back as zero, where
 		// the journal may say otherwise.
-		if _, again, err := restored.Snapshot(); err != nil || !bytes.Equal(again, data) {
+		if again, err := json.Marshal(&restored.value); err != nil || !bytes.Equal(again, exactjson.JSON(data)) {
 			return nil, fmt.Errorf("%s: the snapshot does not fit the type; raise the kind's Version when its state changes", k.snapshots)
 		}
 	}

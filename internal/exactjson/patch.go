@@ -1,0 +1,93 @@
+package exactjson
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"math/big"
+	"reflect"
+)
+
+// patch mends one value. With only At set, it makes sure that the pointers on that path are not nil.
+type patch struct {
+	At path `json:"at"`
+	// Key says that the value is the last step's key in its map.
+	Key bool `json:"key,omitempty"`
+
+	// Null says that the value is to be decoded from null, which JSON took for a nil pointer to it.
+	Null bool `json:"null,omitempty"`
+	// Nil and Empty are for a slice or a map.
+	Nil   bool `json:"nil,omitempty"`
+	Empty bool `json:"empty,omitempty"`
+	// Bytes are those of a string or a slice, or a big.Float as a gob.
+	Bytes        []byte `json:"bytes,omitzero"`
+	NegativeZero bool   `json:"negative_zero,omitempty"`
+	Time         *clock `json:"time,omitempty"`
+
+	// Shares is where the value is whose memory this one shares.
+	Shares *shared `json:"shares,omitempty"`
+}
+
+var (
+	bigFloat   = reflect.TypeFor[big.Float]()
+	errMisfits = errors.New("it does not fit the type")
+)
+
+func (p patch) applyTo(root reflect.Value) error {
+	switch {
+	case p.Shares != nil:
+		return p.Shares.applyTo(root, p.At)
+	case p.Key && len(p.At) > 0:
+		last := len(p.At) - 1
+		return edit(root, p.At[:last], func(m reflect.Value) error { return p.mendKey(m, p.At[last]) })
+	default:
+		return edit(root, p.At, p.mend)
+	}
+}
+
+func (p patch) mendKey(m reflect.Value, text string) error {
+	if m.Kind() != reflect.Map {
+		return errMisfits
+	}
+	key, entry, err := copyEntry(m, text)
+	if err != nil {
+		return err
+	}
+	m.SetMapIndex(key, reflect.Value{})
+	err = p.mend(key)
+	m.SetMapIndex(key, entry)
+	return err
+}
+
+func (p patch) mend(v reflect.Value) error {
+	switch kind := v.Kind(); {
+	case p.Null:
+		return json.Unmarshal([]byte("null"), v.Addr().Interface())
+	case p.Nil:
+		v.SetZero()
+	case p.Empty && kind == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 0, 0))
+	case p.Empty && kind == reflect.Map:
+		v.Set(reflect.MakeMap(v.Type()))
+	case p.Bytes != nil && kind == reflect.String:
+		v.SetString(string(p.Bytes))
+	case p.Bytes != nil && isBytes(v.Type()):
+		v.SetBytes(p.Bytes)
+	case p.Bytes != nil && v.Type() == bigFloat:
+		v.SetZero() // A gob is rounded to the precision that is there.
+		return v.Addr().Interface().(*big.Float).GobDecode(p.Bytes)
+	case p.NegativeZero && v.CanFloat():
+		v.SetFloat(math.Copysign(0, -1))
+	case p.Time != nil && v.Type() == timeType:
+		t, err := p.Time.time()
+		v.Set(reflect.ValueOf(t))
+		return err
+	case p.Empty, p.Bytes != nil, p.NegativeZero, p.Time != nil:
+		return errMisfits
+	}
+	return nil
+}
+
+func isBytes(t reflect.Type) bool {
+	return t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8
+}
