@@ -34,6 +34,7 @@ type Client struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	lanes   lane.Pool
+	revoked revocations
 	// rescheduled tells the watcher that the next retry is sooner than it thought.
 	rescheduled wait.Bell
 

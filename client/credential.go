@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
@@ -14,7 +16,15 @@ func (s *settings) loadKeys() (*trust.Keys, error) {
 	if s.credential == "" {
 		return nil, nil
 	}
-	return trust.Load(env.Real(), trust.Files{Credential: s.credential})
+	keys, err := trust.Load(env.Real(), trust.Files{Credential: s.credential})
+	if err != nil {
+		return nil, err
+	}
+	// The file may be absent, or another cluster's.
+	if list, err := os.ReadFile(filepath.Join(filepath.Dir(s.credential), trust.RevocationsFile)); err == nil {
+		keys.Learn(list)
+	}
+	return keys, nil
 }
 
 // open connects a link to its server, with TLS if there is a credential.
@@ -27,7 +37,19 @@ func (c *Client) open(ctx context.Context, l *link) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return keys.Greet(ctx, env.HeardConn{Conn: conn, Heard: &l.heard})
+	conn, err = keys.Greet(ctx, env.HeardConn{Conn: conn, Heard: &l.heard})
+	if err != nil || keys == nil {
+		return conn, err
+	}
+	return conn, c.revoked.watch(keys, l, conn)
+}
+
+func (c *Client) learnRevocations(list []byte) error {
+	keys, err := c.loadKeys()
+	if keys != nil {
+		c.revoked.learn(keys, list)
+	}
+	return err
 }
 
 func deniesAccess(refused *tesselv1.Refusal) bool {

@@ -107,6 +107,11 @@ func (c *Client) runLink(l *link) (err error) {
 		if err != nil {
 			return err
 		}
+		if len(batch.Revocations) > 0 {
+			if err := c.learnRevocations(batch.Revocations); err != nil {
+				return err
+			}
+		}
 		if err := c.receive(l, batch); err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)
 
 // WithCredential connects with TLS, as the holder of a credential file. The file
 // is read for each new connection, so it can be replaced. An empty path means no TLS.
+// The client refuses a server that is revoked in revocations.pem beside that file, or in a list that another server passes on.
 func WithCredential(path string) Option {
 	return func(s *settings) { s.credential = path }
 }

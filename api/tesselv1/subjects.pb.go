@@ -81,7 +81,9 @@ type ReceiptBatch struct {
 	Receipts []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Tags     []uint64               `protobuf:"varint,2,rep,packed,name=tags,proto3" json:"tags,omitempty"`
 	// Sent first, and whenever it changes.
-	Routes        *Routes `protobuf:"bytes,3,opt,name=routes,proto3" json:"routes,omitempty"`
+	Routes *Routes `protobuf:"bytes,3,opt,name=routes,proto3" json:"routes,omitempty"`
+	// The cluster's signed list of revoked credentials, in PEM form. With TLS it is sent first, and whenever it changes.
+	Revocations   []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *ReceiptBatch) GetTags() []uint64 {
 func (x *ReceiptBatch) GetRoutes() *Routes {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *ReceiptBatch) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -1348,11 +1357,12 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
-	"\x04tags\x18\x02 \x03(\x04R\x04tags\"}\n" +
+	"\x04tags\x18\x02 \x03(\x04R\x04tags\"\x9f\x01\n" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
-	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\"~\n" +
+	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\x12 \n" +
+	"\vrevocations\x18\x04 \x01(\fR\vrevocations\"~\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -70,6 +71,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 	heartbeat := time.NewTicker(apiwire.Heartbeat * 4 / 5)
 	defer heartbeat.Stop()
 	var told *tesselv1.Routes
+	var toldRevoked []byte
 	for beat := true; ; {
 		batch, err := out.take()
 		if err != nil {
@@ -77,6 +79,9 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		}
 		if routes := s.home.Backend.Routes(); routes != told {
 			batch.Routes, told = routes, routes
+		}
+		if list := s.keys.Revocations(); beat && !bytes.Equal(list, toldRevoked) {
+			batch.Revocations, toldRevoked = list, list
 		}
 		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {
 			if err := stream.Send(batch); err != nil {
