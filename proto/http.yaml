@@ -25,3 +25,4 @@ http:
     - {selector: tessel.v1.Admin.AbandonServers, post: /v1/servers/abandon, body: "*"}
     - {selector: tessel.v1.Admin.MoveSubject, post: /v1/moves, body: "*"}
     - {selector: tessel.v1.Admin.TakeOverSubject, post: /v1/takeovers, body: "*"}
+    - {selector: tessel.v1.Admin.BeginDecision, post: /v1/decisions, body: "*"}

@@ -123,9 +123,11 @@ func (x *GetSiteRequest) GetSite() string {
 }
 
 type ServerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Server        string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Server string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	// From BeginDecision. With 0, the server gets one when the call arrives.
+	Token         uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *ServerRequest) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *ServerRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 type AbandonRequest struct {
@@ -482,8 +491,10 @@ type MoveSubjectRequest struct {
 	// The host to pin the subject to. Empty unpins it.
 	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Pin it to whichever server suits, as when a tractor docks.
-	ToAnyServer   bool   `protobuf:"varint,3,opt,name=to_any_server,json=toAnyServer,proto3" json:"to_any_server,omitempty"`
-	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	ToAnyServer bool   `protobuf:"varint,3,opt,name=to_any_server,json=toAnyServer,proto3" json:"to_any_server,omitempty"`
+	By          string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	// From BeginDecision. With 0, the server gets one when the call arrives.
+	Token         uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,17 +557,28 @@ func (x *MoveSubjectRequest) GetBy() string {
 	return ""
 }
 
+func (x *MoveSubjectRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 type TakeOverSubjectRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The host to pin the subject to. Empty means a server other than its holder.
 	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// The epoch to end, so that a repeat ends no later one. 0 means the current epoch.
+	// The epoch to end, so that a repeat ends no later one. 0 means the current epoch. With
+	// neither an epoch nor a token, the same takeover is refused if it comes again within a day.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The operator states that the holder has stopped, so its lease is not waited for.
-	Stopped       bool   `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If a server has the subject already, this speaks for the tractor that it waits for.
+	Stopped bool   `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	By      string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	Reason  string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From BeginDecision. With 0, the server gets one when the call arrives.
+	Token         uint64 `protobuf:"varint,7,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +655,138 @@ func (x *TakeOverSubjectRequest) GetReason() string {
 	return ""
 }
 
+func (x *TakeOverSubjectRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+// BeginDecisionRequest names either a server or a subject.
+type BeginDecisionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server's.
+	Site    string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Server  string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	Subject string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The token of an earlier attempt at the same decision, if that got no definite answer.
+	Previous      uint64 `protobuf:"varint,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginDecisionRequest) Reset() {
+	*x = BeginDecisionRequest{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginDecisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginDecisionRequest) ProtoMessage() {}
+
+func (x *BeginDecisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginDecisionRequest.ProtoReflect.Descriptor instead.
+func (*BeginDecisionRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BeginDecisionRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *BeginDecisionRequest) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *BeginDecisionRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *BeginDecisionRequest) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+type DecisionToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Good for 10 s, or until the next is given for the same server or subject.
+	Token uint64 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	// In place of a token: the earlier attempt took effect. If not, it never will.
+	PreviousUsed  bool `protobuf:"varint,2,opt,name=previous_used,json=previousUsed,proto3" json:"previous_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionToken) Reset() {
+	*x = DecisionToken{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionToken) ProtoMessage() {}
+
+func (x *DecisionToken) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionToken.ProtoReflect.Descriptor instead.
+func (*DecisionToken) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DecisionToken) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *DecisionToken) GetPreviousUsed() bool {
+	if x != nil {
+		return x.PreviousUsed
+	}
+	return false
+}
+
 type SiteStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -656,7 +810,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +822,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +835,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -779,7 +933,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[10]
+	mi := &file_tessel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +945,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[10]
+	mi := &file_tessel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +958,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostStatus) GetName() string {
@@ -936,7 +1090,7 @@ type Breaker struct {
 
 func (x *Breaker) Reset() {
 	*x = Breaker{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	mi := &file_tessel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1102,7 @@ func (x *Breaker) String() string {
 func (*Breaker) ProtoMessage() {}
 
 func (x *Breaker) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	mi := &file_tessel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1115,7 @@ func (x *Breaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breaker.ProtoReflect.Descriptor instead.
 func (*Breaker) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Breaker) GetKind() string {
@@ -1020,7 +1174,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[12]
+	mi := &file_tessel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1186,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[12]
+	mi := &file_tessel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1199,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1103,10 +1257,11 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"$\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"Q\n" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\"P\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"P\n" +
 	"\x0eAbandonRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
@@ -1125,19 +1280,29 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rBackupRequest\x12$\n" +
 	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\"!\n" +
 	"\vBackupPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"r\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x88\x01\n" +
 	"\x12MoveSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\"\n" +
 	"\rto_any_server\x18\x03 \x01(\bR\vtoAnyServer\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\"\x9a\x01\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\x04R\x05token\"\xb0\x01\n" +
 	"\x16TakeOverSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\bR\astopped\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xfa\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05token\x18\a \x01(\x04R\x05token\"x\n" +
+	"\x14BeginDecisionRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1a\n" +
+	"\bprevious\x18\x04 \x01(\x04R\bprevious\"J\n" +
+	"\rDecisionToken\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\x12#\n" +
+	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xfa\x02\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1196,7 +1361,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\x9e\x04\n" +
+	"\aREMOVED\x10\x042\xea\x04\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
@@ -1205,7 +1370,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x12<\n" +
 	"\x06Backup\x12\x18.tessel.v1.BackupRequest\x1a\x16.tessel.v1.BackupPiece0\x01\x12D\n" +
 	"\vMoveSubject\x12\x1d.tessel.v1.MoveSubjectRequest\x1a\x16.tessel.v1.Description\x12L\n" +
-	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.DescriptionB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.Description\x12J\n" +
+	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionTokenB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_admin_proto_rawDescOnce sync.Once
@@ -1220,7 +1386,7 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(ServerState)(0),               // 0: tessel.v1.ServerState
 	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
@@ -1232,30 +1398,32 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*BackupPiece)(nil),            // 7: tessel.v1.BackupPiece
 	(*MoveSubjectRequest)(nil),     // 8: tessel.v1.MoveSubjectRequest
 	(*TakeOverSubjectRequest)(nil), // 9: tessel.v1.TakeOverSubjectRequest
-	(*SiteStatus)(nil),             // 10: tessel.v1.SiteStatus
-	(*HostStatus)(nil),             // 11: tessel.v1.HostStatus
-	(*Breaker)(nil),                // 12: tessel.v1.Breaker
-	(*ShardStatus)(nil),            // 13: tessel.v1.ShardStatus
-	(*TractorStatus)(nil),          // 14: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 15: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 16: tessel.v1.CodeInUse
-	(HostClass)(0),                 // 17: tessel.v1.HostClass
-	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
-	(*Description)(nil),            // 19: tessel.v1.Description
+	(*BeginDecisionRequest)(nil),   // 10: tessel.v1.BeginDecisionRequest
+	(*DecisionToken)(nil),          // 11: tessel.v1.DecisionToken
+	(*SiteStatus)(nil),             // 12: tessel.v1.SiteStatus
+	(*HostStatus)(nil),             // 13: tessel.v1.HostStatus
+	(*Breaker)(nil),                // 14: tessel.v1.Breaker
+	(*ShardStatus)(nil),            // 15: tessel.v1.ShardStatus
+	(*TractorStatus)(nil),          // 16: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 17: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 18: tessel.v1.CodeInUse
+	(HostClass)(0),                 // 19: tessel.v1.HostClass
+	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
+	(*Description)(nil),            // 21: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
-	11, // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	13, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	13, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	14, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	15, // 5: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	16, // 6: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
-	17, // 7: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	13, // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	15, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	15, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	16, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	17, // 5: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	18, // 6: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	19, // 7: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	0,  // 8: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	12, // 9: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	15, // 10: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	18, // 11: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	14, // 9: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	17, // 10: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	20, // 11: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
 	1,  // 12: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
 	2,  // 13: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
 	2,  // 14: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
@@ -1264,16 +1432,18 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	6,  // 17: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
 	8,  // 18: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
 	9,  // 19: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 20: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	10, // 21: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 22: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	10, // 23: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 24: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 25: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	19, // 26: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	19, // 27: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
+	10, // 20: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	12, // 21: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	12, // 22: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 23: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 24: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 25: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 26: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	21, // 27: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	21, // 28: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	11, // 29: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1295,7 +1465,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Admin_Backup_FullMethodName          = "/tessel.v1.Admin/Backup"
 	Admin_MoveSubject_FullMethodName     = "/tessel.v1.Admin/MoveSubject"
 	Admin_TakeOverSubject_FullMethodName = "/tessel.v1.Admin/TakeOverSubject"
+	Admin_BeginDecision_FullMethodName   = "/tessel.v1.Admin/BeginDecision"
 )
 
 // AdminClient is the client API for Admin service.
@@ -53,6 +54,9 @@ type AdminClient interface {
 	MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
 	TakeOverSubject(ctx context.Context, in *TakeOverSubjectRequest, opts ...grpc.CallOption) (*Description, error)
+	// BeginDecision gives the token for one attempt at a drain, undrain, removal, move or takeover.
+	// No attempt with an earlier token can take effect after it. The Go client calls it by itself.
+	BeginDecision(ctx context.Context, in *BeginDecisionRequest, opts ...grpc.CallOption) (*DecisionToken, error)
 }
 
 type adminClient struct {
@@ -152,6 +156,16 @@ func (c *adminClient) TakeOverSubject(ctx context.Context, in *TakeOverSubjectRe
 	return out, nil
 }
 
+func (c *adminClient) BeginDecision(ctx context.Context, in *BeginDecisionRequest, opts ...grpc.CallOption) (*DecisionToken, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DecisionToken)
+	err := c.cc.Invoke(ctx, Admin_BeginDecision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -176,6 +190,9 @@ type AdminServer interface {
 	MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
 	TakeOverSubject(context.Context, *TakeOverSubjectRequest) (*Description, error)
+	// BeginDecision gives the token for one attempt at a drain, undrain, removal, move or takeover.
+	// No attempt with an earlier token can take effect after it. The Go client calls it by itself.
+	BeginDecision(context.Context, *BeginDecisionRequest) (*DecisionToken, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -209,6 +226,9 @@ func (UnimplementedAdminServer) MoveSubject(context.Context, *MoveSubjectRequest
 }
 func (UnimplementedAdminServer) TakeOverSubject(context.Context, *TakeOverSubjectRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeOverSubject not implemented")
+}
+func (UnimplementedAdminServer) BeginDecision(context.Context, *BeginDecisionRequest) (*DecisionToken, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginDecision not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -368,6 +388,24 @@ func _Admin_TakeOverSubject_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_BeginDecision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginDecisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).BeginDecision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_BeginDecision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).BeginDecision(ctx, req.(*BeginDecisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -402,6 +440,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TakeOverSubject",
 			Handler:    _Admin_TakeOverSubject_Handler,
+		},
+		{
+			MethodName: "BeginDecision",
+			Handler:    _Admin_BeginDecision_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -305,7 +305,9 @@ type Commitment struct {
 	// If not 0, the action may have run between a backup and its restore, so only a harmless one is started. See Entry.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
-	Reopened      bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// A ruling that is saved, and waits for the subject's holder to apply it.
+	PendingRuling *Settlement `protobuf:"bytes,30,opt,name=pending_ruling,json=pendingRuling,proto3" json:"pending_ruling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *Commitment) GetReopened() bool {
 		return x.Reopened
 	}
 	return false
+}
+
+func (x *Commitment) GetPendingRuling() *Settlement {
+	if x != nil {
+		return x.PendingRuling
+	}
+	return nil
 }
 
 // Promise is what a commitment is for.
@@ -1120,7 +1129,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe3\x05\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x06\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1146,7 +1155,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\"\xfa\x01\n" +
+	"\breopened\x18) \x01(\bR\breopened\x12<\n" +
+	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\"\xfa\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1263,21 +1273,22 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	8,  // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
 	8,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
 	6,  // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
-	11, // 6: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 7: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	3,  // 8: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	0,  // 9: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	2,  // 10: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	5,  // 11: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	8,  // 12: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	8,  // 13: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	10, // 14: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	2,  // 15: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
+	11, // 7: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 8: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	3,  // 9: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	0,  // 10: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	2,  // 11: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	5,  // 12: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	8,  // 13: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	8,  // 14: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	10, // 15: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	2,  // 16: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }

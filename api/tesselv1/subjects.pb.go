@@ -26,7 +26,10 @@ type SendBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*SendRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// One for each request, which its receipt will carry.
-	Tags          []uint64 `protobuf:"varint,2,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	Tags []uint64 `protobuf:"varint,2,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	// The latest uptime_ms that this stream has brought, if the client keeps it. The server
+	// then refuses the batch, as retryable, if it may have been on its way for too long.
+	HeardMs       uint64 `protobuf:"varint,3,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +78,13 @@ func (x *SendBatch) GetTags() []uint64 {
 	return nil
 }
 
+func (x *SendBatch) GetHeardMs() uint64 {
+	if x != nil {
+		return x.HeardMs
+	}
+	return 0
+}
+
 // A server sends a batch, empty if need be, at least every 100 ms.
 type ReceiptBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -83,7 +93,9 @@ type ReceiptBatch struct {
 	// Sent first, and whenever it changes.
 	Routes *Routes `protobuf:"bytes,3,opt,name=routes,proto3" json:"routes,omitempty"`
 	// The cluster's signed list of revoked credentials, in PEM form. With TLS it is sent first, and whenever it changes.
-	Revocations   []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// The server's monotonic clock; see SendBatch.
+	UptimeMs      uint64 `protobuf:"varint,7,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +156,13 @@ func (x *ReceiptBatch) GetRevocations() []byte {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *ReceiptBatch) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 // Routes lets a client save a hop by sending to the right server.
@@ -956,7 +975,17 @@ type ListCommitmentsRequest struct {
 	// clock. Their own `overdue` is set later, once their subject has been told.
 	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Only those with this idempotency key, or for which the application chose this key.
-	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	// Only those for this action.
+	Action string `protobuf:"bytes,20,opt,name=action,proto3" json:"action,omitempty"`
+	// Only those of this kind's subjects.
+	Kind string `protobuf:"bytes,21,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Only those of subjects whose name, after site/kind/, starts with this. Case matters.
+	NamePrefix string `protobuf:"bytes,22,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
+	// Only those that were opened before this, by the time of that entry.
+	OpenedBefore *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=opened_before,json=openedBefore,proto3" json:"opened_before,omitempty"`
+	// If set, only those whose `reopened` has this value.
+	Reopened      *bool `protobuf:"varint,24,opt,name=reopened,proto3,oneof" json:"reopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1074,41 @@ func (x *ListCommitmentsRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *ListCommitmentsRequest) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *ListCommitmentsRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *ListCommitmentsRequest) GetNamePrefix() string {
+	if x != nil {
+		return x.NamePrefix
+	}
+	return ""
+}
+
+func (x *ListCommitmentsRequest) GetOpenedBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OpenedBefore
+	}
+	return nil
+}
+
+func (x *ListCommitmentsRequest) GetReopened() bool {
+	if x != nil && x.Reopened != nil {
+		return *x.Reopened
+	}
+	return false
 }
 
 type CommitmentPage struct {
@@ -1354,15 +1418,17 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"S\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
-	"\x04tags\x18\x02 \x03(\x04R\x04tags\"\x9f\x01\n" +
+	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
+	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xbc\x01\n" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
 	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\x12 \n" +
-	"\vrevocations\x18\x04 \x01(\fR\vrevocations\"~\n" +
+	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
+	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\"~\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
@@ -1435,7 +1501,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"e\n" +
 	"\fRejectedPage\x12-\n" +
 	"\x05steps\x18\x01 \x03(\v2\x17.tessel.v1.RejectedStepR\x05steps\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x96\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd2\x03\n" +
 	"\x16ListCommitmentsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x122\n" +
@@ -1446,7 +1512,14 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"due_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tdueBefore\x12\x18\n" +
 	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x10\n" +
-	"\x03key\x18\b \x01(\tR\x03key\"q\n" +
+	"\x03key\x18\b \x01(\tR\x03key\x12\x16\n" +
+	"\x06action\x18\x14 \x01(\tR\x06action\x12\x12\n" +
+	"\x04kind\x18\x15 \x01(\tR\x04kind\x12\x1f\n" +
+	"\vname_prefix\x18\x16 \x01(\tR\n" +
+	"namePrefix\x12?\n" +
+	"\ropened_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\fopenedBefore\x12\x1f\n" +
+	"\breopened\x18\x18 \x01(\bH\x00R\breopened\x88\x01\x01B\v\n" +
+	"\t_reopened\"q\n" +
 	"\x0eCommitmentPage\x127\n" +
 	"\vcommitments\x18\x01 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"@\n" +
@@ -1567,46 +1640,47 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	29, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
 	30, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
 	27, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	21, // 19: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	30, // 20: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	21, // 21: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	17, // 22: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	0,  // 23: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	3,  // 24: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	4,  // 25: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	7,  // 26: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	7,  // 27: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	31, // 28: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	9,  // 29: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	32, // 30: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	11, // 31: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	13, // 32: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	14, // 33: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	15, // 34: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	33, // 35: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	34, // 36: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	35, // 37: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	18, // 38: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 39: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	18, // 40: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 41: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	8,  // 42: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	8,  // 43: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	36, // 44: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	10, // 45: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	37, // 46: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	12, // 47: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	21, // 48: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	16, // 49: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	16, // 50: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	38, // 51: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	39, // 52: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	40, // 53: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	38, // [38:54] is the sub-list for method output_type
-	22, // [22:38] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	21, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	30, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	21, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	17, // 23: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	0,  // 24: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	3,  // 25: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	4,  // 26: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	7,  // 27: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	7,  // 28: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	31, // 29: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	9,  // 30: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	32, // 31: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	11, // 32: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	13, // 33: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	14, // 34: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	15, // 35: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	33, // 36: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	34, // 37: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	35, // 38: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	18, // 39: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 40: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	18, // 41: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 42: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	8,  // 43: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	8,  // 44: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	36, // 45: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	10, // 46: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	37, // 47: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	12, // 48: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	21, // 49: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	16, // 50: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	16, // 51: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	38, // 52: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	39, // 53: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	40, // 54: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	39, // [39:55] is the sub-list for method output_type
+	23, // [23:39] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -1622,6 +1696,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_tractor_proto_init()
+	file_tessel_v1_subjects_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

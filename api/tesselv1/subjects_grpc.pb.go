@@ -66,7 +66,8 @@ type SubjectsClient interface {
 	GetCommitment(ctx context.Context, in *GetCommitmentRequest, opts ...grpc.CallOption) (*Commitment, error)
 	// CancelCommitment cancels a commitment unless its action has started.
 	CancelCommitment(ctx context.Context, in *CancelCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
-	// ResolveCommitment settles a commitment in doubt by an operator's ruling.
+	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
+	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(ctx context.Context, in *ResolveCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
 	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ParkedPage, error)
@@ -294,7 +295,8 @@ type SubjectsServer interface {
 	GetCommitment(context.Context, *GetCommitmentRequest) (*Commitment, error)
 	// CancelCommitment cancels a commitment unless its action has started.
 	CancelCommitment(context.Context, *CancelCommitmentRequest) (*Decided, error)
-	// ResolveCommitment settles a commitment in doubt by an operator's ruling.
+	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
+	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
 	ListParked(context.Context, *ListParkedRequest) (*ParkedPage, error)

@@ -54,6 +54,7 @@ var access = map[string]trust.Role{
 	tesselv1.Admin_RemoveServer_FullMethodName:         trust.Operate,
 	tesselv1.Admin_AbandonServers_FullMethodName:       trust.Operate,
 	tesselv1.Admin_Backup_FullMethodName:               trust.Operate,
+	tesselv1.Admin_BeginDecision_FullMethodName:        trust.Operate,
 	tesselv1.Admin_MoveSubject_FullMethodName:          trust.Operate,
 	tesselv1.Admin_TakeOverSubject_FullMethodName:      trust.Operate,
 }

@@ -250,8 +250,8 @@ func (x *Restoration) GetUntilUnixMs() int64 {
 	return 0
 }
 
-// Command changes a shard. Each may be applied again, at any later time,
-// without harm: senders repeat whatever goes unanswered.
+// Command changes a shard. Senders repeat whatever goes unanswered, so each may be applied
+// again, at any later time. One that would then do harm bears a validity or a token.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -266,6 +266,7 @@ type Command struct {
 	//	*Command_Delivered
 	//	*Command_ServerState
 	//	*Command_Upload
+	//	*Command_BeginDecision
 	//	*Command_Unpark
 	//	*Command_Trial
 	//	*Command_FireTimer
@@ -401,6 +402,15 @@ func (x *Command) GetUpload() *Upload {
 	return nil
 }
 
+func (x *Command) GetBeginDecision() *tesselv1.BeginDecisionRequest {
+	if x != nil {
+		if x, ok := x.Command.(*Command_BeginDecision); ok {
+			return x.BeginDecision
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnpark() *Unpark {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Unpark); ok {
@@ -475,6 +485,11 @@ type Command_Upload struct {
 	Upload *Upload `protobuf:"bytes,12,opt,name=upload,proto3,oneof"`
 }
 
+type Command_BeginDecision struct {
+	// For the control group if it names a server.
+	BeginDecision *tesselv1.BeginDecisionRequest `protobuf:"bytes,30,opt,name=begin_decision,json=beginDecision,proto3,oneof"`
+}
+
 type Command_Unpark struct {
 	Unpark *Unpark `protobuf:"bytes,50,opt,name=unpark,proto3,oneof"`
 }
@@ -506,6 +521,8 @@ func (*Command_Delivered) isCommand_Command() {}
 func (*Command_ServerState) isCommand_Command() {}
 
 func (*Command_Upload) isCommand_Command() {}
+
+func (*Command_BeginDecision) isCommand_Command() {}
 
 func (*Command_Unpark) isCommand_Command() {}
 
@@ -726,9 +743,13 @@ func (x *SaveSnapshot) GetSnapshot() *tesselv1.Snapshot {
 
 // Post puts a request, report, ruling or wish in an inbox.
 type Post struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Item          *tesselv1.InboxItem    `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Item    *tesselv1.InboxItem    `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
+	// For what a caller waits for: a request, a ruling or a wish to cancel.
+	Validity *Validity `protobuf:"bytes,3,opt,name=validity,proto3" json:"validity,omitempty"`
+	// For an operator's move; see Tokens.
+	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +798,74 @@ func (x *Post) GetItem() *tesselv1.InboxItem {
 	return nil
 }
 
+func (x *Post) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
+func (x *Post) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+// Validity is the stretch of a shard's clock in which a command may take effect.
+type Validity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the shard's leader read, while the command's caller was waiting.
+	FromMs        uint64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       uint64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Validity) Reset() {
+	*x = Validity{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Validity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Validity) ProtoMessage() {}
+
+func (x *Validity) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Validity.ProtoReflect.Descriptor instead.
+func (*Validity) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Validity) GetFromMs() uint64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Validity) GetUntilMs() uint64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Confirm renews a run's lease, counted from when it asked. With a subject, it
 // is accepted only if the run still holds that subject.
 type Confirm struct {
@@ -797,7 +886,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +898,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +911,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -882,7 +971,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +983,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +996,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -949,7 +1038,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1050,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1063,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1003,14 +1092,20 @@ type Takeover struct {
 	Stopped bool   `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// If set, nothing happens unless the subject is vacant and pinned to this host.
 	// That makes it safe to repeat, so it acts again if that pin comes back.
-	IfAwaiting    string `protobuf:"bytes,6,opt,name=if_awaiting,json=ifAwaiting,proto3" json:"if_awaiting,omitempty"`
+	IfAwaiting string `protobuf:"bytes,6,opt,name=if_awaiting,json=ifAwaiting,proto3" json:"if_awaiting,omitempty"`
+	// For an operator's takeover; see Tokens.
+	Token uint64 `protobuf:"varint,7,opt,name=token,proto3" json:"token,omitempty"`
+	// The operator named no epoch, so `epoch` is the one that the server found.
+	Current bool `protobuf:"varint,8,opt,name=current,proto3" json:"current,omitempty"`
+	// If the operator gave no token either: a digest of the call, which alone can tell a repeat.
+	Unnamed       uint64 `protobuf:"fixed64,9,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1117,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1130,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1080,6 +1175,27 @@ func (x *Takeover) GetIfAwaiting() string {
 	return ""
 }
 
+func (x *Takeover) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Takeover) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *Takeover) GetUnnamed() uint64 {
+	if x != nil {
+		return x.Unnamed
+	}
+	return 0
+}
+
 // Parcels is the front of one of a subject's outgoing queues. It has one queue
 // for each subject that it writes to, and one for each key that it claims.
 type Parcels struct {
@@ -1097,7 +1213,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1225,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1238,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -1201,7 +1317,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1329,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1342,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1334,7 +1450,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1462,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1475,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1455,14 +1571,16 @@ type Result struct {
 	// For an Upload that is denied: it only has to wait for room in its subject's outbox.
 	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For a Post of a request that was not known before: its sequence in the inbox.
-	QueuedAs      uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
+	QueuedAs uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
+	// For a BeginDecisionRequest.
+	Token         *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1592,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1605,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -1574,11 +1692,18 @@ func (x *Result) GetQueuedAs() uint64 {
 	return 0
 }
 
+func (x *Result) GetToken() *tesselv1.DecisionToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -1593,7 +1718,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xc8\x05\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x92\x06\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1604,7 +1729,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\adeliver\x18\a \x01(\v2\x17.tessel.cluster.ParcelsH\x00R\adeliver\x129\n" +
 	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x12C\n" +
 	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
-	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x120\n" +
+	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x12H\n" +
+	"\x0ebegin_decision\x18\x1e \x01(\v2\x1f.tessel.v1.BeginDecisionRequestH\x00R\rbeginDecision\x120\n" +
 	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
 	"\n" +
@@ -1624,10 +1750,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"J\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\x96\x01\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
-	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\"\xab\x01\n" +
+	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
+	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\">\n" +
+	"\bValidity\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"\xab\x01\n" +
 	"\aConfirm\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
@@ -1646,7 +1777,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\atractor\x18\x04 \x01(\tR\atractor\"R\n" +
 	"\tFireTimer\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12+\n" +
-	"\x05timer\x18\x02 \x01(\v2\x15.tessel.v1.FiredTimerR\x05timer\"\x9d\x01\n" +
+	"\x05timer\x18\x02 \x01(\v2\x15.tessel.v1.FiredTimerR\x05timer\"\xe7\x01\n" +
 	"\bTakeover\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1654,7 +1785,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
 	"\astopped\x18\x05 \x01(\bR\astopped\x12\x1f\n" +
 	"\vif_awaiting\x18\x06 \x01(\tR\n" +
-	"ifAwaiting\"\x84\x01\n" +
+	"ifAwaiting\x12\x14\n" +
+	"\x05token\x18\a \x01(\x04R\x05token\x12\x18\n" +
+	"\acurrent\x18\b \x01(\bR\acurrent\x12\x18\n" +
+	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\x84\x01\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -1677,7 +1811,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\xb1\x03\n" +
+	"\vdestination\"\xe1\x03\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1691,7 +1825,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
 	"\x06listed\x18\r \x01(\bR\x06listed\x12\x1b\n" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x1b\n" +
-	"\tqueued_as\x182 \x01(\x04R\bqueuedAs*`\n" +
+	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
+	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -1714,70 +1849,76 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_cluster_command_proto_goTypes = []any{
-	(Verdict)(0),                // 0: tessel.cluster.Verdict
-	(*Batch)(nil),               // 1: tessel.cluster.Batch
-	(*Restoration)(nil),         // 2: tessel.cluster.Restoration
-	(*Command)(nil),             // 3: tessel.cluster.Command
-	(*Step)(nil),                // 4: tessel.cluster.Step
-	(*Upload)(nil),              // 5: tessel.cluster.Upload
-	(*SaveSnapshot)(nil),        // 6: tessel.cluster.SaveSnapshot
-	(*Post)(nil),                // 7: tessel.cluster.Post
-	(*Confirm)(nil),             // 8: tessel.cluster.Confirm
-	(*Fence)(nil),               // 9: tessel.cluster.Fence
-	(*FireTimer)(nil),           // 10: tessel.cluster.FireTimer
-	(*Takeover)(nil),            // 11: tessel.cluster.Takeover
-	(*Parcels)(nil),             // 12: tessel.cluster.Parcels
-	(*Parcel)(nil),              // 13: tessel.cluster.Parcel
-	(*Delivered)(nil),           // 14: tessel.cluster.Delivered
-	(*Result)(nil),              // 15: tessel.cluster.Result
-	(*Slice)(nil),               // 16: tessel.cluster.Slice
-	(*SetServerState)(nil),      // 17: tessel.cluster.SetServerState
-	(*Unpark)(nil),              // 18: tessel.cluster.Unpark
-	(*Trial)(nil),               // 19: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),   // 20: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),     // 21: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),  // 22: tessel.v1.InboxItem
-	(*tesselv1.FiredTimer)(nil), // 23: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),    // 24: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil), // 25: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),    // 26: tessel.v1.Refusal
-	(*tesselv1.Receipt)(nil),    // 27: tessel.v1.Receipt
+	(Verdict)(0),                          // 0: tessel.cluster.Verdict
+	(*Batch)(nil),                         // 1: tessel.cluster.Batch
+	(*Restoration)(nil),                   // 2: tessel.cluster.Restoration
+	(*Command)(nil),                       // 3: tessel.cluster.Command
+	(*Step)(nil),                          // 4: tessel.cluster.Step
+	(*Upload)(nil),                        // 5: tessel.cluster.Upload
+	(*SaveSnapshot)(nil),                  // 6: tessel.cluster.SaveSnapshot
+	(*Post)(nil),                          // 7: tessel.cluster.Post
+	(*Validity)(nil),                      // 8: tessel.cluster.Validity
+	(*Confirm)(nil),                       // 9: tessel.cluster.Confirm
+	(*Fence)(nil),                         // 10: tessel.cluster.Fence
+	(*FireTimer)(nil),                     // 11: tessel.cluster.FireTimer
+	(*Takeover)(nil),                      // 12: tessel.cluster.Takeover
+	(*Parcels)(nil),                       // 13: tessel.cluster.Parcels
+	(*Parcel)(nil),                        // 14: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 15: tessel.cluster.Delivered
+	(*Result)(nil),                        // 16: tessel.cluster.Result
+	(*Slice)(nil),                         // 17: tessel.cluster.Slice
+	(*SetServerState)(nil),                // 18: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 19: tessel.v1.BeginDecisionRequest
+	(*Unpark)(nil),                        // 20: tessel.cluster.Unpark
+	(*Trial)(nil),                         // 21: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),             // 22: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 23: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 24: tessel.v1.InboxItem
+	(*tesselv1.FiredTimer)(nil),           // 25: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 26: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 27: tessel.v1.KeyVerdict
+	(*tesselv1.Refusal)(nil),              // 28: tessel.v1.Refusal
+	(*tesselv1.Receipt)(nil),              // 29: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 30: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	16, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	17, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
 	4,  // 2: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 3: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 4: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	8,  // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	9,  // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	11, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	12, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	14, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	17, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	9,  // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	10, // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	12, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	13, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	15, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	18, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 11: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	18, // 12: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	19, // 13: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	10, // 14: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	20, // 15: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	21, // 16: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	20, // 17: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	22, // 18: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	23, // 19: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	13, // 20: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	24, // 21: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	25, // 22: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 23: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	26, // 24: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	27, // 25: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	14, // 26: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 12: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	20, // 13: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	21, // 14: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	11, // 15: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	22, // 16: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	23, // 17: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	22, // 18: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	24, // 19: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	8,  // 20: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	25, // 21: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	14, // 22: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	26, // 23: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	27, // 24: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 25: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	28, // 26: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	29, // 27: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	15, // 28: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	30, // 29: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1799,20 +1940,21 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Delivered)(nil),
 		(*Command_ServerState)(nil),
 		(*Command_Upload)(nil),
+		(*Command_BeginDecision)(nil),
 		(*Command_Unpark)(nil),
 		(*Command_Trial)(nil),
 		(*Command_FireTimer)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[11].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[12].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[12].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[14].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -1822,7 +1964,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

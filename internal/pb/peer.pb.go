@@ -506,7 +506,9 @@ type Forward struct {
 	Ticket  *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Request *tesselv1.SendRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The shard's leader has chosen the receiver to run the subject.
-	Placed        bool `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
+	Placed bool `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
+	// The latest Return.uptime_ms from the receiver. The request was sent after that.
+	HeardMs       uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,12 +564,23 @@ func (x *Forward) GetPlaced() bool {
 	return false
 }
 
+func (x *Forward) GetHeardMs() uint64 {
+	if x != nil {
+		return x.HeardMs
+	}
+	return 0
+}
+
 type Return struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Ticket  *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Receipt *tesselv1.Receipt      `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// In place of a receipt: the host that the leader has chosen.
-	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	Place string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	// The sender's monotonic clock.
+	UptimeMs uint64 `protobuf:"varint,4,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// In place of a receipt: the request may be too old, and should be sent again if it is not.
+	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +634,20 @@ func (x *Return) GetPlace() string {
 		return x.Place
 	}
 	return ""
+}
+
+func (x *Return) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *Return) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // Rescue asks a server to assess its replicas without some servers, or to force some of them.
@@ -876,15 +903,18 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05Reply\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
-	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\"\x83\x01\n" +
+	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\"\x9e\x01\n" +
 	"\aForward\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.tessel.v1.SendRequestR\arequest\x12\x16\n" +
-	"\x06placed\x18\x03 \x01(\bR\x06placed\"|\n" +
+	"\x06placed\x18\x03 \x01(\bR\x06placed\x12\x19\n" +
+	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\"\xaf\x01\n" +
 	"\x06Return\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12,\n" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05place\x18\x03 \x01(\tR\x05place\"N\n" +
+	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
+	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"N\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +

@@ -50,7 +50,9 @@ type Query struct {
 	// For hosts, whose every write the shard checks anyway.
 	Relaxed bool `protobuf:"varint,14,opt,name=relaxed,proto3" json:"relaxed,omitempty"`
 	// How long to wait for an entry if a journal has no new one, or a request is still queued.
-	WaitMs        uint32 `protobuf:"varint,15,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,15,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Asks for Answer.validity. The query may then be empty.
+	WantsValidity bool `protobuf:"varint,13,opt,name=wants_validity,json=wantsValidity,proto3" json:"wants_validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *Query) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *Query) GetWantsValidity() bool {
+	if x != nil {
+		return x.WantsValidity
+	}
+	return false
+}
+
 type isQuery_Query interface {
 	isQuery_Query()
 }
@@ -408,7 +417,9 @@ type Answer struct {
 	//	*Answer_Run
 	//	*Answer_Owed
 	//	*Answer_SiteStatus
-	Answer        isAnswer_Answer `protobuf_oneof:"answer"`
+	Answer isAnswer_Answer `protobuf_oneof:"answer"`
+	// For a command that the asker will send now.
+	Validity      *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +628,13 @@ func (x *Answer) GetSiteStatus() *tesselv1.SiteStatus {
 		if x, ok := x.Answer.(*Answer_SiteStatus); ok {
 			return x.SiteStatus
 		}
+	}
+	return nil
+}
+
+func (x *Answer) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
 	}
 	return nil
 }
@@ -2040,7 +2058,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xf3\a\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x9a\b\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2064,8 +2082,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
-	"\await_ms\x18\x0f \x01(\rR\x06waitMsB\a\n" +
-	"\x05query\"\xe2\a\n" +
+	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
+	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidityB\a\n" +
+	"\x05query\"\x98\b\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2088,7 +2107,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12*\n" +
 	"\x04owed\x183 \x01(\v2\x14.tessel.cluster.OwedH\x00R\x04owed\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
-	"siteStatusB\b\n" +
+	"siteStatus\x124\n" +
+	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
 	"\x06answer\"\xbb\x01\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -2250,15 +2270,16 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*FeedPart)(nil),                        // 36: tessel.cluster.FeedPart
 	(*tesselv1.ParkedPage)(nil),             // 37: tessel.v1.ParkedPage
 	(*tesselv1.SiteStatus)(nil),             // 38: tessel.v1.SiteStatus
-	(*tesselv1.Receipt)(nil),                // 39: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 40: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 41: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 42: tessel.v1.SetTimer
-	(*Trial)(nil),                           // 43: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 44: tessel.v1.Form
-	(*tesselv1.Host)(nil),                   // 45: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 46: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 47: tessel.v1.RequestID
+	(*Validity)(nil),                        // 39: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 40: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 41: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 42: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 43: tessel.v1.SetTimer
+	(*Trial)(nil),                           // 44: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 45: tessel.v1.Form
+	(*tesselv1.Host)(nil),                   // 46: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 47: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 48: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -2296,36 +2317,37 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	6,  // 32: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
 	19, // 33: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
 	38, // 34: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	39, // 35: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	29, // 36: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 37: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	40, // 38: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	41, // 39: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	32, // 40: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	42, // 41: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 42: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	43, // 43: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	44, // 44: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 45: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	45, // 46: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	46, // 47: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 48: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 49: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	32, // 50: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 51: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	44, // 52: tessel.cluster.Standing.needs:type_name -> tessel.v1.Form
-	4,  // 53: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	17, // 54: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	15, // 55: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	47, // 56: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	15, // 57: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	47, // 58: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	39, // 59: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	39, // 35: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	40, // 36: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	29, // 37: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 38: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	41, // 39: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	42, // 40: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	32, // 41: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	43, // 42: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 43: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	44, // 44: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	45, // 45: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 46: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	46, // 47: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	47, // 48: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 49: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 50: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	32, // 51: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 52: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	45, // 53: tessel.cluster.Standing.needs:type_name -> tessel.v1.Form
+	4,  // 54: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	17, // 55: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	15, // 56: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	48, // 57: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	15, // 58: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	48, // 59: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	40, // 60: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2333,6 +2355,7 @@ func file_tessel_cluster_query_proto_init() {
 	if File_tessel_cluster_query_proto != nil {
 		return
 	}
+	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_feed_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_query_proto_msgTypes[0].OneofWrappers = []any{

@@ -118,7 +118,8 @@ type Server struct {
 	Rack    string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	State   tesselv1.ServerState   `protobuf:"varint,4,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
 	// The unused_disk that a founder announced when the site was founded.
-	FoundingDisk  uint64 `protobuf:"fixed64,10,opt,name=founding_disk,json=foundingDisk,proto3" json:"founding_disk,omitempty"`
+	FoundingDisk  uint64  `protobuf:"fixed64,10,opt,name=founding_disk,json=foundingDisk,proto3" json:"founding_disk,omitempty"`
+	Tokens        *Tokens `protobuf:"bytes,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +189,68 @@ func (x *Server) GetFoundingDisk() uint64 {
 	return 0
 }
 
+func (x *Server) GetTokens() *Tokens {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+// Tokens orders the operators' decisions about one server or subject. A decision
+// takes effect only under the latest token, so issuing one fences all earlier ones.
+type Tokens struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Latest uint64                 `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Bit i says that a decision took effect under the token latest - i.
+	Used          uint64 `protobuf:"fixed64,2,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tokens) Reset() {
+	*x = Tokens{}
+	mi := &file_tessel_cluster_site_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tokens) ProtoMessage() {}
+
+func (x *Tokens) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_site_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
+func (*Tokens) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tokens) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *Tokens) GetUsed() uint64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
 // Placement says where one group's replicas belong.
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +268,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[2]
+	mi := &file_tessel_cluster_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +280,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[2]
+	mi := &file_tessel_cluster_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +293,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placement) GetWant() []uint64 {
@@ -274,7 +337,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[3]
+	mi := &file_tessel_cluster_site_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +349,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[3]
+	mi := &file_tessel_cluster_site_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +362,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ControlState) GetIndex() uint64 {
@@ -335,13 +398,14 @@ type SetServerState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
 	State         tesselv1.ServerState   `protobuf:"varint,2,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
+	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	mi := &file_tessel_cluster_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +417,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	mi := &file_tessel_cluster_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +430,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -381,6 +445,13 @@ func (x *SetServerState) GetState() tesselv1.ServerState {
 		return x.State
 	}
 	return tesselv1.ServerState(0)
+}
+
+func (x *SetServerState) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // GroupReport is what a replica says of its group.
@@ -401,7 +472,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[5]
+	mi := &file_tessel_cluster_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +484,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[5]
+	mi := &file_tessel_cluster_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +497,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupReport) GetReached() uint64 {
@@ -475,14 +546,18 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tessel.cluster.ServerR\aservers\x121\n" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\"\x9d\x01\n" +
+	"\x03era\x18( \x01(\x04R\x03era\"\xcd\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12#\n" +
 	"\rfounding_disk\x18\n" +
-	" \x01(\x06R\ffoundingDisk\"g\n" +
+	" \x01(\x06R\ffoundingDisk\x12.\n" +
+	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\"4\n" +
+	"\x06Tokens\x12\x16\n" +
+	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x06R\x04used\"g\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04want\x18\x01 \x03(\x04R\x04want\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\x04R\aleaving\x12\x16\n" +
@@ -492,10 +567,11 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\amembers\x18\x03 \x01(\fR\amembers\x12)\n" +
-	"\x03map\x18\x04 \x01(\v2\x17.tessel.cluster.SiteMapR\x03map\"V\n" +
+	"\x03map\x18\x04 \x01(\v2\x17.tessel.cluster.SiteMapR\x03map\"l\n" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\"\x95\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\x95\x01\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
@@ -518,27 +594,29 @@ func file_tessel_cluster_site_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_site_proto_rawDescData
 }
 
-var file_tessel_cluster_site_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tessel_cluster_site_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tessel_cluster_site_proto_goTypes = []any{
 	(*SiteMap)(nil),           // 0: tessel.cluster.SiteMap
 	(*Server)(nil),            // 1: tessel.cluster.Server
-	(*Placement)(nil),         // 2: tessel.cluster.Placement
-	(*ControlState)(nil),      // 3: tessel.cluster.ControlState
-	(*SetServerState)(nil),    // 4: tessel.cluster.SetServerState
-	(*GroupReport)(nil),       // 5: tessel.cluster.GroupReport
-	(tesselv1.ServerState)(0), // 6: tessel.v1.ServerState
+	(*Tokens)(nil),            // 2: tessel.cluster.Tokens
+	(*Placement)(nil),         // 3: tessel.cluster.Placement
+	(*ControlState)(nil),      // 4: tessel.cluster.ControlState
+	(*SetServerState)(nil),    // 5: tessel.cluster.SetServerState
+	(*GroupReport)(nil),       // 6: tessel.cluster.GroupReport
+	(tesselv1.ServerState)(0), // 7: tessel.v1.ServerState
 }
 var file_tessel_cluster_site_proto_depIdxs = []int32{
 	1, // 0: tessel.cluster.SiteMap.servers:type_name -> tessel.cluster.Server
-	2, // 1: tessel.cluster.SiteMap.groups:type_name -> tessel.cluster.Placement
-	6, // 2: tessel.cluster.Server.state:type_name -> tessel.v1.ServerState
-	0, // 3: tessel.cluster.ControlState.map:type_name -> tessel.cluster.SiteMap
-	6, // 4: tessel.cluster.SetServerState.state:type_name -> tessel.v1.ServerState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 1: tessel.cluster.SiteMap.groups:type_name -> tessel.cluster.Placement
+	7, // 2: tessel.cluster.Server.state:type_name -> tessel.v1.ServerState
+	2, // 3: tessel.cluster.Server.tokens:type_name -> tessel.cluster.Tokens
+	0, // 4: tessel.cluster.ControlState.map:type_name -> tessel.cluster.SiteMap
+	7, // 5: tessel.cluster.SetServerState.state:type_name -> tessel.v1.ServerState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_site_proto_init() }
@@ -552,7 +630,7 @@ func file_tessel_cluster_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_site_proto_rawDesc), len(file_tessel_cluster_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

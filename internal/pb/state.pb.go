@@ -335,20 +335,93 @@ func (x *Ouster) GetReason() string {
 	return ""
 }
 
+// DecisionRow is what a shard stores about the operators' moves and takeovers of a subject.
+type DecisionRow struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tokens *Tokens                `protobuf:"bytes,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// The shard's clock when the latest token was issued.
+	IssuedMs uint64 `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	// A digest of the last takeover that named neither an epoch nor a token, and the shard's clock then.
+	UnnamedTakeover   uint64 `protobuf:"fixed64,3,opt,name=unnamed_takeover,json=unnamedTakeover,proto3" json:"unnamed_takeover,omitempty"`
+	UnnamedTakeoverMs uint64 `protobuf:"varint,4,opt,name=unnamed_takeover_ms,json=unnamedTakeoverMs,proto3" json:"unnamed_takeover_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *DecisionRow) Reset() {
+	*x = DecisionRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionRow) ProtoMessage() {}
+
+func (x *DecisionRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionRow.ProtoReflect.Descriptor instead.
+func (*DecisionRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DecisionRow) GetTokens() *Tokens {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *DecisionRow) GetIssuedMs() uint64 {
+	if x != nil {
+		return x.IssuedMs
+	}
+	return 0
+}
+
+func (x *DecisionRow) GetUnnamedTakeover() uint64 {
+	if x != nil {
+		return x.UnnamedTakeover
+	}
+	return 0
+}
+
+func (x *DecisionRow) GetUnnamedTakeoverMs() uint64 {
+	if x != nil {
+		return x.UnnamedTakeoverMs
+	}
+	return 0
+}
+
 // Barrier says until when, by the shard's clock, a run may still start an action.
 type Barrier struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	UntilMs uint64                 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	// A restore set it.
-	Restored      bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The subject's epoch when the run lost it. The first release stored none.
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	mi := &file_tessel_cluster_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +433,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	mi := &file_tessel_cluster_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +446,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Barrier) GetRun() uint64 {
@@ -397,6 +470,13 @@ func (x *Barrier) GetRestored() bool {
 	return false
 }
 
+func (x *Barrier) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type RunRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the run was fenced before it began anything.
@@ -415,7 +495,7 @@ type RunRow struct {
 
 func (x *RunRow) Reset() {
 	*x = RunRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[3]
+	mi := &file_tessel_cluster_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +507,7 @@ func (x *RunRow) String() string {
 func (*RunRow) ProtoMessage() {}
 
 func (x *RunRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[3]
+	mi := &file_tessel_cluster_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +520,7 @@ func (x *RunRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRow.ProtoReflect.Descriptor instead.
 func (*RunRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunRow) GetHost() *tesselv1.Host {
@@ -501,7 +581,7 @@ type CommitmentRow struct {
 
 func (x *CommitmentRow) Reset() {
 	*x = CommitmentRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[4]
+	mi := &file_tessel_cluster_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +593,7 @@ func (x *CommitmentRow) String() string {
 func (*CommitmentRow) ProtoMessage() {}
 
 func (x *CommitmentRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[4]
+	mi := &file_tessel_cluster_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +606,7 @@ func (x *CommitmentRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentRow.ProtoReflect.Descriptor instead.
 func (*CommitmentRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitmentRow) GetCommitment() *tesselv1.Commitment {
@@ -574,7 +654,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[5]
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +666,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[5]
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +679,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RequestRow) GetSubject() string {
@@ -647,7 +727,7 @@ type FormsRow struct {
 
 func (x *FormsRow) Reset() {
 	*x = FormsRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +739,7 @@ func (x *FormsRow) String() string {
 func (*FormsRow) ProtoMessage() {}
 
 func (x *FormsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +752,7 @@ func (x *FormsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormsRow.ProtoReflect.Descriptor instead.
 func (*FormsRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormsRow) GetForms() []*tesselv1.Form {
@@ -686,7 +766,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xc5\x06\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xc5\x06\n" +
 	"\n" +
 	"SubjectRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -724,11 +804,18 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
 	"\ttakeovers\x18\x03 \x03(\x06R\ttakeovers\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"R\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb5\x01\n" +
+	"\vDecisionRow\x12.\n" +
+	"\x06tokens\x18\x01 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\x12\x1b\n" +
+	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12)\n" +
+	"\x10unnamed_takeover\x18\x03 \x01(\x06R\x0funnamedTakeover\x12.\n" +
+	"\x13unnamed_takeover_ms\x18\x04 \x01(\x04R\x11unnamedTakeoverMs\"h\n" +
 	"\aBarrier\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x1a\n" +
-	"\brestored\x18( \x01(\bR\brestored\"\xc4\x01\n" +
+	"\brestored\x18( \x01(\bR\brestored\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"\xc4\x01\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
@@ -767,30 +854,33 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
 	(*Ouster)(nil),              // 1: tessel.cluster.Ouster
-	(*Barrier)(nil),             // 2: tessel.cluster.Barrier
-	(*RunRow)(nil),              // 3: tessel.cluster.RunRow
-	(*CommitmentRow)(nil),       // 4: tessel.cluster.CommitmentRow
-	(*RequestRow)(nil),          // 5: tessel.cluster.RequestRow
-	(*FormsRow)(nil),            // 6: tessel.cluster.FormsRow
-	(*tesselv1.Host)(nil),       // 7: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 8: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 9: tessel.v1.Form
+	(*DecisionRow)(nil),         // 2: tessel.cluster.DecisionRow
+	(*Barrier)(nil),             // 3: tessel.cluster.Barrier
+	(*RunRow)(nil),              // 4: tessel.cluster.RunRow
+	(*CommitmentRow)(nil),       // 5: tessel.cluster.CommitmentRow
+	(*RequestRow)(nil),          // 6: tessel.cluster.RequestRow
+	(*FormsRow)(nil),            // 7: tessel.cluster.FormsRow
+	(*Tokens)(nil),              // 8: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 9: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 10: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 11: tessel.v1.Form
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
-	1, // 0: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
-	2, // 1: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	7, // 2: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	8, // 3: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	9, // 4: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
+	3,  // 1: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
+	8,  // 2: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	9,  // 3: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	10, // 4: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	11, // 5: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_state_proto_init() }
@@ -798,13 +888,14 @@ func file_tessel_cluster_state_proto_init() {
 	if File_tessel_cluster_state_proto != nil {
 		return
 	}
+	file_tessel_cluster_site_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,7 +130,9 @@ type Call struct {
 	//	*Call_Command
 	//	*Call_Query
 	//	*Call_Send
-	Call          isCall_Call `protobuf_oneof:"call"`
+	Call isCall_Call `protobuf_oneof:"call"`
+	// The latest Down.uptime_ms on this link. The call was sent after that.
+	HeardMs       uint64 `protobuf:"varint,10,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *Call) GetSend() *tesselv1.SendRequest {
 	return nil
 }
 
+func (x *Call) GetHeardMs() uint64 {
+	if x != nil {
+		return x.HeardMs
+	}
+	return 0
+}
+
 type isCall_Call interface {
 	isCall_Call()
 }
@@ -237,7 +246,9 @@ type Down struct {
 	// Why the server ends the link. Nothing follows it.
 	Refusal *tesselv1.Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// In answer to a heartbeat: the version that the link speaks.
-	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	// The server's monotonic clock.
+	UptimeMs      uint64 `protobuf:"varint,12,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +342,13 @@ func (x *Down) GetRefusal() *tesselv1.Refusal {
 func (x *Down) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Down) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
 	}
 	return 0
 }
@@ -1224,12 +1242,14 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"compressed\x18\x05 \x01(\bR\n" +
 	"compressed\x12\x1b\n" +
 	"\ton_credit\x18\x06 \x01(\bR\bonCredit\x12!\n" +
-	"\fwants_credit\x18\a \x01(\bR\vwantsCredit\"\xa0\x01\n" +
+	"\fwants_credit\x18\a \x01(\bR\vwantsCredit\"\xbb\x01\n" +
 	"\x04Call\x123\n" +
 	"\acommand\x18\x01 \x01(\v2\x17.tessel.cluster.CommandH\x00R\acommand\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x15.tessel.cluster.QueryH\x00R\x05query\x12,\n" +
-	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04sendB\x06\n" +
-	"\x04call\"\xb2\x02\n" +
+	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
+	"\bheard_ms\x18\n" +
+	" \x01(\x04R\aheardMsB\x06\n" +
+	"\x04call\"\xcf\x02\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1239,7 +1259,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x16\n" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
 	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\x84\x03\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
+	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\"\x84\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
