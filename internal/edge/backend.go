@@ -105,7 +105,7 @@ func (l *ledger) describe() *tesselv1.Description {
 	return &tesselv1.Description{
 		Subject: l.Subject, Epoch: image.Authority.Epoch, Holder: l.self, Run: l.run, Position: image.Position, Hash: image.Hash,
 		Owes: front(image.Commitments), OwesCount: uint32(len(image.Commitments)), Timers: front(image.Timers),
-		Inbox: front(stock.Items), InboxCount: uint32(len(stock.Items)), ProvisionalCount: l.backlogSteps(),
+		Inbox: front(stock.Items), InboxCount: uint32(len(stock.Items)), ProvisionalCount: l.backlogSteps(), ActionWait: l.actionWait(),
 	}
 }
 

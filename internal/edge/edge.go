@@ -200,6 +200,8 @@ type Status struct {
 	// Backlog counts the entries that await a verdict, and BacklogBytes all that is left to sync.
 	Backlog      uint64
 	BacklogBytes int64
+	// ActionsWait is for how much longer it starts no action, because an earlier run still may.
+	ActionsWait time.Duration
 }
 
 // Status says how the tractor stands.
@@ -209,7 +211,7 @@ func (t *Tractor) Status() Status {
 	defer l.mu.Unlock()
 	return Status{
 		Holds: l.holds(), Online: l.online, Position: l.flushed, Saved: l.saved,
-		Backlog: l.backlogSteps(), BacklogBytes: int64(l.backlog()),
+		Backlog: l.backlogSteps(), BacklogBytes: int64(l.backlog()), ActionsWait: l.quiet(),
 	}
 }
 
@@ -219,6 +221,6 @@ func (t *Tractor) standing() *pb.TractorLink {
 	defer l.mu.Unlock()
 	return &pb.TractorLink{
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs,
-		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(),
+		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
 	}
 }

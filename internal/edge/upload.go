@@ -175,7 +175,7 @@ func (u *uploader) land() {
 			return
 		}
 		if result.Verdict != pb.Verdict_ACCEPTED && !result.Listed {
-			u.keep(result.Refusal)
+			u.keep(result)
 			return
 		}
 		u.underWay[0], u.underWay, u.refusal = nil, u.underWay[1:], nil
@@ -194,8 +194,12 @@ func (u *uploader) land() {
 }
 
 // keep leaves in the spool what the site has neither saved nor listed, and has it sent again.
-func (u *uploader) keep(why *tesselv1.Refusal) {
-	if u.refusal == nil || u.refusal.Reason != why.GetReason() {
+func (u *uploader) keep(result *pb.Result) {
+	why := result.Refusal
+	switch {
+	case result.HeldBack && u.refusal == nil:
+		u.cfg.Log.Warn("this tractor's upload waits until its earlier messages are delivered", "reason", why)
+	case !result.HeldBack && (u.refusal == nil || u.refusal.Reason != why.GetReason()):
 		u.cfg.Log.Error("the site refuses this tractor's upload; it keeps its steps and tries again", "reason", why)
 	}
 	u.underWay, u.refusal, u.resendAt = nil, why, time.Now().Add(resendPause)
@@ -239,8 +243,4 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 func ousts(denied []byte, result *pb.Result) bool {
 	var entry tesselv1.Entry
 	return entry.UnmarshalVTUnsafe(denied) == nil && entry.Begin == nil && result.Verdict != pb.Verdict_BROKEN_CHAIN
-}
-
-func (l *ledger) setQuiet(ms uint64) {
-	l.quietUntil = l.Env.Clock.Uptime() + time.Duration(ms)*time.Millisecond
 }

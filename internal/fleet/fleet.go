@@ -163,6 +163,16 @@ func (f *Fleet) Silent(host *tesselv1.Host) bool {
 		!f.linked(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot || r.Holds })
 }
 
+// Is reports whether a subject's tractor is known to be silent, or heard. A subject that has none counts as silent.
+func (f *Fleet) Is(want *tesselv1.TractorPresence) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.linked(f.bySubject[want.Subject], func(*record) bool { return true }) {
+		return !want.Silent
+	}
+	return want.Silent && f.clock.Uptime()-f.startedAt >= silentAfter
+}
+
 // Links returns the linked tractors whose subjects match.
 func (f *Fleet) Links(match func(subject string) bool) (links []*pb.TractorLink) {
 	f.mu.RLock()
@@ -255,6 +265,8 @@ func (f *Fleet) status(r *record) *tesselv1.TractorStatus {
 	}
 	if now := f.clock.Uptime(); !r.linked(now) {
 		status.Server, status.SilentSince = "", timestamppb.New(f.clock.Now().Add(r.heardAt-now))
+	} else if r.QuietMs > 0 {
+		status.ActionsWaitUntil = timestamppb.New(f.clock.Now().Add(r.heardAt - now + time.Duration(r.QuietMs)*time.Millisecond))
 	}
 	return status
 }

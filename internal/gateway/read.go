@@ -23,6 +23,9 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 		return nil, err
 	case outcome.GetSuperseded():
 		return nil, refusal.New(refusal.Superseded, "lane %q has gone on past request %d, whose outcome is forgotten", req.RequestId, req.Sequence)
+	case outcome.GetContested():
+		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
+			req.RequestId, outcome.Receipt.GetPosition())
 	case outcome.GetReceipt() == nil:
 		return nil, refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId)
 	default:

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -15,11 +17,12 @@ import (
 const tractorRecheck = 500 * time.Millisecond
 
 // watchTractors ends the runs of tractors that have been away for a whole
-// lease, and gives subjects back to those that have returned.
+// lease, gives subjects back to those that have returned, and fires the timers that wait for either.
 func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
 	for wait.Sleep(ctx, tractorRecheck) {
 		r.Fleet.ReportSilent(r.silentTractors(ours))
+		r.fireByPresence()
 		now := t.clock(r.Clock.Uptime())
 		for _, run := range r.state.Runs() {
 			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
@@ -32,6 +35,14 @@ func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 				r.tend(link, authority)
 			}
 		}
+	}
+}
+
+func (r *Replica) fireByPresence() {
+	// A failure of the store is reported by the store.
+	due, _ := r.state.DueByPresence(r.Clock.Now().UnixMilli(), r.Fleet.Is)
+	for _, fire := range due {
+		r.propose(fire)
 	}
 }
 
@@ -89,10 +100,16 @@ func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
 	r.propose(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: link.Subject, Item: item}}})
 }
 
-// withHearsay adds to an answer what only the fleet knows.
-func (r *Replica) withHearsay(answer *pb.Answer) *pb.Answer {
+// withHearsay adds to an answer what only the fleet and the leader's clocks know.
+func (r *Replica) withHearsay(t *tenure, answer *pb.Answer) *pb.Answer {
 	if d := answer.GetDescription(); d != nil {
 		d.Tractor = r.Fleet.Of(d.Subject, d.Holder)
+	}
+	if wait := answer.GetDescription().GetActionWait(); wait != nil {
+		// The state's clock is that of the last batch.
+		applied := r.state.Clock()
+		wait.RemainingMs -= min(wait.RemainingMs, max(t.clock(r.Clock.Uptime()), applied)-applied)
+		wait.Until = timestamppb.New(r.Clock.Now().Add(time.Duration(wait.RemainingMs) * time.Millisecond))
 	}
 	if holder := answer.GetStanding().GetAuthority().GetHolder().GetHost(); holder.IsTractor() {
 		answer.GetStanding().HolderSilent = r.Fleet.Silent(holder)

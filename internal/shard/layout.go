@@ -48,6 +48,8 @@ const (
 	timerTable table = 't' // subject, name → SetTimer
 	dueTable   table = 'D' // time, subject, alarm, name or id → the timer's set_at, or the handler's failures
 
+	presenceTable table = 'W' // a tractor's subject, silent or heard, time, subject, name → the timer's set_at
+
 	requestTable table = 'r' // generation, subject (empty for a lane), sequence, name → RequestRow
 )
 

@@ -154,6 +154,8 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 		return refuse(m.fence(c.Fence))
 	case *pb.Command_Takeover:
 		return refuse(m.takeover(c.Takeover))
+	case *pb.Command_FireTimer:
+		return refuse(m.fireTimer(c.FireTimer))
 	case *pb.Command_Deliver:
 		return m.deliver(c.Deliver)
 	case *pb.Command_Delivered:

@@ -81,6 +81,10 @@ func (d *draft) checkOutboxRoom() *tesselv1.Refusal {
 	if d.byTractor {
 		return nil
 	}
+	return d.outboxOverflow()
+}
+
+func (d *draft) outboxOverflow() *tesselv1.Refusal {
 	var growth usage
 	for _, out := range d.parcels {
 		// There is at most one unclaim for each claim, and a cancellation must not wait.

@@ -81,6 +81,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 		Position: h.position, Hash: h.hash[:], Recent: v.recent(h),
 		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps,
 	}
+	d.ActionWait = v.actionWait(h)
 	share := page{items: describedItems, bytes: limits.PageBytes / 4}
 	d.Inbox = v.inbox(h, 0, share).Items
 	// Where the subject is bound for must show, however long the queue before that wish.

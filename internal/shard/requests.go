@@ -106,7 +106,7 @@ func answers(handled *tesselv1.Handled, subject string, queued *tesselv1.QueuedR
 }
 
 func (v *view) outcome(h *head, known memory) *pb.Outcome {
-	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded}
+	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded, Contested: known.row.GetContested()}
 	switch {
 	case known.row == nil:
 	case known.row.Position == 0:
@@ -166,27 +166,28 @@ func (m *Machine) commitRequest(d *draft) {
 	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 {
 		return
 	}
-	id := handled.Id
+	id, contested := handled.Id, false
 	if known.row != nil && d.taken == nil {
+		contested = !m.firstRules && known.anothers != known.row && known.row.Digest != handled.Digest
 		m.markAnswered(d.head, id, d.entry.Position)
 	}
 	switch {
 	case id.Sequence == 0:
 	case known.newest <= id.Sequence && known.anothers == nil:
 		// A lane stays with the subject that has its newest id.
-		m.advanceLane(d.head, id, handled.Digest, d.entry.Position)
+		m.advanceLane(d.head, id, handled.Digest, d.entry.Position, contested)
 	case known.any():
 		m.renewLane(id.Name)
 	}
 	if id.Sequence == 0 || known.any() {
-		m.spare.request = pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position}
+		m.spare.request = pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position, Contested: contested}
 		m.writeRequest(d.head.subject, id.Sequence, id.Name)
 	}
 }
 
-func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64) {
+func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
 	m.lanes.set(fingerprint.OfString(id.Name), lane{id.Sequence, generation(m.clock)})
-	m.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position}
+	m.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested}
 	m.writeRequest("", 0, id.Name)
 }
 
@@ -239,7 +240,7 @@ func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesse
 		return nil, refused
 	}
 	if request.Id.Sequence > 0 {
-		m.advanceLane(h, request.Id, digest, 0)
+		m.advanceLane(h, request.Id, digest, 0, false)
 	}
 	m.enqueue(h, item)
 	m.save(h)

@@ -18,6 +18,8 @@ type draft struct {
 	entry *tesselv1.Entry
 	// A tractor cannot know what reached the shard while it was away.
 	byTractor bool
+	// mayWait says that its writer keeps the step if there is no room for it yet.
+	mayWait bool
 	// live has the runs that had not ended before this step.
 	live map[uint64]*pb.RunRow
 	// rebooted is the run that this step ends by beginning, or 0.
@@ -31,7 +33,9 @@ type draft struct {
 	parcels     []outgoing
 }
 
-func (m *Machine) step(step *pb.Step) *pb.Result {
+func (m *Machine) step(step *pb.Step) *pb.Result { return m.judge(step, false) }
+
+func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	entry, refused := m.decodeStep(step)
 	if refused != nil {
 		return refuse(refused)
@@ -51,7 +55,7 @@ func (m *Machine) step(step *pb.Step) *pb.Result {
 	if link.Position != h.position+1 || previous != h.hash {
 		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
 	}
-	d := draft{head: h, entry: entry, live: m.live, byTractor: m.live[entry.Run].GetHost().IsTractor()}
+	d := draft{head: h, entry: entry, mayWait: mayWait, live: m.live, byTractor: m.live[entry.Run].GetHost().IsTractor()}
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
 		if m.live[h.Run] != nil {
@@ -94,7 +98,11 @@ func (m *Machine) check(d *draft) *pb.Result {
 	}
 	m.draftTimers(d)
 	d.draftMessages()
-	return refuse(cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), d.checkOutboxRoom()))
+	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), d.checkOutboxRoom())
+	if refused == nil && d.mayWait {
+		return d.holdBack()
+	}
+	return refuse(refused)
 }
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.

@@ -166,8 +166,8 @@ func (m *Machine) commitTimers(d *draft) {
 			continue
 		}
 		// In two moves, since a timer that is set again for the same time must fire again.
-		m.moveAlarm(alarmKey(e.before.GetTimer().GetDue(), h.subject, timerAlarm, e.name), nil, 0)
-		m.moveAlarm(nil, alarmKey(e.after.GetTimer().GetDue(), h.subject, timerAlarm, e.name), e.after.GetSetAt())
+		m.fileTimer(h.subject, e.before, nil)
+		m.fileTimer(h.subject, nil, e.after)
 		if e.after == nil {
 			m.remove(timerKey(h.subject, e.name))
 		} else {
@@ -177,4 +177,16 @@ func (m *Machine) commitTimers(d *draft) {
 	growth := d.timers.growth(weighTimer)
 	h.TimerItems += growth.items
 	h.TimerBytes += growth.bytes
+}
+
+// fileTimer moves what fires a timer. Either may be nil.
+func (m *Machine) fileTimer(subject string, before, after *tesselv1.SetTimer) {
+	alarm := func(timer *tesselv1.Timer) rowKey {
+		if timer.GetWhen() != nil {
+			return nil
+		}
+		return alarmKey(timer.GetDue(), subject, timerAlarm, timer.GetName())
+	}
+	m.moveAlarm(alarm(before.GetTimer()), alarm(after.GetTimer()), after.GetSetAt())
+	m.reindex(presenceKey(subject, before.GetTimer()), presenceKey(subject, after.GetTimer()), encodeNumber(after.GetSetAt()))
 }

@@ -20,12 +20,16 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	h, previous := m.head(u.Subject), chain.Hash{}
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
+	mayWait := m.mayHoldBack(h)
 	for i, entry := range u.Entries {
 		before := h.position
 		step.Entry = entry
-		answer := m.step(step)
+		answer := m.judge(step, mayWait)
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
 			answer.SavedEntries = uint32(i)
+			if answer.HeldBack || m.behindHeldBack(h, entry, answer.Verdict) {
+				return answer
+			}
 			if !u.Anchored || slices.ContainsFunc(u.Entries[i:], func(raw []byte) bool { return listable(raw) == nil }) {
 				return answer
 			}

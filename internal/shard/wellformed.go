@@ -106,7 +106,7 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
 	}
 	for _, timer := range e.Timers {
-		refused = cmp.Or(refused, checkName("a timer's name", timer.Name), checkTime(timer.Due), checkCommand(timer.Command, timer.Data))
+		refused = cmp.Or(refused, checkName("a timer's name", timer.Name), checkTime(timer.Due), checkPresence(timer.When), checkCommand(timer.Command, timer.Data))
 	}
 	return refused
 }

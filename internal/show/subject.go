@@ -37,6 +37,7 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("held by", fmt.Sprintf("%s, in epoch %d", host(d.Holder), d.Epoch))
 	s.add("pinned to", Text(d.PinnedTo))
 	s.add("tractor", tractor(d)...)
+	s.add("actions", actionWait(d.ActionWait))
 	s.add("head", fmt.Sprintf("position %d, hash %x", d.Position, d.Hash))
 	s.add("provisional", counted(d.ProvisionalCount, "the last %d entries"))
 	s.add("rejected", counted(d.RejectedCount, "%d steps, which tessel subject rejected lists"))
@@ -132,7 +133,7 @@ func timer(t *tesselv1.Timer) string {
 	if t.GetDue() == nil {
 		return Text(t.GetName()) + " cancelled"
 	}
-	return fmt.Sprintf("%s, due %s: %s", Text(t.Name), moment(t.Due), named(t.Command, t.Data))
+	return fmt.Sprintf("%s, due %s%s: %s", Text(t.Name), moment(t.Due), awaited(t.When), named(t.Command, t.Data))
 }
 
 func inboxItem(item *tesselv1.InboxItem) string {

@@ -32,6 +32,9 @@ func link(t *tesselv1.TractorStatus) string {
 	if t.Server == "" {
 		return "silent since " + moment(t.SilentSince)
 	}
+	if t.ActionsWaitUntil != nil {
+		return "linked to " + Text(t.Server) + ", starts no action until " + moment(t.ActionsWaitUntil)
+	}
 	return "linked to " + Text(t.Server)
 }
 
@@ -69,6 +72,25 @@ func tractor(d *tesselv1.Description) (lines []string) {
 		}
 	}
 	return lines
+}
+
+func actionWait(wait *tesselv1.ActionWait) string {
+	if wait == nil {
+		return ""
+	}
+	return "none starts until " + moment(wait.Until) + ": " + Text(wait.Cause)
+}
+
+// awaited says what else a timer waits for.
+func awaited(when *tesselv1.TractorPresence) string {
+	switch {
+	case when == nil:
+		return ""
+	case when.Silent:
+		return " once " + Text(when.Subject) + " is silent"
+	default:
+		return " once " + Text(when.Subject) + " is heard"
+	}
 }
 
 // counted is "" for none.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -91,6 +92,11 @@ func (s *Shard) cachedAuthority(subject string) *pb.Authority {
 // commitments, in order, after the given one.
 func (s *Shard) Pending(after string, limit int) ([]string, error) {
 	return read(s, func(r shard.Reader) ([]string, error) { return shard.Pending(r, after, limit) })
+}
+
+// DueByPresence is shard.DueByPresence.
+func (s *Shard) DueByPresence(wallUnixMS int64, holds func(*tesselv1.TractorPresence) bool) ([]*pb.Command, error) {
+	return read(s, func(r shard.Reader) ([]*pb.Command, error) { return shard.DueByPresence(r, wallUnixMS, holds) })
 }
 
 // Outgoing returns the front of each queue that is not empty, for at most limit
