@@ -43,12 +43,13 @@ func credentialCommand() *cobra.Command {
 func issueCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "issue read|send|operate|tractor|worker|server NAME", Short: "Write a new credential file", Args: cobra.ExactArgs(2),
-		Example: "  tessel credential issue operate kim\n  tessel credential issue tractor t17 --subject yard/log/t17",
+		Example: "  tessel credential issue operate kim\n  tessel credential issue tractor t17 --subject yard/tractor/t17 --send-to 'yard/job/*'",
 	}
 	var id trust.Identity
 	dir, flags := dirFlag(cmd), cmd.Flags()
 	flags.StringVar(&id.Site, "site", "", "a server's or worker's site")
 	flags.StringVar(&id.Subject, "subject", "", "the one subject that a tractor may host")
+	sendTo := flags.StringArray("send-to", nil, "what a tractor's messages may address besides its own subject, as [COMMAND@]SITE/KIND/NAME with * for any; repeat it for more")
 	hosts := flags.StringSlice("host", nil, "a server's names and addresses, which curl and the like check")
 	days := flags.Int("days", int(issuer.DefaultLife/day), "how long it lasts")
 	out := flags.StringP("out", "o", "", "the file, which must not exist (default NAME.pem)")
@@ -56,7 +57,7 @@ func issueCommand() *cobra.Command {
 		if *days < 1 || *days > maxDays {
 			return fmt.Errorf("--days must be from 1 to %d", maxDays)
 		}
-		id.Role, id.Name = trust.Role(args[0]), args[1]
+		id.Role, id.Name, id.SendTo = trust.Role(args[0]), args[1], trust.ReachOf(*sendTo...)
 		return id.Check()
 	}
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
@@ -68,6 +69,9 @@ func issueCommand() *cobra.Command {
 		summary, err := folder.Issue(path, id, *hosts, time.Duration(*days)*day)
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, the credential of %v. It is secret, and expires on %s.\n", path, id, summary.Expires.Format(time.DateOnly))
+		}
+		if err == nil && id.Role == trust.Tractor && id.SendTo == "" {
+			fmt.Fprintln(cmd.OutOrStdout(), "With no --send-to, this tractor may send no message to another subject.")
 		}
 		return err
 	})
@@ -91,7 +95,7 @@ func revokeCommand() *cobra.Command {
 		switch {
 		case len(chosen) == 0:
 			return fmt.Errorf("no credential has the name or serial %q; `tessel credential show` lists them", args[0])
-		case slices.ContainsFunc(chosen, func(s trust.Summary) bool { return s.Identity != chosen[0].Identity }):
+		case slices.ContainsFunc(chosen, func(s trust.Summary) bool { return !s.Is(chosen[0].Identity) }):
 			return errors.New("that name has several roles, sites or subjects; give a serial from `tessel credential show`")
 		}
 		if err := folder.Revoke(chosen); err != nil {
@@ -136,14 +140,14 @@ func listCredentials(out io.Writer, records []issuer.Record) error {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name), a.Expires.Compare(b.Expires))
 	})
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tROLE\tOF\tCLUSTER\tEXPIRES\tSERIAL\tHOSTS")
+	fmt.Fprintln(table, "NAME\tROLE\tOF\tCLUSTER\tEXPIRES\tSERIAL\tHOSTS\tSENDS TO")
 	for _, r := range records {
 		expires := r.Expires.Format(time.DateOnly)
 		if r.Revoked {
 			expires = "revoked"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", show.Text(r.Name), r.Role, show.Text(cmp.Or(r.Site, r.Subject, "-")),
-			show.Text(r.Cluster), expires, r.Serial, show.Text(cmp.Or(strings.Join(r.Hosts, ","), "-")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", show.Text(r.Name), r.Role, show.Text(cmp.Or(r.Site, r.Subject, "-")),
+			show.Text(r.Cluster), expires, r.Serial, show.Text(cmp.Or(strings.Join(r.Hosts, ","), "-")), show.Text(cmp.Or(r.SendTo.String(), "-")))
 	}
 	return table.Flush()
 }

@@ -80,7 +80,9 @@ func TestCredentialsAreIssuedShownAndRevoked(t *testing.T) {
 	first := readFile(t, "t17.pem")
 	requireRun(t, "credential issue tractor t17 --subject north/log/t17", exitFailed, "will not be overwritten")
 	require.Equal(t, first, readFile(t, "t17.pem"))
-	requireRun(t, "credential issue tractor t17 --subject north/log/t17 -o second.pem", exitOK, "second.pem")
+	requireRun(t, "credential issue tractor t17 --subject north/log/t17 --send-to north", exitUsage, "SITE/KIND/NAME")
+	requireRun(t, "credential issue tractor t17 --subject north/log/t17 --send-to north/job/* --send-to seen@*/box/* -o second.pem", exitOK, "second.pem")
+	requireRun(t, "credential show second.pem", exitOK, "north/job/*,seen@*/box/*")
 	requireRun(t, "credential show t17.pem", exitOK, "north/log/t17")
 
 	require.NoError(t, filepath.Walk(".", func(path string, info fs.FileInfo, err error) error {

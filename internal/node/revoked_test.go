@@ -43,10 +43,10 @@ func TestClientsLearnOfARevokedServer(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.Kill("yard2", "yard3")
 		time.Sleep(5 * time.Second)
-		require.ErrorContains(t, ask(running), `"yard1" is revoked`)
+		require.ErrorContains(t, ask(running), "is revoked")
 
 		require.NoError(t, ask(connect("unaware")), "the stolen server still answers")
 		trusttest.Write(t, vfs.Default, filepath.Join(filepath.Dir(credential), trust.RevocationsFile), s.Authority.List())
-		require.ErrorContains(t, ask(connect("laptop")), `"yard1" is revoked`)
+		require.ErrorContains(t, ask(connect("laptop")), "is revoked")
 	})
 }

@@ -34,7 +34,7 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 	case *pb.Call_Command:
 		return l.command(call.Command, from, answer)
 	case *pb.Call_Query:
-		l.tasks.Go(func(context.Context) { answer(&pb.Down{Answer: l.query(call.Query)}) })
+		l.tasks.Go(func(context.Context) { l.query(call.Query, answer) })
 	case *pb.Call_Send:
 		reply := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
 		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
@@ -60,6 +60,7 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 		if c.Upload.GetSubject() != from.subject {
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
+		refused = checkSizes(c.Upload)
 	case *pb.Command_Post:
 		to, refused = l.shardOf(c.Post.GetSubject())
 	case *pb.Command_Confirm, *pb.Command_Fence:
@@ -86,13 +87,23 @@ func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.D
 	})
 }
 
-func (l *link) query(q *pb.Query) *pb.Answer {
+func (l *link) query(q *pb.Query, answer func(*pb.Down)) {
+	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
+	defer cancel()
+	done, err := l.quota.Load().awaitTurn(ctx, q)
+	if err != nil {
+		answer(&pb.Down{Answer: shard.Refused(refusal.From(err))})
+		return
+	}
+	defer done()
+	answer(&pb.Down{Answer: l.ask(ctx, q)})
+}
+
+func (l *link) ask(ctx context.Context, q *pb.Query) *pb.Answer {
 	to, refused := l.shardOf(q.Subject())
 	if refused != nil {
 		return shard.Refused(refused)
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
-	defer cancel()
 	answer, err := l.Site.Query(ctx, to, q)
 	if err != nil {
 		return shard.Refused(refusal.From(err))

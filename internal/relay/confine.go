@@ -34,7 +34,7 @@ func confine(call *pb.Call, id trust.Identity) *tesselv1.Refusal {
 	if about != id.Subject {
 		return forbid(id, "reach another subject")
 	}
-	return nil
+	return confineMessages(call.GetCommand().GetUpload(), id)
 }
 
 func forbid(id trust.Identity, what string) *tesselv1.Refusal {

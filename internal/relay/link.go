@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -28,12 +29,15 @@ type link struct {
 	account account
 	// reported is the attachment that the fleet last heard of. It belongs to the relay's reporter.
 	reported uint64
+	// quota is set once the link's tractor is known. joining is what an unfinished call has taken of it, and belongs to the receiver.
+	quota   atomic.Pointer[quota]
+	joining int
 
-	mu               sync.Mutex
-	tractor          *pb.TractorLink
-	shard            uint32
-	heardAt, usedAt  time.Duration
-	calls, callBytes int
+	mu              sync.Mutex
+	tractor         *pb.TractorLink
+	shard           uint32
+	heardAt, usedAt time.Duration
+	calls           int
 	// spoke says that something was sent since the last beat, or a call began.
 	spoke bool
 }
@@ -107,6 +111,7 @@ func (l *link) use(earlier, tractor *pb.TractorLink) error {
 		return refused
 	case earlier == nil:
 		l.index(l, tractor.Subject)
+		l.join(tractor.Subject)
 	case earlier.Subject != tractor.Subject:
 		return refusal.New(refusal.Invalid, "a link serves one subject")
 	}
@@ -117,6 +122,20 @@ func (l *link) use(earlier, tractor *pb.TractorLink) error {
 		l.attached.Ring()
 	}
 	return nil
+}
+
+// join counts the link against its tractor, once.
+func (l *link) join(subject string) {
+	if l.quota.Load() == nil {
+		l.quota.Store(l.quotas.join(l, subject))
+	}
+}
+
+func (l *link) leave() {
+	if q := l.quota.Load(); q != nil {
+		q.give(0, l.joining)
+		q.leave(l)
+	}
 }
 
 func (l *link) shardOf(id string) (uint32, *tesselv1.Refusal) {
@@ -132,35 +151,47 @@ func (l *link) shardOf(id string) (uint32, *tesselv1.Refusal) {
 }
 
 func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
+	l.mu.Lock()
+	tractor, shard := l.tractor, l.shard
+	l.mu.Unlock()
+	if tractor == nil {
+		return refusal.New(refusal.Invalid, "a tractor must say who it is before it calls")
+	}
+	q := l.quota.Load()
 	call, size, err := joiner.Add(up)
 	if err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
 	if call == nil {
+		if refused := q.take(0, len(up.Body)); refused != nil {
+			return refused
+		}
+		l.joining += len(up.Body)
 		// A large call on a slow link must not look like silence.
 		l.send(new(pb.Down))
 		return nil
 	}
+	if refused := q.take(1, size-l.joining); refused != nil {
+		return refused
+	}
+	l.joining = 0
 	l.mu.Lock()
 	l.spoke = l.spoke || l.calls == 0
-	l.calls, l.callBytes = l.calls+1, l.callBytes+size
-	tractor, shard, full := l.tractor, l.shard, l.calls > uplink.MaxCalls || l.callBytes > 2*uplink.MaxCallBytes
+	l.calls++
 	l.mu.Unlock()
-	switch {
-	case tractor == nil:
-		return refusal.New(refusal.Invalid, "a tractor must say who it is before it calls")
-	case full:
-		return refusal.New(refusal.Overloaded, "the link has too many calls open")
-	}
 	tag := up.Tag
 	answer := func(down *pb.Down) {
 		l.mu.Lock()
-		l.calls, l.callBytes = l.calls-1, l.callBytes-size
+		l.calls--
 		l.mu.Unlock()
+		q.give(1, size)
 		down.Tag = tag
 		l.send(down)
 	}
-	return l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer)
+	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer); err != nil {
+		q.give(1, size)
+	}
+	return err
 }
 
 // send never blocks.
@@ -168,7 +199,11 @@ func (l *link) send(down *pb.Down) {
 	l.mu.Lock()
 	l.spoke = true
 	l.mu.Unlock()
-	if l.wire.Send(down) >= maxUnsent {
+	if l.ctx.Err() != nil {
+		return
+	}
+	waiting := l.wire.Send(down)
+	if waiting >= maxUnsent {
 		l.end(refusal.New(refusal.Overloaded, "the tractor does not read its link"))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/fleet"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -46,6 +47,7 @@ type Relay struct {
 	Config
 	tasks  *wait.Group
 	budget *budget
+	quotas quotas
 	// attached rings when a link comes into use, and opened when one is made.
 	attached, opened wait.Bell
 
@@ -58,7 +60,7 @@ type Relay struct {
 func New(cfg Config) *Relay {
 	r := &Relay{
 		Config: cfg, tasks: wait.NewGroup(), budget: newBudget(), attached: wait.NewBell(), opened: wait.NewBell(),
-		links: map[*link]struct{}{}, bySubject: map[string]map[*link]struct{}{},
+		quotas: quotas{bySubject: map[string]*quota{}}, links: map[*link]struct{}{}, bySubject: map[string]map[*link]struct{}{},
 	}
 	cfg.Fleet.OnWake(r.wake)
 	r.tasks.Go(r.report)
@@ -79,6 +81,10 @@ func (r *Relay) Serve(ctx context.Context, wire *uplink.Wire) error {
 	r.mu.Unlock()
 	r.opened.Ring()
 	defer r.remove(l)
+	defer l.leave()
+	if id, proved := trust.Caller(ctx); proved {
+		l.join(id.Subject)
+	}
 	defer context.AfterFunc(ctx, wire.Interrupt)()
 	cancel(l.receive())
 	return context.Cause(ctx)

@@ -20,7 +20,7 @@ const (
 	// Beat is the longest that a server leaves a link quiet while a call is open.
 	Beat = 100 * time.Millisecond
 
-	// MaxCalls bounds the calls that are open on one link.
+	// MaxCalls bounds the calls that a tractor opens on one link.
 	MaxCalls = 1024
 	// MaxCallBytes bounds one call. Those that are open may come to twice that.
 	MaxCallBytes = 3 * limits.SnapshotBytes
@@ -51,7 +51,7 @@ var errTooLarge = errors.New("a call is too large")
 // Joiner puts calls together again.
 type Joiner struct{ body []byte }
 
-// Add takes a message with a tag, and returns the call and its size if that was its last piece.
+// Add takes a message with a tag, and returns the call and its size in memory if that was its last piece.
 func (j *Joiner) Add(up *pb.Up) (call *pb.Call, size int, err error) {
 	body := up.Body
 	if j.body != nil {
@@ -72,10 +72,17 @@ func (j *Joiner) Add(up *pb.Up) (call *pb.Call, size int, err error) {
 		}
 	}
 	call = new(pb.Call)
+	weight, err := weigh(body, call.ProtoReflect().Descriptor())
+	if err != nil {
+		return nil, 0, err
+	}
+	if size = len(body) + weight; size > MaxCallBytes {
+		return nil, 0, errTooLarge
+	}
 	if err = call.UnmarshalVTUnsafe(body); err == nil && call.GetCommand().GetUpload() == nil {
 		// Any other call's names may be kept for long, and must not pin its body.
 		call = new(pb.Call)
 		err = call.UnmarshalVT(body)
 	}
-	return call, len(body), err
+	return call, size, err
 }

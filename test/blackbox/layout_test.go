@@ -161,6 +161,6 @@ func (l *layout) issueCredentials(tessel, dir string) {
 		run("credential", "issue", "worker", name, "--site", home)
 	}
 	for _, p := range l.Tractors {
-		run("credential", "issue", "tractor", p.Name, "--subject", l.carriedBy(p.Name))
+		run("credential", "issue", "tractor", p.Name, "--subject", l.carriedBy(p.Name), "--send-to", "*/*/*")
 	}
 }

@@ -24,7 +24,7 @@ func (s *setup) secure(plan *scenario.Plan, dir string) error {
 			everyone = append(everyone, trust.Identity{Role: trust.Server, Name: plan.ServerName(number), Site: site.Name})
 		}
 		for _, number := range site.Tractors {
-			everyone = append(everyone, trust.Identity{Role: trust.Tractor, Name: plan.TractorName(number), Subject: plan.SubjectID(number)})
+			everyone = append(everyone, trust.Identity{Role: trust.Tractor, Name: plan.TractorName(number), Subject: plan.SubjectID(number), SendTo: trust.Everywhere})
 		}
 	}
 	for _, id := range everyone {
