@@ -69,8 +69,8 @@ func TestABadRestoreSaysWhyAndLeavesNothing(t *testing.T) {
 			file   []byte
 			change func(*node.Config)
 		}{
-			"not a Tessel backup":                       {file: []byte("a shopping list, and a long one")},
-			"format 2, and this version reads format 1": {file: with(17, 2)},
+			"not a Tessel backup":                             {file: []byte("a shopping list, and a long one")},
+			"format 3, and this version reads formats 1 to 2": {file: with(17, 3)},
 			"cut short":                 {file: file[:len(file)-1]},
 			"fails its checksum":        {file: with(len(file)-30, ^file[len(file)-30])},
 			"something follows its end": {file: slices.Concat(file, file)},

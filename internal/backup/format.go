@@ -19,8 +19,9 @@ import (
 // one for each shard. A section is a run of frames that ends with an empty one. A frame
 // is a length (4), a payload, and the XXH64 (8) of all before it but earlier checksums.
 const (
-	magic      = "tessel backup\n"
-	format     = 1
+	magic = "tessel backup\n"
+	// format is 2 since the copies may hold rows that the first release would misread. The layout is the same.
+	format     = 2
 	frameBytes = 256 << 10
 )
 
@@ -151,8 +152,8 @@ func (r *frameReader) begin() (*pb.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if found := binary.BigEndian.Uint32(header[len(magic):]); found != format {
-		return nil, fmt.Errorf("%w: it has format %d, and this version reads format %d", ErrFormat, found, format)
+	if found := binary.BigEndian.Uint32(header[len(magic):]); found == 0 || found > format {
+		return nil, fmt.Errorf("%w: it has format %d, and this version reads formats 1 to %d", ErrFormat, found, format)
 	}
 	_, _ = r.sum.Write(header)
 	encoded, err := io.ReadAll(io.LimitReader(r, frameBytes))

@@ -30,6 +30,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/version"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -101,7 +102,7 @@ func Start(cfg Config) (*Tractor, error) {
 	}
 	t := &Tractor{
 		cfg: cfg, tasks: wait.NewGroup(), failed: wait.NewFailure(), forwards: make(chan struct{}, maxForwards),
-		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds())},
+		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 		routes: &tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}},
 	}
 	if err := t.start(id.Site); err != nil {

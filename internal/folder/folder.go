@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	format       = 1
+	// format covers all that a folder holds. It is raised before anything else is written, which keeps earlier releases out.
+	format       = 2
 	lockFile     = "LOCK"
 	identityFile = "identity.json"
 	// rememberedBoots is how many earlier lifetimes a folder can vouch for.
@@ -95,8 +96,8 @@ func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", identityFile, err)
-	case found.Format != format:
-		return fmt.Errorf("it has format %d, and this version reads format %d", found.Format, format)
+	case found.Format > format:
+		return fmt.Errorf("it has format %d, and this version reads formats 1 to %d", found.Format, format)
 	case found.Owner != owner:
 		return fmt.Errorf("it belongs to %s, not to %s", found.Owner, owner)
 	}
@@ -111,6 +112,7 @@ func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	}
 	found.Place, found.Hardware, found.Boots = place, machine.Hardware, append([]uint64{}, f.StoppedBoots...)
 	found.Boots = append(found.Boots, boot)
+	found.Format = format
 	found.Checksum = found.sum()
 	data, err := json.Marshal(found)
 	if err != nil {
@@ -130,7 +132,7 @@ func (f *Folder) readIdentity() (found identity, _ error) {
 		return found, err
 	}
 	err = json.Unmarshal(data, &found)
-	if known := found.Format == 0 || found.Format == format; known && (err != nil || found.Checksum != found.sum()) {
+	if found.Format <= format && (err != nil || found.Checksum != found.sum()) {
 		return found, ErrDamaged
 	}
 	return found, nil

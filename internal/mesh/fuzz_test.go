@@ -19,7 +19,7 @@ func (recorded) Write(p []byte) (int, error)  { return len(p), nil }
 
 // Frames are read exactly as they were written, and only a hello of this cluster is welcome.
 func FuzzFrames(f *testing.F) {
-	greeting := frame{kind: kindHandshake, channel: protocolVersion, body: []byte(`{"cluster":"c","name":"b","boot":1,"purpose":"link","status":"AA=="}`)}
+	greeting := frame{kind: kindHandshake, channel: handshakeForm, body: []byte(`{"cluster":"c","name":"b","boot":1,"versions":{"oldest":2,"newest":2},"purpose":"link","status":"AA=="}`)}
 	f.Add(append(greeting.appendHeader(nil), greeting.body...))
 	f.Add([]byte("\x00\x00\x00\x01\x01\x02x\xff\xff\xff\xff\x01\x01"))
 	f.Fuzz(func(t *testing.T, wire []byte) {

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 const (
-	protocolVersion  = 1
+	// handshakeForm is 1 in the first release, whose hello has no range of versions. Later ones differ only in that range.
+	handshakeForm    = 2
 	handshakeTimeout = 2 * time.Second
 	maxHandshake     = 2 * MaxStatus
 )
@@ -37,13 +41,14 @@ const (
 
 // hello opens every connection: the dialler sends one, and gets one back.
 type hello struct {
-	Cluster string  `json:"cluster"`
-	Name    string  `json:"name"`
-	Boot    uint64  `json:"boot"`
-	Purpose purpose `json:"purpose,omitempty"`
-	Status  []byte  `json:"status,omitempty"`
-	Target  string  `json:"target,omitempty"` // whom a relay is to reach
-	Via     string  `json:"via,omitempty"`    // the relay that this came through
+	Cluster  string        `json:"cluster"`
+	Name     string        `json:"name"`
+	Boot     uint64        `json:"boot"`
+	Versions version.Range `json:"versions"`
+	Purpose  purpose       `json:"purpose,omitempty"`
+	Status   []byte        `json:"status,omitempty"`
+	Target   string        `json:"target,omitempty"` // whom a relay is to reach
+	Via      string        `json:"via,omitempty"`    // the relay that this came through
 	// rank comes from the credential, never from the wire.
 	rank Rank
 }
@@ -87,7 +92,7 @@ func writeMessage(conn net.Conn, message any) error {
 	if err != nil {
 		return err
 	}
-	f := frame{kind: kindHandshake, channel: protocolVersion, body: body}
+	f := frame{kind: kindHandshake, channel: handshakeForm, body: body}
 	_, err = conn.Write(append(f.appendHeader(nil), body...))
 	return err
 }
@@ -99,8 +104,8 @@ func readMessage(conn net.Conn, message any) error {
 		return err
 	case f.kind != kindHandshake:
 		return fmt.Errorf("%w: the other end is not a Tessel peer", errProtocol)
-	case f.channel != protocolVersion:
-		return fmt.Errorf("%w: %w: the other end speaks version %d, and this process version %d", errProtocol, errVersion, f.channel, protocolVersion)
+	case f.channel != handshakeForm:
+		return otherVersion("the other end", version.Range{Oldest: uint32(f.channel), Newest: uint32(f.channel)})
 	}
 	if err := json.Unmarshal(f.body, message); err != nil {
 		return fmt.Errorf("%w: %w", errProtocol, err)
@@ -108,9 +113,13 @@ func readMessage(conn net.Conn, message any) error {
 	return nil
 }
 
+func otherVersion(who string, theirs version.Range) error {
+	return fmt.Errorf("%w: %w: %s speaks %v, and this process %v; the changelog has the steps of an upgrade", errProtocol, errVersion, who, theirs, version.Peers)
+}
+
 // introduce adds this process's identity to h.
 func (m *Mesh) introduce(h hello) hello {
-	h.Cluster, h.Name, h.Boot = m.cfg.Cluster, m.cfg.Name, m.cfg.Boot
+	h.Cluster, h.Name, h.Boot, h.Versions = m.cfg.Cluster, m.cfg.Name, m.cfg.Boot, version.Peers
 	if h.Purpose == forLink {
 		m.mu.RLock()
 		defer m.mu.RUnlock()
@@ -120,7 +129,9 @@ func (m *Mesh) introduce(h hello) hello {
 }
 
 func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
-	switch {
+	switch _, agreed := version.Peers.Agree(h.Versions); {
+	case !agreed:
+		return otherVersion(strconv.Quote(h.Name), h.Versions)
 	case h.Cluster != m.cfg.Cluster:
 		return fmt.Errorf("%w: %q belongs to cluster %q, and this process to cluster %q", errRefused, h.Name, h.Cluster, m.cfg.Cluster)
 	case h.Name == m.cfg.Name:

@@ -12,7 +12,7 @@ const headerSize = 6
 type kind uint8
 
 const (
-	kindHandshake kind = iota // the channel byte holds the protocol version
+	kindHandshake kind = iota // the channel byte holds the form of the handshake
 	kindData
 	kindStatus
 	kindHearing // a heartbeat: the sender hears the receiver

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/trust"
@@ -43,6 +44,7 @@ type Config struct {
 	// Keys is nil without TLS.
 	Keys *trust.Keys
 	Log  *slog.Logger
+	Code *tesselv1.Code
 	// Standing says how the tractor stands. Woken and Credited pass on a server's news. None may block.
 	Standing        func() *pb.TractorLink
 	Woken, Credited func()

@@ -16,16 +16,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
-// A tractor begins with Mark and a byte for its version. Then both ends send
-// frames: a big-endian 32-bit length, and a pb.Up or pb.Down.
+// After the tractor's greeting, both ends send frames: a big-endian 32-bit length, and a pb.Up or pb.Down.
 const (
-	// Mark tells a tractor's link from the other connections to an API port.
-	Mark    = "TUP"
-	version = 1
-
 	headerBytes = 4
 	// bufferBytes is small, since most frames are and a server has thousands of links.
 	bufferBytes = 2 << 10
@@ -68,7 +63,7 @@ type Wire struct {
 func dialled(conn net.Conn) *Wire {
 	return &Wire{
 		conn: conn, from: bufio.NewReaderSize(conn, bufferBytes), limit: apiwire.ReplyMessageBytes,
-		writeBytes: recordBytes, unsent: append([]byte(Mark), version),
+		writeBytes: recordBytes, unsent: greeting(version.WithServers),
 	}
 }
 
@@ -81,18 +76,6 @@ func Accepted(conn net.Conn) *Wire {
 
 // Trickling reports whether more of a frame has come since the last call, but not yet all of it.
 func (w *Wire) Trickling() bool { return w.partial.Swap(false) }
-
-// ReceiveGreeting refuses a tractor of another version.
-func (w *Wire) ReceiveGreeting() error {
-	var greeting [len(Mark) + 1]byte
-	if _, err := io.ReadFull(w.from, greeting[:]); err != nil {
-		return err
-	}
-	if theirs := greeting[len(Mark)]; theirs != version {
-		return refusal.New(refusal.Invalid, "the tractor's link has version %d, and this server speaks version %d", theirs, version)
-	}
-	return nil
-}
 
 // Receive waits for the next frame, and decodes it into an empty message.
 func (w *Wire) Receive(into Message) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 func connect(t *testing.T) (tractor net.Conn, server *Wire) {
@@ -48,13 +49,33 @@ func TestFramesKeepTheirOrderWhenTheNetworkIsFull(t *testing.T) {
 
 func TestAnotherVersionIsToldWhy(t *testing.T) {
 	conn, server := connect(t)
-	_, err := conn.Write([]byte(Mark + "\x63"))
+	_, err := conn.Write(greeting(version.Range{Oldest: 99, Newest: 99}))
 	require.NoError(t, err)
 	server.Part(server.ReceiveGreeting())
 	var down pb.Down
 	require.NoError(t, dialled(conn).Receive(&down))
 	require.True(t, refusal.Is(down.Refusal, refusal.Invalid))
 	require.Contains(t, down.Refusal.Reason, "version 99")
+}
+
+func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
+	for said, want := range map[string]uint32{
+		Mark + "\x01":                         version.First,
+		string(greeting(version.WithServers)): version.Current,
+		string(greeting(version.Range{Oldest: version.Current, Newest: 99})): version.Current,
+	} {
+		conn, server := connect(t)
+		_, err := conn.Write([]byte(said + "\x00\x00\x00\x02\x10\x07"))
+		require.NoError(t, err)
+		require.NoError(t, server.ReceiveGreeting())
+		server.Send(new(pb.Down))
+		var down pb.Down
+		require.NoError(t, dialled(conn).Receive(&down))
+		require.Equal(t, want, version.Of(down.Version))
+		var up pb.Up
+		require.NoError(t, server.Receive(&up))
+		require.EqualValues(t, 7, up.Tag)
+	}
 }
 
 func TestBadFramesAreRefused(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 // link is one connection to one server.
@@ -49,7 +50,10 @@ func (l *link) heartbeat() {
 func (l *link) stamp(up *pb.Up) {
 	if s := l.client.session; l.inUse() {
 		up.Link, up.WantsCredit = l.client.cfg.Standing(), s.wantsCredit
-		up.Link.Attachment = s.attachment
+		up.Link.Attachment, up.Link.Version = s.attachment, version.Current
+		if !s.introduced {
+			up.Link.Code, s.introduced = l.client.cfg.Code, true
+		}
 		l.client.leader = ""
 	}
 	l.sinceBeat = 0

@@ -6,6 +6,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 // The calls that a session's callers may have open. They leave room at the
@@ -29,6 +30,8 @@ type Session struct {
 	bytes       int
 	wantsCredit bool
 	credit      uint32
+	// introduced says that the server has been told the tractor's code.
+	introduced bool
 	// lastLarge is the tag of the newest call that has several pieces, until it is answered.
 	lastLarge uint64
 }
@@ -154,6 +157,9 @@ func (s *Session) Command(ctx context.Context, c *pb.Command) (*pb.Result, error
 
 // Query reads the shard of the query's subject. A refusal in the answer comes back as the error.
 func (s *Session) Query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	if standing := q.GetStanding(); standing != nil {
+		standing.Version = version.Current
+	}
 	down, refused := s.call(ctx, &pb.Call{Call: &pb.Call_Query{Query: q}}, refusal.Offline)
 	if refused == nil {
 		refused = down.Answer.GetRefusal()
