@@ -1,0 +1,55 @@
+package edge_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+func TestALookupDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *testing.T) {
+	for _, sequence := range []uint64{0, 1} {
+		t.Run(fmt.Sprint("sequence ", sequence), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.goOffline()
+				time.Sleep(5 * time.Second)
+				request := func(id, content string) *tesselv1.SendRequest {
+					req := tr.request(content)
+					req.RequestId, req.Sequence, req.QueueSeconds = id, sequence, 600
+					return req
+				}
+				for id, onBoard := range map[string]string{"shared": "on board", "repeated": "repeated"} {
+					receipt, err := y.direct().Send(y.ctx, request(id, id))
+					require.NoError(t, err)
+					require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+					_, err = tr.Send(y.ctx, request(id, onBoard))
+					require.NoError(t, err)
+				}
+				tr.heal()
+				y.await("the inbox is empty", func() bool { return tr.awaitHolding().describe().InboxCount == 0 })
+				require.ElementsMatch(t, []string{"on board", "repeated"}, tr.events())
+
+				lookUp := func(id string) (*tesselv1.Receipt, error) {
+					return y.client.API().GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: id, Sequence: sequence})
+				}
+				_, err := lookUp("shared")
+				require.True(t, refusal.Is(err, refusal.IDConflict), err)
+				receipt, err := lookUp("repeated")
+				require.NoError(t, err)
+				require.Equal(t, saved, receipt.Status)
+
+				// Sent again, each learns what became of itself.
+				_, err = y.client.Send(y.ctx, request("shared", "shared"))
+				require.True(t, refusal.Is(err, refusal.IDConflict), err)
+				receipt, err = y.client.Send(y.ctx, request("shared", "on board"))
+				require.NoError(t, err)
+				require.Equal(t, saved, receipt.Status)
+			})
+		})
+	}
+}
