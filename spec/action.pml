@@ -4,9 +4,13 @@ mtype attempt[RUNS + 1];
 byte attemptAt[RUNS + 1], attemptEpoch[RUNS + 1];
 bit dead[RUNS + 1];
 
-/* One tick of time is one lease long. These are set when the host asks, and last until the next tick. */
-bit lease[RUNS + 1], asked[RUNS + 1];
-bit quiet[RUNS + 1];
+/* One tick of time is one usual lease long. These are set when the host asks, and count the ticks that are left. */
+byte lease[RUNS + 1], quiet[RUNS + 1];
+bit asked[RUNS + 1];
+#ifndef LONGEST_LEASE
+#define LONGEST_LEASE 1
+#endif
+#define tick(left) left = left - (left > 0)
 
 bit onTheWire, carriedOut, keyClosed;
 
@@ -36,8 +40,8 @@ hidden byte each;
 active proctype World() {
 end:	do
 	:: d_step {
-		barrier = 0;
-		for (each : 1 .. RUNS) { lease[each] = 0; asked[each] = 0; quiet[each] = 0 };
+		tick(barrier);
+		for (each : 1 .. RUNS) { tick(lease[each]); tick(quiet[each]); tick(extended[each]); asked[each] = 0 };
 		skip
 	}
 	:: d_step { onTheWire && !keyClosed -> onTheWire = 0; carriedOut = 1 }
@@ -52,6 +56,8 @@ end:	do
 		assert(!overtaken);	/* no successor has started while this run might */ \
 		attempt[r] = STARTING; lease[r] = 0 } \
 	:: d_step { !dead[r] && attempt[r] == READY && !lease[r] && held && holder == r -> lease[r] = 1 }	/* Confirm */ \
+	:: d_step { !dead[r] && attempt[r] == READY && !lease[r] && held && holder == r && LONGEST_LEASE > 1 -> \
+		lease[r] = LONGEST_LEASE; extended[r] = (BUG_LONG_LEASE_UNLOGGED -> 0 : LONGEST_LEASE) }	/* Confirm, for longer */ \
 	:: d_step { !dead[r] && attempt[r] == STARTING -> attempt[r] = UNSTARTED }	/* connection refused */ \
 	:: d_step { !dead[r] && attempt[r] == STARTING -> \
 		sends++; \

@@ -73,7 +73,7 @@ end:	do
 
 	/* Loading: it finds that it has lost the subject, or holds it by a late copy. */
 	:: d_step { idle(r) && holds[r] && !(held && holder == r && epoch == holds[r]) -> lose(r) }
-	:: d_step { idle(r) && !holds[r] && held && holder == r -> holds[r] = epoch; quiet[r] = barrier && !BUG_LOAD_IGNORES_QUIET }
+	:: d_step { idle(r) && !holds[r] && held && holder == r -> holds[r] = epoch; quiet[r] = (BUG_LOAD_IGNORES_QUIET -> 0 : barrier) }
 
 	/* Deciding. */
 	:: d_step { mayDecide(r) && !held -> decide(r, 0, 0, 0) }
@@ -87,7 +87,7 @@ end:	do
 	:: d_step { mayDecide(r) && held && ownOrphan(r) && (!attempt[r] || attemptEpoch[r] != holds[r]) -> decide(r, HAND_BACK, 0, 0) }
 	:: d_step { mayDecide(r) && notice -> decide(r, (state == RELEASED -> (BUG_RESEND_ORPHAN -> HAND_BACK : DOUBT) : 0), NOTICE, 0) }
 	:: d_step { mayDecide(r) && report && !settled ->
-		decide(r, (report == UNSTARTED && orphaned -> CANCEL : (report == UNKNOWN && state == IN_DOUBT -> 0 : changeFor(report))), REPORT, 0) }
+		decide(r, (report == UNKNOWN && state == IN_DOUBT -> 0 : changeFor(report)), REPORT, 0) }
 	:: d_step { mayDecide(r) && held && state == IN_DOUBT && !quiet[r] ->
 		keyClosed = !BUG_LOOKUP_LEAVES_KEY;
 		decide(r, (carriedOut -> FULFIL : CANCEL), LOOKUP, 0) }

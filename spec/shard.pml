@@ -24,7 +24,8 @@ hidden Entry blank;
 
 byte epoch, holder, beganAt, position, lastRun;
 bit ended[RUNS + 1];
-bit barrier;		/* an earlier run's lease may still hold */
+byte barrier;		/* for so many ticks an earlier run's lease may still hold */
+byte extended[RUNS + 1];	/* and for so many, a longer lease that a run asked for */
 bit tractorOusted;
 bit tractorPinned;
 
@@ -51,7 +52,7 @@ inline orphan(r, stopped) {
 	:: releasedTo == r && !settled && !orphaned && report != UNSTARTED ->
 		orphaned = 1;
 		notice = !BUG_NO_NOTICE;
-		barrier = barrier || !stopped && !BUG_NO_BARRIER
+		barrier = (stopped || BUG_NO_BARRIER || barrier > extended[r] -> barrier : (extended[r] -> extended[r] : 1))
 	:: else
 	fi
 }
@@ -95,6 +96,7 @@ inline takeover() {
 	e.change == 0 && (e.basis != NOTICE || state != RELEASED) && (!reported(e, UNSTARTED) || state != RELEASED) || \
 	e.change == RELEASE && state == WAITING && !e.handsOver || \
 	e.change == HAND_BACK && state == RELEASED && (!lost(e) || BUG_RESEND_ORPHAN) && (owns(e) || reported(e, UNSTARTED) || BUG_RESEND_ORPHAN) || \
+	e.change == HAND_BACK && state == IN_DOUBT && reported(e, UNSTARTED) || \
 	e.change == DOUBT && state == RELEASED && (lost(e) || owns(e) || e.basis == REPORT) || \
 	e.change == FULFIL && releasedTo && !settled && (e.basis == LOOKUP -> state == IN_DOUBT : owns(e) || reported(e, DONE)) || \
 	e.change == CANCEL && releasedTo && !settled && \
