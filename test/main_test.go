@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cli"
+	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/crane"
 	"github.com/tessel-freight/tessel/internal/local"
 	"github.com/tessel-freight/tessel/internal/paging"
@@ -44,13 +45,19 @@ type site struct {
 }
 
 func startSite(t testing.TB) *site {
+	c, err := crane.Start()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	s := startSiteWith(t, c.Targets())
+	s.crane = c
+	return s
+}
+
+// startSiteWith starts one with no crane.
+func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
 	s := &site{t: t}
 	var err error
-	s.crane, err = crane.Start()
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, s.crane.Close()) })
-
-	s.Cluster, err = local.Start(t.Context(), local.Options{Targets: s.crane.Targets()})
+	s.Cluster, err = local.Start(t.Context(), local.Options{Targets: targets})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, server := range s.Servers {

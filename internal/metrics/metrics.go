@@ -12,15 +12,13 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
 	scrapeTime    = 2 * time.Second
 	scrapesAtOnce = 2
-	// countedPages bounds the work of counting one shard's unsettled commitments.
-	countedPages = 4
 )
 
 // Server is what the figures are read from.
@@ -30,8 +28,8 @@ type Server struct {
 	Host     func() host.Stats
 	Skew     func() time.Duration
 	Status   func(context.Context) *tesselv1.SiteStatus
-	// Query returns nil for a shard that the server does not lead.
-	Query func(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
+	// Owed counts nothing for a shard that the server does not lead.
+	Owed func(shard uint32) shard.Owed
 }
 
 // Handler serves a server's metrics, with those of the Go runtime and the process.
@@ -57,13 +55,13 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
 	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
-	s.shards(ctx, out, status)
+	s.shards(out, status)
 	s.hosts(out, status)
 }
 
-func (s Server) shards(ctx context.Context, out sink, status *tesselv1.SiteStatus) {
+func (s Server) shards(out sink, status *tesselv1.SiteStatus) {
 	var led, leaderless, degraded int64
-	var owed owed
+	var owed shard.Owed
 	for _, shard := range status.Shards {
 		if shard.Leader == "" {
 			leaderless++
@@ -74,38 +72,16 @@ func (s Server) shards(ctx context.Context, out sink, status *tesselv1.SiteStatu
 		}
 		if shard.Leader == s.Name {
 			led++
-			s.count(ctx, shard.Shard, &owed)
+			more := s.Owed(shard.Shard)
+			owed.Open, owed.InDoubt, owed.Overdue = owed.Open+more.Open, owed.InDoubt+more.InDoubt, owed.Overdue+more.Overdue
 		}
 	}
 	out.gauge("shards_led", "Shards that this server leads.", led)
 	out.gauge("shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
 	out.gauge("shards_degraded", "Shards of the site that are not known to have three current copies.", degraded)
-	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.open)
-	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.inDoubt)
-	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.overdue)
-}
-
-type owed struct{ open, inDoubt, overdue int64 }
-
-func (s Server) count(ctx context.Context, shard uint32, owed *owed) {
-	list := &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}}
-	for range countedPages {
-		// If the shard's leader has just changed, the new one counts it.
-		answer := s.Query(ctx, shard, &pb.Query{Relaxed: true, Query: &pb.Query_Commitments{Commitments: list}})
-		for _, c := range answer.GetCommitments().GetCommitments() {
-			if c.State == tesselv1.CommitmentState_OPEN {
-				owed.open++
-			} else {
-				owed.inDoubt++
-			}
-			if c.Overdue {
-				owed.overdue++
-			}
-		}
-		if list.PageToken = answer.GetCommitments().GetNextPageToken(); list.PageToken == "" {
-			return
-		}
-	}
+	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.Open)
+	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.InDoubt)
+	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.Overdue)
 }
 
 func (s Server) hosts(out sink, status *tesselv1.SiteStatus) {
