@@ -12,9 +12,11 @@ type clock struct {
 	unixNano atomic.Int64
 }
 
+var start = time.Date(2030, time.January, 1, 10, 0, 0, 0, time.UTC)
+
 func newClock() *clock {
 	c := &clock{booted: time.Now()}
-	c.set(time.Date(2030, time.January, 1, 10, 0, 0, 0, time.UTC))
+	c.set(start)
 	return c
 }
 
@@ -23,3 +25,6 @@ func (c *clock) set(now time.Time) { c.unixNano.Store(now.UnixNano()) }
 func (c *clock) Now() time.Time { return time.Unix(0, c.unixNano.Load()).UTC() }
 
 func (c *clock) Uptime() time.Duration { return time.Since(c.booted) }
+
+// shardMS is the shard's own clock, which times retries. It too moves only when the test says so.
+func (c *clock) shardMS() uint64 { return uint64(c.Now().Sub(start).Milliseconds()) }

@@ -137,7 +137,7 @@ func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
 
 // apply writes a batch with one command, or with none.
 func (c *cluster) apply(command *pb.Command) *pb.Result {
-	batch := &pb.Batch{Format: shard.BatchFormat, ClockMs: uint64(c.clock.Uptime().Milliseconds()), WallUnixMs: c.clock.Now().UnixMilli()}
+	batch := &pb.Batch{Format: shard.BatchFormat, ClockMs: c.clock.shardMS(), WallUnixMs: c.clock.Now().UnixMilli()}
 	if command != nil {
 		batch.Commands = [][]byte{pb.Encode(command)}
 	}

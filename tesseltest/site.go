@@ -107,7 +107,7 @@ func mayResend(r *tessel.Receipt) bool {
 // only [Site.Advance] and [Site.Outage] move it.
 func (s *Site) Now() time.Time { return s.cluster.clock.Now() }
 
-// Advance moves the clock on. Timers and deadlines fire in order, each at its own time.
+// Advance moves the clock on. Timers, deadlines and the retries of failed handlers fire in order, each at its own time.
 func (s *Site) Advance(span time.Duration) {
 	s.t.Helper()
 	end := s.Now().Add(span)
@@ -115,6 +115,9 @@ func (s *Site) Advance(span time.Duration) {
 		next := end
 		if due, ok := s.cluster.shard.NextDue(); ok && due < end.UnixMilli() {
 			next = time.UnixMilli(max(due, s.Now().UnixMilli()+1))
+		}
+		if due, now := s.cluster.shard.NextRetry(), s.cluster.clock.shardMS(); due < uint64(next.Sub(start).Milliseconds()) {
+			next = start.Add(time.Duration(max(due, now+1)) * time.Millisecond)
 		}
 		s.cluster.clock.set(next)
 		s.settle()

@@ -34,6 +34,15 @@ const (
 	// InboxItems and InboxBytes count requests and messages only.
 	InboxItems = 10_000
 	InboxBytes = 16 << 20
+	// SenderItems and SenderBytes are one sender's share of those.
+	SenderItems = InboxItems / 2
+	SenderBytes = InboxBytes / 2
+	// BehindItems and BehindBytes bound what a sender adds behind an item of its own that is parked.
+	BehindItems = 1_000
+	BehindBytes = 4 << 20
+	// With ParkedItems or ParkedBytes parked, an inbox takes no more requests or messages.
+	ParkedItems = 100_000
+	ParkedBytes = 64 << 20
 	// Unsettled and UnsettledBytes count commitments that are open or in doubt.
 	Unsettled      = 10_000
 	UnsettledBytes = 4 << 20
@@ -43,6 +52,9 @@ const (
 	OutboxItems = 100_000
 	OutboxBytes = 64 << 20
 )
+
+// Trials is how many processes in a row may die while they run a subject's handlers on trial, before it is set aside.
+const Trials = 4
 
 // Tractors.
 const (

@@ -32,6 +32,10 @@ const (
 	Fenced         Code = "fenced"
 	Forbidden      Code = "forbidden"
 	Internal       Code = "internal"
+	// HandlerHung means that the host gave up waiting for a handler.
+	HandlerHung Code = "handler_hung"
+	// Discarded means that an operator gave up a parked item.
+	Discarded Code = "discarded"
 	// Unauthenticated means that the caller has no good credential, and Forbidden that its role is not enough.
 	Unauthenticated Code = "unauthenticated"
 )
@@ -47,7 +51,7 @@ const (
 	// DiskFull means that too few of the shard's replicas have room.
 	DiskFull  Code = "disk_full"
 	SpoolFull Code = "spool_full"
-	// Stopped means that the subject's journal holds an event that its code cannot apply.
+	// Stopped means that the subject's journal holds an event that its code cannot apply, or that the subject is set aside.
 	Stopped Code = "subject_stopped"
 )
 

@@ -102,7 +102,7 @@ func (m machine) react(t *tenure, applied *store.Applied) {
 	for _, subject := range applied.Stirred {
 		m.Wake(subject)
 	}
-	if applied.Outgoing {
+	if len(applied.Outgoing) > 0 {
 		t.outgoing.Ring()
 	}
 	if due, _ := m.state.NextDue(); t.nextDue.Swap(due) != due {

@@ -91,7 +91,7 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.wakePending, r.carryParcels, r.compareSlices} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.fireRetries, r.wakePending, r.carryParcels, r.compareSlices} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)

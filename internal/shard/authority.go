@@ -135,6 +135,7 @@ func (h *head) pin(to string) {
 func (m *Machine) vacate(h *head, pinTo string) {
 	h.Run = 0
 	h.pin(strings.Clone(pinTo))
+	m.retryNow(h.subject)
 	if h.pending() || pinTo != "" {
 		m.stir(h.subject)
 	}

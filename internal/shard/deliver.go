@@ -59,17 +59,17 @@ func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 func (m *Machine) takeMessages(q queue, parcels []*pb.Parcel) (count int, full *tesselv1.Refusal) {
 	h, markKey := m.head(q.to), senderTable.of(q.to).last(q.from)
 	mark, _ := m.get(markKey)
-	before := h.LastSequence
+	before, in := h.LastSequence, intake{m: m, h: h}
 	for _, parcel := range parcels {
 		if at := markOf(parcel); laterMark(at, mark) {
 			item := &tesselv1.InboxItem{EchoMs: parcel.EchoMs, Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
-			if full = checkInboxRoom(h, item); full != nil {
+			if full = in.check(item); full != nil {
 				break
 			}
-			m.enqueue(h, item)
+			in.take(item)
 			mark = at
 		}
 		count++

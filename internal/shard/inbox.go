@@ -103,6 +103,7 @@ func (m *Machine) enqueueOnce(h *head, item *tesselv1.InboxItem) {
 
 func (m *Machine) dequeue(h *head, item *tesselv1.InboxItem) {
 	m.remove(inboxKey(h.subject, item.Sequence))
+	m.unindexSender(h, item)
 	if t := about(item); t != nil {
 		m.remove(waitingKey(h.subject, t))
 	}
@@ -128,6 +129,9 @@ func (m *Machine) draftTake(d *draft) *tesselv1.Refusal {
 	d.taken = read[tesselv1.InboxItem](m.view, inboxKey(d.head.subject, d.entry.Takes))
 	if d.taken == nil {
 		return wrongState("the inbox of %s has no item %d", d.head.subject, d.entry.Takes)
+	}
+	if d.entry.Parked != nil {
+		return m.checkParkable(d)
 	}
 	if queued := d.taken.GetRequest(); queued != nil && !answers(d.entry.Request, d.head.subject, queued) {
 		return wrongState("a step that takes request %q must record it as handled", queued.Id.Name)

@@ -39,6 +39,13 @@ const (
 	waitingTable table = 'w' // subject, what an item is about → sequence
 	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era unless that is 0
 
+	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
+	parkedTable      table = 'P' // subject, sender, id → Parked
+	parkedCountTable table = 'N' // → how many rows that table has
+	retryTable       table = 'a' // alarm, subject, sender or commitment id → the shard's clock at the next try, the run that failed
+	retryDueTable    table = 'A' // that clock, alarm, subject, sender or commitment id →
+	trialTable       table = 'y' // subject, input → Trial
+
 	queueTable  table = 'q' // subject, destination → the first parcel
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
 
@@ -56,7 +63,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, requestTable:
+	case clockTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

@@ -108,7 +108,7 @@ func TestInboxBytes(t *testing.T) {
 	r := newRig(t)
 	data := make([]byte, limits.RequestBytes-100)
 	for i := range uint64(limits.InboxBytes / limits.RequestBytes) {
-		r.ok(st.Queue(job, id(i+1), data))
+		r.ok(st.Queue(job, &tesselv1.RequestID{Name: fmt.Sprint(i)}, data))
 	}
 	r.refused(refusal.InboxFull, st.Queue(job, id(100), data))
 }

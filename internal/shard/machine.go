@@ -33,8 +33,8 @@ type Applied struct {
 	// Stirred lists the subjects whose inboxes grew, or that became vacant with
 	// work pending, perhaps with repeats.
 	Stirred []string
-	// Outgoing says that some outbox grew.
-	Outgoing bool
+	// Outgoing lists the outgoing queues that were empty and no longer are.
+	Outgoing []Queue
 }
 
 // Machine applies one shard's log. It is not safe for concurrent use.
@@ -44,6 +44,8 @@ type Machine struct {
 	applied Applied
 	runs    []*pb.Run
 	due     dueBound
+	// nextRetry is a reading of the clock before which no retry is due.
+	nextRetry uint64
 	// wallUnixMS is the leader's clock at the batch that is being applied.
 	wallUnixMS int64
 	// firstRules says that the batch that is being applied must get the first release's verdicts.
@@ -64,6 +66,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.restored = m.restoration()
 		m.due = dueBound{unixMS: earliest, loose: true}
 		m.tightenDue()
+		m.findNextRetry()
 		m.tables = nil
 	})
 	return m, err
@@ -122,6 +125,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.heads.endCommand()
 	}
 	m.fireDue(m.wallUnixMS)
+	m.fireRetries()
 	m.heads.endCommand()
 	laneBytes := min(cacheBytes/4, mostLaneBytes)
 	m.lanes.trim(laneBytes)
@@ -158,6 +162,10 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 		return refuse(m.fireTimer(c.FireTimer))
 	case *pb.Command_Deliver:
 		return m.deliver(c.Deliver)
+	case *pb.Command_Unpark:
+		return m.unpark(c.Unpark)
+	case *pb.Command_Trial:
+		return refuse(m.trial(c.Trial))
 	case *pb.Command_Delivered:
 		return refuse(m.delivered(c.Delivered))
 	default:

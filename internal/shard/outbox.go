@@ -43,6 +43,13 @@ func queueOf(a addressed) queue {
 	return queue{a.GetFrom(), toSubject, a.GetTo()}
 }
 
+// queueAt reads a key of the table of queues.
+func queueAt(key []byte) queue {
+	sender, rest := cutText(key[1:])
+	to, _ := cutText(rest[1:])
+	return queue{sender, rest[0], to}
+}
+
 func (q queue) check() *tesselv1.Refusal {
 	if q.kind == toKey {
 		return cmp.Or(checkSubject(q.from), checkID("the key", q.to))
@@ -104,10 +111,10 @@ func (m *Machine) commitParcels(d *draft) {
 		m.write(out.queue.parcelKey(at), out.parcel)
 		if _, found := m.get(out.queue.key(queueTable)); !found {
 			m.put(out.queue.key(queueTable), at)
+			m.applied.Outgoing = append(m.applied.Outgoing, out.queue.exported())
 		}
 		d.head.OutboxItems++
 		d.head.OutboxBytes += int64(out.parcel.SizeVT())
-		m.applied.Outgoing = true
 	}
 }
 
@@ -130,9 +137,7 @@ func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels
 			if len(fronts) >= limit || size >= outgoingBytes {
 				return false
 			}
-			sender, rest := cutText(key[1:])
-			to, _ := cutText(rest[1:])
-			front := v.front(queue{sender, rest[0], to}, first)
+			front := v.front(queueAt(key), first)
 			fronts, size = append(fronts, front), size+front.SizeVT()
 			return true
 		})

@@ -24,7 +24,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	r.ok(r.send(other, 2, 1))
-	require.True(t, r.last.Outgoing)
+	require.NotEmpty(t, r.last.Outgoing)
 	early := st.Deliver(r.fronts()[0])
 	earlyAnswer := st.Delivered(r.ok(early).Delivered)
 	r.ok(r.send(other, 1, 1))
@@ -57,8 +57,11 @@ func TestOutgoingPagesThroughBoundedFronts(t *testing.T) {
 func TestAFullInboxTakesOnlyWhatTheRuntimeSends(t *testing.T) {
 	r := newRig(t)
 	moved(r)
-	r.ok(r.send(job, limits.InboxItems+1, 0))
-	for range limits.InboxItems/256 + 1 {
+	for i := range uint64(limits.InboxItems - limits.SenderItems) {
+		r.ok(st.Queue(job, &tesselv1.RequestID{Name: "lane", Sequence: i + 1}, nil))
+	}
+	r.ok(r.send(job, limits.SenderItems+1, 0))
+	for range limits.SenderItems/256 + 1 {
 		r.carry()
 	}
 	require.Len(t, r.fronts()[0].Parcels, 1)
@@ -66,7 +69,7 @@ func TestAFullInboxTakesOnlyWhatTheRuntimeSends(t *testing.T) {
 	require.Equal(t, tesselv1.Status_REFUSED, r.refused(refusal.InboxFull, st.Queue(job, id(1), nil)).Receipt.Status)
 	r.ok(st.Wish(job, "c"))
 	r.ok(st.Fence(runA, false))
-	r.ok(r.take(job))
+	r.ok(r.step(job, &entry{Takes: limits.InboxItems}))
 	r.carry()
 	d := r.Query(st.Describe(job)).GetDescription()
 	require.EqualValues(t, limits.InboxItems+2, d.InboxCount)

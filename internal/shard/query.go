@@ -56,6 +56,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return v.listCommitments(q.Commitments)
 	case *pb.Query_Subjects:
 		return v.listSubjects(q.Subjects)
+	case *pb.Query_Parked:
+		return v.listParked(q.Parked)
 	case *pb.Query_Held:
 		return v.listHeld(q.Held)
 	default:
@@ -88,6 +90,8 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	if move := v.waiting(h, aboutMove()); move != nil && !slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }) {
 		d.Inbox = append(d.Inbox, move)
 	}
+	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
+	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
 	owes, timers := share, share
 	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, shown(row)) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
@@ -158,6 +162,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		Inbox:    v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
 	}
 	v.noteRestoration(h, image)
+	v.noteTrials(h, image)
 	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)
 	// An image must fit in one message, and no host decides anything by a reason.
 	reasons := page{items: unbounded, bytes: limits.PageBytes}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
@@ -65,6 +66,8 @@ type memory struct {
 	superseded bool
 	// anothers is the lane's row, if that has this very id for another subject.
 	anothers *pb.RequestRow
+	// parked is nil unless the request is parked.
+	parked *tesselv1.Parked
 }
 
 func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
@@ -74,6 +77,9 @@ func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 			row, _ := v.recall("", 0, id.Name)
 			if row.GetSubject() == h.subject {
 				known.row = row
+				if row.Position == 0 {
+					known.parked = v.parkedRequest(h, id)
+				}
 				return known
 			}
 			known.anothers = row
@@ -87,6 +93,12 @@ func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 	if known.row == nil && h.MailItems > 0 {
 		if queued := v.waiting(h, aboutRequest(id)).GetRequest(); queued != nil {
 			known.row = &pb.RequestRow{Digest: digestOf(h.subject, queued)}
+		}
+	}
+	if known.row.GetPosition() == 0 && h.ParkedItems > 0 {
+		known.parked = v.parkedRequest(h, id)
+		if known.row == nil && known.parked != nil {
+			known.row = &pb.RequestRow{Digest: digestOf(h.subject, known.parked.Item.GetRequest())}
 		}
 	}
 	known.row = cmp.Or(known.row, known.anothers)
@@ -111,6 +123,7 @@ func (v *view) outcome(h *head, known memory) *pb.Outcome {
 	case known.row == nil:
 	case known.row.Position == 0:
 		outcome.Receipt = &tesselv1.Receipt{Status: tesselv1.Status_QUEUED}
+		outcome.Failure = known.parked.GetFailure()
 	default:
 		if known.row.Subject != "" && known.row.Subject != h.subject {
 			h = v.head(known.row.Subject)
@@ -139,7 +152,14 @@ func (v *view) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memo
 
 // AnsweredAt is the refusal by which the copy of a request that has run leaves the inbox.
 func AnsweredAt(position uint64) *tesselv1.Refusal {
-	return wrongState("the request was answered at position %d", position)
+	return wrongState("%s %d", answeredAt, position)
+}
+
+const answeredAt = "the request was answered at position"
+
+// IsAnsweredAt reports whether AnsweredAt made a refusal.
+func IsAnsweredAt(refused *tesselv1.Refusal) bool {
+	return strings.HasPrefix(refused.Reason, answeredAt)
 }
 
 func (m *Machine) draftRequest(d *draft) *pb.Result {
@@ -206,6 +226,10 @@ func (m *Machine) markAnswered(h *head, id *tesselv1.RequestID, position uint64)
 		item.AnsweredAt = position
 		m.write(inboxKey(h.subject, item.Sequence), item)
 	}
+	if row := m.parkedRequest(h, id); row != nil && row.Item.AnsweredAt == 0 {
+		row.Item.AnsweredAt = position
+		m.writeParked(h, requestSender(id.Name), row)
+	}
 }
 
 // writeRequest files the spare request row.
@@ -218,7 +242,7 @@ func (m *Machine) postRequest(subject string, item *tesselv1.InboxItem) *pb.Resu
 	if refused != nil {
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused, Receipt: refusal.Receipt(refused)}
 	}
-	return &pb.Result{Receipt: receipt}
+	return &pb.Result{Receipt: receipt, QueuedAs: item.Sequence}
 }
 
 func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesselv1.Receipt, *tesselv1.Refusal) {
@@ -236,13 +260,14 @@ func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesse
 		return m.repeat(h, request.Id, digest, known)
 	}
 	request.QueuedMs = m.clock
-	if refused := checkInboxRoom(h, item); refused != nil {
+	in := intake{m: m, h: h}
+	if refused := in.check(item); refused != nil {
 		return nil, refused
 	}
 	if request.Id.Sequence > 0 {
 		m.advanceLane(h, request.Id, digest, 0, false)
 	}
-	m.enqueue(h, item)
+	in.take(item)
 	m.save(h)
 	return &tesselv1.Receipt{Status: tesselv1.Status_QUEUED}, nil
 }

@@ -27,6 +27,7 @@ func (m *Machine) restore(r *pb.Restoration) {
 		m.heads.endCommand()
 	}
 	m.echoRetries(echoMS)
+	m.echoParked(echoMS)
 	for _, subject := range m.subjectsIn(queueTable.key()) {
 		m.echoOutbox(m.head(subject), echoMS)
 		m.heads.endCommand()

@@ -35,28 +35,30 @@ func TestAFailedHandlerIsCalledForUntilItSucceeds(t *testing.T) {
 	r.refused(refusal.WrongState, r.change(job, retried("")))
 	r.now(r.change(job, cancelling("panic")))
 	for _, seconds := range []int64{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 600, 600} {
-		r.wall += seconds*1000 - 1
+		r.clock += uint64(seconds)*1000 - 1
+		r.wall += 24 * 3600_000
 		r.tick()
 		require.Empty(t, r.inbox(job))
 		r.refused(refusal.WrongState, r.change(job, retried("")))
-		r.wall++
+		r.clock++
 		r.tick()
 		r.refused(refusal.WrongState, r.take(job))
 		r.now(r.take(job, retried("panic")))
 	}
-	r.wall += 600_000
+	r.clock += 600_000
 	r.tick()
 	r.now(r.take(job, retried("")))
 	require.Empty(t, r.commitment("c").HandlerFailure)
-	_, due := r.machine.NextDue()
-	require.False(t, due)
+	r.clock += 600_000
+	r.tick()
+	require.Empty(t, r.inbox(job))
 }
 
 func TestASettlementOvertakesTheRetryOfAnOverdueHandler(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA, st.Open("c", &tesselv1.Promise{Action: "act", Deadline: timestamppb.New(time.UnixMilli(0))})))
 	r.now(r.take(job, &st.Change{Id: "c", HandlerFailure: "panic", Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}}))
-	r.wall += 1000
+	r.clock += 1000
 	r.tick()
 	r.now(r.change(job, cancelling("")))
 	r.refused(refusal.WrongState, r.take(job, retried("")))
@@ -68,14 +70,14 @@ func TestARetriedOverdueHandlerMayCancelThoughTheOutcomeHandlerFails(t *testing.
 	r := newRig(t)
 	r.ok(r.begin(job, runA, st.Open("c", &tesselv1.Promise{Action: "act", Deadline: timestamppb.New(time.UnixMilli(0))})))
 	r.now(r.take(job, &st.Change{Id: "c", HandlerFailure: "panic", Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}}))
-	r.wall += 1000
+	r.clock += 1000
 	r.tick()
 	r.now(r.take(job, retried(""), cancelling("panic")))
 
-	r.wall += 999
+	r.clock += 999
 	r.tick()
 	require.Empty(t, r.inbox(job))
-	r.wall++
+	r.clock++
 	r.tick()
 	r.now(r.take(job, retried("")))
 	require.Empty(t, r.commitment("c").HandlerFailure)
@@ -96,16 +98,16 @@ func TestAnUploadIsSaidToBeListedOnlyIfAllOfItIs(t *testing.T) {
 }
 
 func TestAHandlerThatWasToRunAgainAtABackupIsAnEcho(t *testing.T) {
-	for _, waited := range []int64{0, 1000} {
+	for _, waited := range []uint64{0, 1000} {
 		r := newRig(t)
 		r.ok(r.begin(job, runA, plain("c")))
 		r.now(r.change(job, cancelling("panic")))
-		r.wall += waited
+		r.clock += waited
 		r.tick()
 		r.apply(&pb.Batch{WallUnixMs: r.wall, Restore: &pb.Restoration{UntilUnixMs: 60_000}})
 		r.ok(r.begin(job, runB))
 		for _, failure := range []string{"panic", ""} {
-			r.wall += 2000
+			r.clock += 2000
 			r.tick()
 			step := &entry{Takes: r.inbox(job)[0].Sequence, Commitments: changes{retried(failure)}}
 			r.refused(refusal.WrongState, r.step(job, step))

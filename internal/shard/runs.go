@@ -84,6 +84,7 @@ func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
 	m.remove(liveRunTable.key().number(id))
 	m.listRuns()
 
+	m.retryFailuresOf(id)
 	var owing []string
 	m.scanUnder(releaseTable.key().number(id), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)

@@ -107,7 +107,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.
 func onlyRecords(e *tesselv1.Entry) bool {
-	return e.Begin == nil && e.HandOver == nil && e.Takes == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+	return e.Begin == nil && e.HandOver == nil && e.Takes == 0 && e.Parked == nil && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
 }
 
 func (m *Machine) commit(d *draft, link Link) {
@@ -121,7 +121,7 @@ func (m *Machine) commit(d *draft, link Link) {
 		return
 	}
 	if d.taken != nil {
-		m.dequeue(h, d.taken)
+		m.commitTake(d)
 	}
 	m.commitCommitments(d)
 	m.commitTimers(d)

@@ -110,7 +110,7 @@ func (m *Machine) fire(key rowKey, setAt uint64) {
 	case timerAlarm:
 		item.Item = &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}
 	case retryAlarm:
-		item.Item = &tesselv1.InboxItem_HandlerRetry{HandlerRetry: &tesselv1.HandlerRetry{Commitment: name, Failures: uint32(setAt)}}
+		item = handlerRetry(name, uint32(setAt))
 	}
 	h := m.head(subject)
 	m.enqueue(h, item)
@@ -133,7 +133,7 @@ func (m *Machine) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {
 }
 
 func (m *Machine) draftTimers(d *draft) {
-	if fired := d.taken.GetTimer(); fired != nil {
+	if fired := d.taken.GetTimer(); fired != nil && d.entry.Parked == nil {
 		if e := m.editTimer(d, fired.Name); e.after.GetSetAt() == fired.SetAt {
 			e.after = nil
 		}
@@ -165,6 +165,7 @@ func (m *Machine) commitTimers(d *draft) {
 		if e.after == e.before {
 			continue
 		}
+		m.unparkTimer(h, e.name)
 		// In two moves, since a timer that is set again for the same time must fire again.
 		m.fileTimer(h.subject, e.before, nil)
 		m.fileTimer(h.subject, nil, e.after)

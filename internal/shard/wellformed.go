@@ -93,6 +93,9 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.HandOver != nil {
 		refused = cmp.Or(refused, checkPin(e.HandOver.To), checkReason(e.HandOver.Reason))
 	}
+	if e.Parked != nil {
+		refused = cmp.Or(refused, checkParking(e))
+	}
 	if e.Cause != nil {
 		refused = cmp.Or(refused, checkCause(e.Cause))
 	}

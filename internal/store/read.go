@@ -105,3 +105,14 @@ func (s *Shard) DueByPresence(wallUnixMS int64, holds func(*tesselv1.TractorPres
 func (s *Shard) Outgoing(after *pb.Parcels, limit int) ([]*pb.Parcels, error) {
 	return read(s, func(r shard.Reader) ([]*pb.Parcels, error) { return shard.Outgoing(r, after, limit) })
 }
+
+// Queues lists all the outgoing queues that are not empty.
+func (s *Shard) Queues() ([]shard.Queue, error) { return read(s, shard.Queues) }
+
+// Front returns the first parcels of a queue, or nil if it is empty.
+func (s *Shard) Front(q shard.Queue) (*pb.Parcels, error) {
+	return read(s, func(r shard.Reader) (*pb.Parcels, error) { return shard.Front(r, q) })
+}
+
+// Stalled counts what is parked or set aside.
+func (s *Shard) Stalled() (*tesselv1.Stalled, error) { return read(s, shard.Stalled) }

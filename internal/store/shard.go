@@ -47,11 +47,12 @@ type Shard struct {
 
 // state is a shard at one moment.
 type state struct {
-	mark    Mark
-	clock   uint64
-	runs    []*pb.Run
-	nextDue int64
-	anyDue  bool
+	mark      Mark
+	clock     uint64
+	runs      []*pb.Run
+	nextDue   int64
+	nextRetry uint64
+	anyDue    bool
 	// headBytes is what the machine's cached heads take.
 	headBytes int
 
@@ -99,6 +100,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
 	next.clock, next.runs = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
+	next.nextRetry = s.machine.NextRetry()
 	next.headBytes = s.machine.HeadBytes()
 }
 
@@ -181,6 +183,9 @@ func (s *Shard) Clock() uint64 { return s.state.Load().clock }
 
 // Runs lists the runs that have not ended, by id. The list must not be changed.
 func (s *Shard) Runs() []*pb.Run { return s.state.Load().runs }
+
+// NextRetry returns a reading of the shard's clock before which no retry is due.
+func (s *Shard) NextRetry() uint64 { return s.state.Load().nextRetry }
 
 // NextDue returns the time of the first timer or deadline that has not fired.
 func (s *Shard) NextDue() (unixMS int64, ok bool) {

@@ -1,0 +1,279 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// A step that cannot decide a message, a timer or a queued request parks it. The item leaves the inbox, with all
+// that its sender has there, for a queue of that sender's own. For a try, a copy goes back to the inbox under a new
+// sequence, so hosts read an inbox only forwards. The parked row stays until a step uses the copy up.
+//
+// The rows of a queue that have copies are always its first. If none has, the queue has a retry set.
+
+// lastLimitRetry is the longest wait after a failure for want of room, which passes with no new code.
+const lastLimitRetry = 30 * time.Second
+
+// catchUp is how much of a queue goes back to the inbox at a time, once its first item is decided.
+var catchUp = page{items: 256, bytes: 256 << 10}
+
+func checkParking(e *tesselv1.Entry) *tesselv1.Refusal {
+	p := e.Parked
+	if e.Takes == 0 || p.Cause == nil || p.Failure == nil {
+		return invalid("a step that parks needs an item, a cause and a failure")
+	}
+	if e.Request != nil || e.Cause != nil || len(e.Events)+len(e.Messages)+len(e.Timers) > 0 {
+		return invalid("a step that parks an item must not decide it")
+	}
+	return cmp.Or(checkCause(p.Cause), checkName("the request id", p.Request.GetName()), checkName("a refusal's code", p.Failure.Code), checkReason(p.Failure.Reason))
+}
+
+func (m *Machine) checkParkable(d *draft) *tesselv1.Refusal {
+	if SenderOf(d.taken) == "" {
+		return wrongState("only a message, a timer or a request can be parked")
+	}
+	if fired := d.taken.GetTimer(); fired != nil && m.editTimer(d, fired.Name).before.GetSetAt() != fired.SetAt {
+		return wrongState("timer %q was cancelled or replaced", fired.Name)
+	}
+	return nil
+}
+
+// commitTake sees to the item that a step takes.
+func (m *Machine) commitTake(d *draft) {
+	h, item := d.head, d.taken
+	m.dequeue(h, item)
+	if d.entry.Parked != nil {
+		m.park(h, item, d.entry)
+		return
+	}
+	if item.ParkedId == 0 {
+		return
+	}
+	// A timer that was replaced meanwhile has no row.
+	sender := SenderOf(item)
+	if row := m.parked(h, sender, item.ParkedId); row != nil {
+		m.removeParked(h, sender, row)
+		m.offer(h, sender, row.Id, catchUp)
+	}
+}
+
+func (m *Machine) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry) {
+	sender, row := SenderOf(item), m.parkedRow(h, item)
+	row.Command, row.Failure, row.Failures, row.Since = entry.Parked.Cause.Command, entry.Parked.Failure, row.Failures+1, cmp.Or(row.Since, entry.Time)
+	discarded := row.Item.Discard != nil
+	var later []uint64
+	if WaitsBehind(item) {
+		m.indexSenders(h)
+		m.scanUnder(sender.key(bySenderTable, h.subject), func(sequence, _ []byte) bool {
+			later = append(later, decodeNumber(sequence))
+			return true
+		})
+	}
+	m.shelve(h, sender, row)
+	for _, sequence := range later {
+		next := read[tesselv1.InboxItem](m.view, inboxKey(h.subject, sequence))
+		m.dequeue(h, next)
+		m.shelve(h, sender, m.parkedRow(h, next))
+	}
+	if discarded {
+		m.offer(h, sender, row.Id, catchUp)
+	} else {
+		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, m.nextTry(row), entry.Run)
+	}
+}
+
+// nextTry is by the shard's clock.
+func (m *Machine) nextTry(row *tesselv1.Parked) uint64 {
+	var at uint64
+	switch {
+	case refusal.Is(row.Failure, refusal.HandlerHung):
+		at = noRetry // Each try would cost its host a goroutine, and perhaps a core.
+	case row.Failure.Retryable():
+		at = m.retryAfter(row.Failures, lastLimitRetry)
+	default:
+		at = m.retryAfter(row.Failures, lastRetry)
+	}
+	request := row.Item.GetRequest()
+	if expiry := request.GetQueuedMs() + uint64(request.GetSeconds())*1000 + 1; request != nil && expiry > m.clock {
+		at = min(at, expiry)
+	}
+	return at
+}
+
+// shelve stores a row whose item has left the inbox undecided, unless an operator has discarded it meanwhile.
+func (m *Machine) shelve(h *head, sender Sender, row *tesselv1.Parked) {
+	if row.Item.Discard != nil {
+		m.evict(h, sender, row)
+		return
+	}
+	row.InboxSequence = 0
+	m.writeParked(h, sender, row)
+}
+
+// evict hands a discarded item to the holder, which records that in the journal.
+func (m *Machine) evict(h *head, sender Sender, row *tesselv1.Parked) {
+	m.removeParked(h, sender, row)
+	m.enqueue(h, row.Item)
+}
+
+// offer copies the front of a queue, which is after an id, to the inbox. It does nothing while earlier copies are there.
+func (m *Machine) offer(h *head, sender Sender, after uint64, room page) {
+	var rows []*tesselv1.Parked
+	m.scan(sender.key(parkedTable, h.subject).number(after+1), sender.key(parkedTable, h.subject).end(), func(_, value []byte) bool {
+		row := decode[tesselv1.Parked](value)
+		return row.InboxSequence == 0 && gather(&room, &rows, row)
+	})
+	for _, row := range rows {
+		item := row.Item.CloneVT()
+		item.ParkedId = row.Id
+		m.enqueue(h, item)
+		row.InboxSequence = item.Sequence
+		m.writeParked(h, sender, row)
+	}
+}
+
+func (v *view) parked(h *head, sender Sender, id uint64) *tesselv1.Parked {
+	return read[tesselv1.Parked](v, sender.key(parkedTable, h.subject).number(id))
+}
+
+// parkedRow returns the row of which an item is a copy, or else counts a new one, which the caller must write.
+func (m *Machine) parkedRow(h *head, item *tesselv1.InboxItem) *tesselv1.Parked {
+	if item.ParkedId != 0 {
+		if row := m.parked(h, SenderOf(item), item.ParkedId); row != nil {
+			return row
+		}
+	}
+	m.countParked(h, item, 1)
+	return &tesselv1.Parked{Id: item.Sequence, Item: item, Command: cmp.Or(item.GetMessage().GetCommand(), item.GetRequest().GetCommand())}
+}
+
+func (m *Machine) writeParked(h *head, sender Sender, row *tesselv1.Parked) {
+	m.write(sender.key(parkedTable, h.subject).number(row.Id), row)
+}
+
+func (m *Machine) removeParked(h *head, sender Sender, row *tesselv1.Parked) {
+	m.remove(sender.key(parkedTable, h.subject).number(row.Id))
+	m.countParked(h, row.Item, -1)
+}
+
+func (m *Machine) countParked(h *head, item *tesselv1.InboxItem, change int64) {
+	h.ParkedItems += change
+	h.ParkedBytes += change * weighItem(item).bytes
+	m.put(parkedCountTable.key(), encodeNumber(m.parkedCount()+uint64(change)))
+}
+
+func (v *view) parkedCount() uint64 {
+	if count, found := v.get(parkedCountTable.key()); found {
+		return decodeNumber(count)
+	}
+	return 0
+}
+
+// findParked returns the first row of a subject's under a prefix that matches, or nil.
+func (v *view) findParked(h *head, prefix func() rowKey, match func(*tesselv1.Parked) bool) (found *tesselv1.Parked) {
+	if h.ParkedItems == 0 {
+		return nil
+	}
+	v.scanUnder(prefix(), func(_, value []byte) bool {
+		if row := decode[tesselv1.Parked](value); match(row) {
+			found = row
+		}
+		return found == nil
+	})
+	return found
+}
+
+func (v *view) firstParked(h *head, sender Sender) *tesselv1.Parked {
+	return v.findParked(h, func() rowKey { return sender.key(parkedTable, h.subject) }, func(*tesselv1.Parked) bool { return true })
+}
+
+func (v *view) parkedRequest(h *head, id *tesselv1.RequestID) *tesselv1.Parked {
+	return v.findParked(h, func() rowKey { return requestSender(id.Name).key(parkedTable, h.subject) },
+		func(row *tesselv1.Parked) bool { return row.Item.GetRequest().Id.Sequence == id.Sequence })
+}
+
+// unparkTimer forgets the failure of a timer that is cancelled or replaced.
+func (m *Machine) unparkTimer(h *head, name string) {
+	sender := timerSender(name)
+	if row := m.firstParked(h, sender); row != nil {
+		m.removeParked(h, sender, row)
+		m.clearRetry(retry{parkedAlarm, h.subject, string(sender)})
+	}
+}
+
+// unpark is an operator's command.
+func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
+	if refused := cmp.Or(checkSubject(u.Subject), checkName("a refusal's code", u.Discard.GetCode()), checkReason(u.Discard.GetReason())); refused != nil {
+		return refuse(refused)
+	}
+	h := m.head(u.Subject)
+	if u.Discard != nil {
+		return m.discard(h, u.Id, u.Discard)
+	}
+	if h.position == 0 && h.InboxItems == 0 && len(m.trials(h.subject)) == 0 {
+		return refuse(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
+	}
+	m.retryNow(h.subject)
+	m.grantTrial(h)
+	return nil
+}
+
+func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result {
+	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool {
+		return row.Id == id || id != 0 && row.InboxSequence == id
+	})
+	if m.setAside(h) != nil {
+		row = m.withdraw(h, row, id)
+	}
+	switch {
+	case row == nil:
+		return refuse(refusal.New(refusal.NotFound, "%s has no parked item %d; if it was decided or discarded, the journal says so", h.subject, id))
+	case row.Item.Discard != nil:
+		return &pb.Result{QueuedAs: row.InboxSequence}
+	}
+	sender := SenderOf(row.Item)
+	row.Item.Discard = why
+	if row.InboxSequence != 0 {
+		// Its holder may be deciding it, perhaps offline. The discard applies if that try fails.
+		m.writeParked(h, sender, row)
+		return &pb.Result{QueuedAs: row.InboxSequence}
+	}
+	m.evict(h, sender, row)
+	if next := m.firstParked(h, sender); next == nil || next.Id > row.Id {
+		m.clearRetry(retry{parkedAlarm, h.subject, string(sender)})
+		m.offer(h, sender, row.Id, catchUp)
+	}
+	m.save(h)
+	return nil
+}
+
+// withdraw takes an item that is to be discarded out of the inbox of a subject that no host runs. row may be nil.
+func (m *Machine) withdraw(h *head, row *tesselv1.Parked, id uint64) *tesselv1.Parked {
+	if row != nil {
+		id = row.InboxSequence
+	}
+	item := read[tesselv1.InboxItem](m.view, inboxKey(h.subject, id))
+	if item == nil || SenderOf(item) == "" {
+		return row
+	}
+	m.dequeue(h, item)
+	row = m.parkedRow(h, item)
+	row.InboxSequence, row.Item.Discard = 0, nil
+	return row
+}
+
+// echoParked marks all parked items, as they may have been decided after a backup. A timer's echo is in its own row.
+func (m *Machine) echoParked(echoMS uint64) {
+	for _, subject := range m.subjectsIn(parkedTable.key()) {
+		for key, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(subject)) {
+			if row.Item.GetTimer() == nil {
+				row.Item.EchoMs = max(row.Item.EchoMs, echoMS)
+				m.write(rowKey(key), row)
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// A handler that kills its process leaves no word of it. So a host that has reason to suspect one saves a
+// trial first, and ends it when the handler has returned. The shard only keeps the count; see package host.
+
+func trialKey(t *pb.Trial) rowKey { return trialTable.of(t.Subject).number(uint64(t.Input)) }
+
+func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
+	refused := cmp.Or(checkSubject(t.Subject), checkSize("the trial", t.SizeVT(), limits.ReasonBytes))
+	for _, build := range t.Builds {
+		refused = cmp.Or(refused, checkName("a build", build))
+	}
+	if refused != nil {
+		return refused
+	}
+	last := read[pb.Trial](m.view, trialKey(t))
+	same := last != nil && last.Id == t.Id
+	switch {
+	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
+		if t.Count != last.GetCount()+1 {
+			return wrongState("%s has had %d trials that did not end", t.Subject, last.GetCount())
+		}
+		m.write(trialKey(t), t)
+	case t.Stage == pb.TrialStage_TRIAL_ENDED && same:
+		m.remove(trialKey(t))
+	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && last.Count >= limits.Trials:
+		last.Stage = t.Stage
+		m.write(trialKey(t), last)
+	}
+	return nil
+}
+
+func (v *view) trials(subject string) (trials []*pb.Trial) {
+	v.scanUnder(trialTable.of(subject), func(_, value []byte) bool {
+		trials = append(trials, decode[pb.Trial](value))
+		return true
+	})
+	return trials
+}
+
+// setAside returns the trial for which a subject is set aside, or nil.
+func (v *view) setAside(h *head) *pb.Trial {
+	for _, t := range v.trials(h.subject) {
+		// New code may have taken the subject up.
+		if t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && v.authority(h.SubjectRow).Holder == nil {
+			return t
+		}
+	}
+	return nil
+}
+
+// grantTrial gives a subject that is set aside one more trial.
+func (m *Machine) grantTrial(h *head) {
+	for _, t := range m.trials(h.subject) {
+		if t.Stage == pb.TrialStage_TRIAL_SET_ASIDE {
+			t.Stage, t.Count = pb.TrialStage_TRIAL_BEGUN, limits.Trials-1
+			m.write(trialKey(t), t)
+			m.stir(h.subject)
+		}
+	}
+}
+
+// noteTrials tells the next holder how the last one ended, and how many have died trying to follow it.
+func (v *view) noteTrials(h *head, image *pb.Image) {
+	if image.Authority.Holder == nil {
+		image.Fenced, image.Trials = h.Run != 0, v.trials(h.subject)
+	}
+}

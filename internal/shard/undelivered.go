@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"strings"
+)
+
+// countedParcels bounds the work of describing one queue.
+const countedParcels = 1000
+
+// undelivered describes a subject's outgoing queues.
+func (v *view) undelivered(h *head, room page) (list []*tesselv1.Undelivered) {
+	if h.OutboxItems == 0 {
+		return nil
+	}
+	prefix := queueTable.of(h.subject)
+	v.scan(prefix, prefix.end(), func(key, first []byte) bool {
+		q := queueAt(key)
+		u := &tesselv1.Undelivered{Destination: &tesselv1.Undelivered_To{To: q.to}}
+		if q.kind == toKey {
+			u.Destination = &tesselv1.Undelivered_Key{Key: q.to}
+		}
+		v.scan(q.parcelKey(first), q.key(parcelTable).end(), func(_, value []byte) bool {
+			if u.Count == 0 {
+				parcel := decode[pb.Parcel](value)
+				u.Command, u.Position = parcel.GetMessage().GetCommand(), parcel.Position
+			}
+			u.Count++
+			return u.Count < countedParcels
+		})
+		return gather(&room, &list, u)
+	})
+	return list
+}
+
+// Queue names one of a subject's outgoing queues. It has either a receiver or a key.
+type Queue struct{ From, To, Key string }
+
+// exported copies the names, which may point into a batch.
+func (q queue) exported() Queue {
+	if q.kind == toKey {
+		return Queue{From: strings.Clone(q.from), Key: strings.Clone(q.to)}
+	}
+	return Queue{From: strings.Clone(q.from), To: strings.Clone(q.to)}
+}
+
+// Queues lists all the queues that are not empty, and reads none of their parcels.
+func Queues(tables Reader) (queues []Queue, err error) {
+	err = guard(func() {
+		v := &view{tables: tables}
+		v.scan(queueTable.key(), queueTable.key().end(), func(key, _ []byte) bool {
+			queues = append(queues, queueAt(key).exported())
+			return true
+		})
+	})
+	return queues, err
+}
+
+// Front returns the first parcels of a queue, or nil if it is empty.
+func Front(tables Reader, of Queue) (front *pb.Parcels, err error) {
+	err = guard(func() {
+		v, q := &view{tables: tables}, queue{of.From, toSubject, of.To}
+		if of.Key != "" {
+			q = queue{of.From, toKey, of.Key}
+		}
+		if first, found := v.get(q.key(queueTable)); found {
+			front = v.front(q, first)
+		}
+	})
+	return front, err
+}
