@@ -203,7 +203,7 @@ func (l *link) send(down *pb.Down) {
 		return
 	}
 	waiting := l.wire.Send(down)
-	if waiting >= maxUnsent {
+	if q := l.quota.Load(); waiting >= maxUnsent || waiting > 0 && q != nil && q.unsent() > maxUnsentBytes {
 		l.end(refusal.New(refusal.Overloaded, "the tractor does not read its link"))
 	}
 }

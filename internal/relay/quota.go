@@ -112,6 +112,16 @@ func (q *quota) add(calls, bytes int) {
 	}
 }
 
+// unsent adds up what waits for the tractor to read it.
+func (q *quota) unsent() (bytes int) {
+	q.all.mu.Lock()
+	defer q.all.mu.Unlock()
+	for _, l := range q.links {
+		bytes += l.wire.Unsent()
+	}
+	return bytes
+}
+
 // awaitTurn returns when a query may run. Call done once its answer is sent.
 func (q *quota) awaitTurn(ctx context.Context, query *pb.Query) (done func(), _ error) {
 	turns := q.reads

@@ -101,7 +101,7 @@ func TestOneTractorTakesABoundedPartOfAServersMemory(t *testing.T) {
 		},
 		"calls that grow when decoded": func(l rawLink) { l.call(swelling) },
 		"answers that are never read": func(l rawLink) {
-			for range 16 {
+			for range 48 {
 				l.write(&pb.Up{Tag: 1, Body: read})
 			}
 			synctest.Wait()

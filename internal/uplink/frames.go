@@ -50,6 +50,8 @@ type Wire struct {
 	writeBytes int
 	// partial says that bytes of an unfinished frame have come to a server's end.
 	partial atomic.Bool
+	// unwritten counts the bytes that wait for the network, or are being written.
+	unwritten atomic.Int64
 
 	mu sync.Mutex
 	// unsent holds the frames that the network has had no room for, and waiting counts them.
@@ -132,11 +134,17 @@ func (w *Wire) Send(m Message) (waiting int) {
 			return 0
 		}
 		w.unsent, w.draining = w.unsent[written:], true
+		w.unwritten.Store(int64(len(w.unsent)))
 		w.drainer.Go(w.drain)
+	} else {
+		w.unwritten.Add(int64(headerBytes + size))
 	}
 	w.waiting++
 	return w.waiting
 }
+
+// Unsent returns how many bytes wait for the network.
+func (w *Wire) Unsent() int { return int(w.unwritten.Load()) }
 
 func (w *Wire) drain() {
 	w.mu.Lock()
@@ -149,6 +157,7 @@ func (w *Wire) drain() {
 		if w.mu.Lock(); err != nil {
 			w.unsent, w.closed = nil, true
 		}
+		w.unwritten.Store(int64(len(w.unsent)))
 	}
 	w.draining = false
 }
