@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/show"
 )
@@ -18,11 +19,15 @@ import (
 // ordinaryFile is the mode of output that is no secret, before the umask.
 const ordinaryFile = 0o666
 
-// report gives a script the refusal, if there is one, as JSON too.
+// report gives a script the refusal, if there is one, as JSON too. A request's comes with the rest of its receipt.
 func (r *remote) report(err error) error {
 	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok && r.json {
-		if text, err := show.JSON(refused); err == nil {
-			fmt.Fprintf(r.out, "{\"refusal\":%s}\n", text)
+		receipt := &tesselv1.Receipt{Refusal: refused}
+		if failed, ok := errors.AsType[apiwire.Failure](err); ok {
+			receipt = failed.Receipt
+		}
+		if text, err := show.JSON(receipt); err == nil {
+			fmt.Fprintln(r.out, text)
 		}
 	}
 	return err

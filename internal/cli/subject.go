@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -91,14 +92,23 @@ func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error 
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	receipt, err := r.client.Send(ctx, request)
-	if refusal.Is(err, refusal.Unknown) {
-		return refusal.New(refusal.Unknown, "%s; it is safe to send it again with --id %s", refusal.From(err).Reason, request.RequestId)
-	} else if err != nil {
-		return err
-	}
 	receipt = receipt.CloneVT()
 	receipt.RequestId = request.RequestId
+	if refusal.Is(err, refusal.Unknown) {
+		receipt.Refusal.Reason += "; it is safe to send it again with --id " + request.RequestId
+	}
+	if err != nil {
+		return refusalIn(receipt)
+	}
 	return emit(r, receipt, show.Receipt)
+}
+
+// refusalIn is the error for a receipt that has a refusal.
+func refusalIn(receipt *tesselv1.Receipt) error {
+	if receipt.ProvisionalRun != 0 {
+		return fmt.Errorf("%w (provisional: only the tractor has this answer, and the site may reject it)", apiwire.Failure{Receipt: receipt})
+	}
+	return apiwire.Failure{Receipt: receipt}
 }
 
 func outcomeCommand() *cobra.Command {
@@ -116,7 +126,7 @@ func (r *remote) outcome(ctx context.Context, request *tesselv1.GetOutcomeReques
 		return err
 	}
 	if receipt.Refusal != nil {
-		return receipt.Refusal
+		return refusalIn(receipt)
 	}
 	if err = emit(r, receipt, show.Receipt); err == nil && receipt.Status == tesselv1.Status_REJECTED {
 		return errRejected

@@ -1,22 +1,27 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 // direct takes calls from the generated routes to a service, with no encoding in between.
-type direct map[string]func(ctx context.Context, req proto.Message) (any, error)
+type direct struct {
+	subjects *service
+	methods  map[string]method
+}
+
+type method func(ctx context.Context, req proto.Message) (any, error)
 
 func (d direct) RegisterService(desc *grpc.ServiceDesc, service any) {
 	for _, method := range desc.Methods {
-		d["/"+desc.ServiceName+"/"+method.MethodName] = func(ctx context.Context, req proto.Message) (any, error) {
+		d.methods["/"+desc.ServiceName+"/"+method.MethodName] = func(ctx context.Context, req proto.Message) (any, error) {
 			return method.Handler(service, ctx, func(into any) error {
 				proto.Merge(into.(proto.Message), req)
 				return nil
@@ -31,10 +36,15 @@ func (d direct) Invoke(ctx context.Context, method string, in, out any, _ ...grp
 	}
 	r, req := ctx.Value(requestKey{}).(*http.Request), in.(proto.Message)
 	sign(ctx, req)
-	if err := cmp.Or(checkQuery(r, req), takeIdempotencyKey(r, req)); err != nil {
+	if err := checkQuery(r, req); err != nil {
 		return err
 	}
-	reply, err := d[method](ctx, req)
+	if send, ok := req.(*tesselv1.SendRequest); ok {
+		if err := d.subjects.takeIdempotencyKey(ctx, r, send); err != nil {
+			return err
+		}
+	}
+	reply, err := d.methods[method](ctx, req)
 	if err == nil {
 		proto.Merge(out.(proto.Message), reply.(proto.Message))
 	}

@@ -76,6 +76,10 @@ func (w *web) requireError(got reply, status int, code refusal.Code) {
 	require.Equal(w, string(code), body["code"], got.body)
 	require.NotEmpty(w, body["reason"])
 	require.Equal(w, body["retry_after_ms"] != 0.0, got.header.Get("Retry-After") != "")
+	// A request that was refused has the rest of its receipt too.
+	for _, field := range []string{"status", "request_id", "sequence"} {
+		delete(body, field)
+	}
 	require.Len(w, body, 3)
 }
 

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -61,17 +63,36 @@ func bodyOf(refused *tesselv1.Refusal) errorBody {
 	return errorBody{refused.Code, refused.Reason, refused.RetryAfterMs}
 }
 
+// failedSend is an errorBody with the rest of the receipt beside it, which may say that the refusal is provisional.
+type failedSend struct{ receipt *tesselv1.Receipt }
+
+func (f failedSend) MarshalJSON() ([]byte, error) {
+	rest := f.receipt.CloneVT()
+	rest.Refusal = nil
+	fields, err := apijson.Marshal(rest) // It has a status at least.
+	if err != nil {
+		return nil, err
+	}
+	var refused bytes.Buffer
+	writeJSON(&refused, bodyOf(f.receipt.Refusal))
+	return slices.Concat(bytes.TrimSuffix(refused.Bytes(), []byte("}\n")), []byte(","), fields[1:]), nil
+}
+
 func writeError(w http.ResponseWriter, err error) {
 	refused, ours := errors.AsType[*tesselv1.Refusal](err)
 	if !ours { // From grpc-gateway, about a body or query that it could not parse.
 		refused, _ = apiwire.FromStatus(err)
 	}
-	if failure, ok := errors.AsType[apiwire.Failure](err); ok && failure.Receipt.RequestId != "" {
-		w.Header().Set("Tessel-Request-Id", failure.Receipt.RequestId)
-		w.Header().Set("Tessel-Sequence", strconv.FormatUint(failure.Receipt.Sequence, 10))
+	var body any = bodyOf(refused)
+	if failure, ok := errors.AsType[apiwire.Failure](err); ok {
+		body = failedSend{failure.Receipt}
+		if failure.Receipt.RequestId != "" {
+			w.Header().Set("Tessel-Request-Id", failure.Receipt.RequestId)
+			w.Header().Set("Tessel-Sequence", strconv.FormatUint(failure.Receipt.Sequence, 10))
+		}
 	}
 	_, status := apiwire.Statuses(refused)
-	writeRefusal(w, status, refused)
+	writeRefusal(w, status, refused, body)
 }
 
 func writeRoutingError(w http.ResponseWriter, r *http.Request, status int) {
@@ -79,17 +100,17 @@ func writeRoutingError(w http.ResponseWriter, r *http.Request, status int) {
 	if status == http.StatusNotFound {
 		refused = refusal.New(refusal.NotFound, "there is no route %.200q", r.URL.Path)
 	}
-	writeRefusal(w, status, refused)
+	writeRefusal(w, status, refused, bodyOf(refused))
 }
 
-func writeRefusal(w http.ResponseWriter, status int, refused *tesselv1.Refusal) {
+func writeRefusal(w http.ResponseWriter, status int, refused *tesselv1.Refusal, body any) {
 	if refused.Retryable() {
 		seconds := (uint64(refused.RetryAfterMs) + 999) / 1000
 		w.Header().Set("Retry-After", strconv.FormatUint(seconds, 10))
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	writeJSON(w, bodyOf(refused))
+	writeJSON(w, body)
 }
 
 // writeJSON ends a response, so a failure has no one left to hear of it.

@@ -37,7 +37,7 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 			writeRoutingError(w, r, status)
 		}),
 	)
-	calls := direct{}
+	calls := direct{subjects: subjects, methods: map[string]method{}}
 	calls.RegisterService(&tesselv1.Subjects_ServiceDesc, subjects)
 	calls.RegisterService(&tesselv1.Admin_ServiceDesc, admin{service: subjects})
 	err := errors.Join(
@@ -86,20 +86,6 @@ func readQuery(r *http.Request, req proto.Message, extra ...string) error {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
 	return checkQuery(r, req, extra...)
-}
-
-func takeIdempotencyKey(r *http.Request, req proto.Message) error {
-	send, ok := req.(*tesselv1.SendRequest)
-	if !ok {
-		return nil
-	}
-	for _, key := range r.Header.Values("Idempotency-Key") {
-		if key == "" || (send.RequestId != "" && send.RequestId != key) {
-			return refusal.New(refusal.Invalid, "Idempotency-Key must not be empty, and must agree with request_id")
-		}
-		send.RequestId = key
-	}
-	return nil
 }
 
 // serveFollow writes one page a line. An error after the first page is the last line, as {"error": ...}.
