@@ -17,6 +17,7 @@ type ActionType[S, A any] struct {
 	schema  *schema[A]
 	settled func(*Decision, S, Outcome[A])
 	overdue func(*Decision, S, Owed[A])
+	onBoard bool
 }
 
 // actionHandlers is an ActionType without its payload's type.
@@ -98,7 +99,7 @@ func Key(key string) OweOption {
 // only after the decision is saved, and at most once.
 func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
 	data, _ := encodeOwn(d, a.schema, payload)
-	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data}}
+	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard}}
 	for _, option := range options {
 		d.check(option(open.Promise))
 	}

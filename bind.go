@@ -1,6 +1,8 @@
 package tessel
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +27,11 @@ type Binding[S any] struct {
 
 // With pairs the action with a performer, for [Kind.Bind].
 func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
+	if performer.Do == nil && a.onBoard && performer.Check != nil {
+		performer.Do = func(context.Context, Call[A]) ([]byte, error) {
+			return nil, NotSent(errors.New("this host can only check the action"))
+		}
+	}
 	if performer.Do == nil {
 		return Binding[S]{action: a}
 	}
@@ -41,7 +48,7 @@ func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 		case b.action == nil || k.actions[b.action.Name()] != b.action:
 			return nil, fmt.Errorf("tessel: kind %q is given a binding that is for none of its actions", k.name)
 		case b.performer == nil:
-			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has no Do", k.name, b.action.Name())
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has no Do, or is a lookup with no Check", k.name, b.action.Name())
 		case performers[b.action.Name()] != nil:
 			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
 		}

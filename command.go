@@ -76,8 +76,13 @@ func (c *CommandType[C, R]) Tell(d *Decision, to string, command C) {
 // Schedule adds a durable timer to a decision: the subject will send itself the
 // command, once, at or after due. It replaces any timer of the same name.
 func (c *CommandType[C, R]) Schedule(d *Decision, timer string, due time.Time, command C) {
+	c.schedule(d, &tesselv1.Timer{Name: timer}, due, command)
+}
+
+func (c *CommandType[C, R]) schedule(d *Decision, timer *tesselv1.Timer, due time.Time, command C) {
 	at := timestamppb.New(due)
 	if data, ok := encodeOwn(d, c.schema, command); ok && d.check(at.CheckValid()) {
-		d.setTimer(&tesselv1.Timer{Name: timer, Due: at, Command: c.Name(), Data: data})
+		timer.Due, timer.Command, timer.Data = at, c.Name(), data
+		d.setTimer(timer)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/google/go-cmp/cmp"
@@ -23,6 +24,8 @@ type auditor struct {
 	changed []*auditedState
 	// unheard holds the failures of handlers that have no caller to tell.
 	unheard error
+	// ashore lists the subjects that do not count as on board.
+	ashore []string
 }
 
 // auditedKind makes states that remember what they were asked.
@@ -76,6 +79,7 @@ func (s *auditedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusa
 	defer a.mu.Unlock()
 	a.changed, s.subject = append(a.changed, s), in.Subject
 	d := decision{after: len(s.events), in: *in}
+	d.in.OnBoard = !slices.Contains(a.ashore, in.Subject)
 	d.in.NewID = func() string {
 		d.ids = append(d.ids, in.NewID())
 		return d.ids[len(d.ids)-1]
@@ -86,6 +90,9 @@ func (s *auditedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusa
 	}
 	s.unchecked = append(s.unchecked, d)
 	*out = d.result.Output
+	if d.in.OnBoard {
+		out.Opens = startableHere(out.Opens)
+	}
 	return d.result.Refusal
 }
 

@@ -42,6 +42,7 @@ type Site struct {
 	outside  *outside
 	auditor  *auditor
 	kinds    map[string]bool
+	silent   map[string]bool
 	requests int
 }
 
@@ -53,7 +54,7 @@ func Run(t *testing.T, kinds []Kind, test func(t *testing.T, site *Site)) {
 }
 
 func newSite(t testing.TB, kinds []Kind) *Site {
-	s := &Site{t: t, outside: newOutside(), auditor: &auditor{}, kinds: map[string]bool{}}
+	s := &Site{t: t, outside: newOutside(), auditor: &auditor{}, kinds: map[string]bool{}, silent: map[string]bool{}}
 	var hosted []kind.Hosted
 	for _, k := range kinds {
 		h := k.Unbound()
@@ -119,7 +120,7 @@ func (s *Site) Advance(span time.Duration) {
 		if due, now := s.cluster.shard.NextRetry(), s.cluster.clock.shardMS(); due < uint64(next.Sub(start).Milliseconds()) {
 			next = start.Add(time.Duration(max(due, now+1)) * time.Millisecond)
 		}
-		s.cluster.clock.set(next)
+		s.cluster.clock.set(s.nextByPresence(next))
 		s.settle()
 	}
 }
@@ -144,6 +145,9 @@ func (s *Site) settle() {
 	s.t.Helper()
 	s.cluster.tick()
 	synctest.Wait()
+	for s.fireByPresence() {
+		synctest.Wait()
+	}
 	// Fake time passes, so that code which reads it gives itself away.
 	time.Sleep(time.Second)
 	synctest.Wait()

@@ -21,7 +21,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if action == nil || a.quiet() || a.delayed(c.Id) {
 		return false
 	}
-	if p := a.table.host.provisional; p != nil && !p.MayRelease() {
+	if p := a.table.host.provisional; p == nil && c.Promise.OnBoard || p != nil && !p.MayRelease() {
 		return false
 	}
 	if a.slotsHeld >= subjectActions {

@@ -39,6 +39,8 @@ type Input struct {
 	Now      time.Time
 	// NewID returns the id for a new commitment.
 	NewID func() string
+	// OnBoard says that the host is a tractor.
+	OnBoard bool
 
 	Command string
 	Data    []byte

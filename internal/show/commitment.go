@@ -27,6 +27,12 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if c.AwaitingKey {
 		flags = append(flags, "awaiting its key")
 	}
+	if c.Promise.GetOnBoard() {
+		flags = append(flags, "on board only")
+	}
+	if key := c.Promise.GetLooksUp(); key != "" {
+		flags = append(flags, "looks up the key "+Text(key))
+	}
 	if c.Overdue {
 		flags = append(flags, "overdue")
 	}

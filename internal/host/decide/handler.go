@@ -72,7 +72,7 @@ func (d *Draft) handle() *tesselv1.Refusal {
 		return final(d.veto)
 	}
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
-	d.out = kind.Output{}
+	d.in.OnBoard, d.out = d.host.Self().IsTractor(), kind.Output{}
 	refused, err := d.decide()
 	if err != nil {
 		return refusal.New(refusal.HandlerFailed, "%v", err)

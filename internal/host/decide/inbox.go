@@ -82,7 +82,7 @@ func (d *Draft) fired(fired *tesselv1.FiredTimer) {
 	d.echo(set.EchoMs)
 	timer := set.Timer
 	d.step.Entry.Cause = &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
-	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: d.now.Sub(timer.Due.AsTime()) > lateAfter})
+	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter})
 }
 
 func (d *Draft) overdue(c *tesselv1.Commitment) {
