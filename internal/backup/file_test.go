@@ -138,7 +138,7 @@ func TestARestoredSiteWaitsIfItsOnlyCopyIsLost(t *testing.T) {
 		y.Kill(y.Servers()...)
 		clear(y.Disks)
 		require.NoError(t, y.TryRestore("yard1", file))
-		// The second server learns the site, but no group goes on without the third.
+		// The second server gets copies, but cannot show that nothing was saved on the other two.
 		y.Start("yard1", "yard2")
 		time.Sleep(5 * time.Second)
 		y.Kill("yard1")

@@ -4,7 +4,8 @@
 // Unlike plain Raft it does not trust a disk to remember: on every start a
 // replica first asks the others how far the log went (see restart.go), so a
 // server may return with an old, empty or damaged log. A group with witnesses
-// can do that with one replica away (see seal.go).
+// can do that with one replica away (see seal.go). If two replicas may have
+// forgotten together, it asks other servers too (see consult.go).
 package consensus
 
 import (
@@ -127,6 +128,11 @@ type Config struct {
 	CopyRate int
 	// Full, if set, says that the disk has no room for more of a group. It must be cheap.
 	Full func(GroupID) bool
+	// Unused says that this server has never run a replica, on this disk or another. Without
+	// it, a replica that finds no log takes that for a loss.
+	Unused bool
+	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.
+	Servers func() []NodeID
 }
 
 // Status describes a group as this node sees it.
@@ -144,6 +150,9 @@ type Status struct {
 	// WaitingFor lists the servers whose answer or entries this replica needs before it takes part.
 	// If every voter has answered, they are the witnesses that know of entries which no replica has.
 	WaitingFor []NodeID
+	// LostCopies lists the replicas that have lost what they held, if that keeps this one waiting.
+	// A replica that holds nothing, and has heard of no other, lists itself.
+	LostCopies []NodeID
 }
 
 // Follower is the leader's view of another replica.

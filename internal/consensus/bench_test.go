@@ -101,7 +101,7 @@ func (m *timingMachine) Apply(entries []Entry, _ Mark) error {
 // start returns the leaders' machines.
 func (s *bench) start(tb *testing.B, nodes []NodeID, witnesses bool) (leaders []*timingMachine) {
 	for _, id := range nodes {
-		e, err := Open(Config{ID: id, FS: s.disk(id), Dir: tb.TempDir(), Transport: benchLink{s, id}, Fatal: func(err error) { panic(err) }})
+		e, err := Open(Config{ID: id, Unused: true, FS: s.disk(id), Dir: tb.TempDir(), Transport: benchLink{s, id}, Fatal: func(err error) { panic(err) }})
 		require.NoError(tb, err)
 		tb.Cleanup(func() { require.NoError(tb, e.Close()) })
 		s.engines[id].Store(e)

@@ -30,7 +30,11 @@ type options struct {
 	budget    int64
 	founders  []NodeID
 	witnesses []NodeID
-	seed      uint64
+	// site lists the servers that a replica may ask besides its group's.
+	site []NodeID
+	// founding, if set, runs before the servers that it leaves stopped are started.
+	founding func(*cluster)
+	seed uint64
 }
 
 // cluster is several engines on fake time, in-memory links and crashable disks.
@@ -73,7 +77,10 @@ func simulate(t *testing.T, o options, test func(*cluster)) {
 			}
 			time.Sleep(patience) // lets frames land and slow hooks end
 		}()
-		cl.start(slices.Concat(o.founders, o.witnesses)...)
+		if o.founding != nil {
+			o.founding(cl)
+		}
+		cl.start(except(slices.Concat(o.founders, o.witnesses), cl.runningIDs()...)...)
 		for id := range GroupID(o.groups) {
 			if o.witnesses != nil {
 				cl.setWitnesses(id, o.witnesses...)
@@ -160,18 +167,19 @@ func (cl *cluster) heal() {
 // open starts an engine on a server's image, with no groups.
 func (cl *cluster) open(id NodeID) *node {
 	if _, ok := cl.images[id]; !ok {
-		cl.images[id] = emptyImage()
+		cl.images[id] = image{fs: vfs.NewCrashableMem(), unused: true}
 	}
 	n := &node{
-		cluster: cl, id: id, fs: cl.images[id].fs.CrashClone(vfs.CrashCloneCfg{}),
+		cluster: cl, id: id, unused: cl.images[id].unused, fs: cl.images[id].fs.CrashClone(vfs.CrashCloneCfg{}),
 		dead: make(chan struct{}), fatal: make(chan error, 2),
 		groups: map[GroupID]*Group{}, machines: map[GroupID]*listMachine{}, hooks: map[string]func() error{},
 	}
 	var err error
 	n.engine, err = Open(Config{
-		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget,
-		Log:   slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
-		Fatal: func(err error) { n.fatal <- err },
+		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, Unused: n.unused,
+		Servers: func() []NodeID { return cl.site },
+		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
+		Fatal:   func(err error) { n.fatal <- err },
 	})
 	require.NoError(cl.t, err)
 	cl.set(func() { cl.nodes[id] = n })
@@ -200,6 +208,7 @@ func (cl *cluster) start(ids ...NodeID) {
 			}
 			require.NoError(cl.t, cl.add(n, group, founders, cl.images[id].machines[group]))
 		}
+		go n.markUsed()
 	}
 }
 

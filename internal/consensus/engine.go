@@ -141,14 +141,19 @@ func (e *Engine) Drop(id GroupID) error {
 	if g != nil {
 		g.workers.Wait()
 	}
-	flushed := make(chan error, 1)
 	e.post(func() {
 		if e.groups[id] == g {
 			delete(e.groups, id)
 			e.store.drop(id)
 		}
-		e.flushWaiters = append(e.flushWaiters, flushWaiter{e.store.wal.End(), flushed})
 	})
+	return e.Flush()
+}
+
+// Flush waits until all that has been written to the log is durable.
+func (e *Engine) Flush() error {
+	flushed := make(chan error, 1)
+	e.post(func() { e.flushWaiters = append(e.flushWaiters, flushWaiter{e.store.wal.End(), flushed}) })
 	return e.await(flushed)
 }
 

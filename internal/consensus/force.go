@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -36,11 +37,20 @@ func (e BetterCopyError) Error() string {
 
 func (BetterCopyError) Unwrap() error { return ErrBadForce }
 
+// UnnamedError says that a server which may hold a later copy does not answer, and was not given up.
+type UnnamedError struct{ ID NodeID }
+
+func (e UnnamedError) Error() string {
+	return fmt.Sprintf("%v: node %d does not answer, and was not named", ErrBadForce, e.ID)
+}
+
+func (UnnamedError) Unwrap() error { return ErrBadForce }
+
 // Loss says what forcing a group gives up.
 type Loss struct {
 	// Kept is the last index that survives. Anything saved after it is lost.
 	Kept uint64
-	// Witnessed is set if a witness knows of entries that no survivor has, and is
+	// Witnessed is set if a server knows of entries that no survivor has, and is
 	// the index of the last. If it is zero, entries may still have been lost.
 	Witnessed uint64
 	// Voters are those that go on. With only one, entries are saved on one disk until another is promoted.
@@ -63,9 +73,10 @@ func (g *Group) Assess(ctx context.Context, without []NodeID) (Loss, error) {
 
 // Force is the last resort for a group that waits for servers which are gone for
 // good: it goes on from this replica's log without them. The caller must be sure
-// that they are stopped. With none named, it gives up the entries that only witnesses
-// know of. It takes two seconds to check that the group is stuck, that none of them
-// answers, and that every other voter does. The group is left with no witnesses.
+// that they are stopped. With none named, it gives up the entries that replicas have
+// lost. It takes two seconds to check that the group is stuck, that none of them
+// answers, and that every other server that may hold a copy does.
+// The group is left with no witnesses.
 // After an error other than ErrBadForce, it may still take effect.
 func (g *Group) Force(ctx context.Context, without []NodeID) (Loss, error) {
 	return g.afterSurvey(ctx, without, g.leap)
@@ -98,7 +109,7 @@ func (g *Group) beginSurvey(s *survey) error {
 
 // surveyed returns every server that any known membership names.
 func (g *Group) surveyed(s *survey) (voters, witnesses []NodeID) {
-	for _, m := range append(g.membersKnownTo(s.answers), g.proposed()...) {
+	for _, m := range append(g.membersKnownTo(s.answers, s.attested), g.proposed()...) {
 		voters, witnesses = union(voters, m.voters), union(witnesses, m.witnesses)
 	}
 	return except(voters, g.self), except(witnesses, g.self)
@@ -107,13 +118,15 @@ func (g *Group) surveyed(s *survey) (voters, witnesses []NodeID) {
 func (g *Group) pollSurvey() {
 	s := g.survey
 	voters, witnesses := g.surveyed(s)
-	for _, id := range voters {
+	for _, id := range union(voters, g.otherServers()) {
 		g.sendReport(id, kindSurvey, s.nonce, 0)
 	}
-	for _, id := range witnesses {
+	for _, id := range union(witnesses, g.otherServers()) {
 		g.engine.outbox.addReport(id, g.log.id, kindSeal, &report{nonce: s.nonce})
 	}
 }
+
+func (s *survey) heard(id NodeID) bool { return s.answers[id] != nil || s.attested[id] != nil }
 
 // take reports whether a message was an answer to the survey.
 func (s *survey) take(m message) bool {
@@ -128,47 +141,67 @@ func (s *survey) take(m message) bool {
 	return true
 }
 
+func refuseForce(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBadForce, fmt.Sprintf(format, args...))
+}
+
 func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
-	voters, witnesses := g.surveyed(s)
-	refuse := func(format string, args ...any) (Loss, error) {
-		return Loss{}, fmt.Errorf("%w: %s", ErrBadForce, fmt.Sprintf(format, args...))
-	}
 	if g.log.commit != s.commit || g.importing || g.leadership.Leader != 0 && g.log.commit == g.log.lastIndex() {
-		return refuse("the group is not stuck")
+		return Loss{}, refuseForce("the group is not stuck")
 	}
-	if len(without) > 0 && !slices.ContainsFunc(without, func(id NodeID) bool { return slices.Contains(voters, id) || slices.Contains(witnesses, id) }) {
-		return refuse("none of %v is another voter or a witness of the group", without)
+	if err := g.checkAbsences(s, without); err != nil {
+		return Loss{}, err
 	}
-	for _, id := range without {
-		if id == g.self || s.answers[id] != nil || s.attested[id] != nil {
-			return refuse("node %d is running", id)
-		}
-	}
+	voters, _ := g.surveyed(s)
+	loss := Loss{Kept: g.log.lastIndex(), Voters: []NodeID{g.self}}
 	best, end := g.self, g.log.end()
-	for _, id := range except(voters, without...) {
-		if s.answers[id] == nil {
-			return refuse("node %d does not answer, and was not named", id)
-		}
+	for _, id := range slices.Sorted(maps.Keys(s.answers)) {
 		if end.before(s.answers[id].end) {
 			best, end = id, s.answers[id].end
+		}
+		if slices.Contains(voters, id) || g.view.index == 0 {
+			loss.Voters = append(loss.Voters, id)
 		}
 	}
 	if best != g.self {
 		return Loss{}, BetterCopyError{best}
 	}
-	if g.members.index == 0 {
-		return refuse("no copy is left")
+	reached := g.log.lost
+	for _, answer := range s.answers {
+		reached = later(reached, answer.lost)
 	}
-	loss := Loss{Kept: end.index, Voters: append([]NodeID{g.self}, except(voters, without...)...)}
 	for _, answer := range s.attested {
-		if end.before(answer.end) {
-			end, loss.Witnessed = answer.end, answer.end.index
-		}
+		reached = later(reached, answer.end)
 	}
-	if len(without) == 0 && loss.Witnessed == 0 {
-		return refuse("no server was named, and no witness knows of a lost entry")
+	if end.before(reached) {
+		loss.Witnessed = reached.index
+	}
+	emptied := g.those(loss.Voters, s.answers, func(r *report) bool { return r.emptied })
+	if len(without) == 0 && loss.Witnessed == 0 && len(emptied) < 2 {
+		return Loss{}, refuseForce("no server was named, and none knows of a lost entry")
 	}
 	return loss, nil
+}
+
+// checkAbsences demands that the named servers are silent, and that no other is which may hold a copy.
+func (g *Group) checkAbsences(s *survey, without []NodeID) error {
+	needed, witnesses := g.surveyed(s)
+	if g.view.index == 0 || g.view.mayMoveUnwitnessed() && g.restartedTogether(s.answers) {
+		needed = union(needed, g.otherServers())
+	}
+	if len(g.those(g.view.voters, s.answers, func(r *report) bool { return r.emptied })) > 1 {
+		needed = union(needed, witnesses)
+	}
+	if len(without) > 0 && len(except(without, union(needed, witnesses)...)) == len(without) {
+		return refuseForce("none of %v is another voter or a witness of the group", without)
+	}
+	if i := slices.IndexFunc(without, func(id NodeID) bool { return id == g.self || s.heard(id) }); i >= 0 {
+		return refuseForce("node %d is running", without[i])
+	}
+	if unheard := slices.DeleteFunc(except(needed, without...), s.heard); len(unheard) > 0 {
+		return UnnamedError{unheard[0]}
+	}
+	return nil
 }
 
 // leap moves the machine past the end of the log, in one step so that a crash
@@ -176,11 +209,13 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 func (g *Group) leap(s *survey, loss Loss) error {
 	var tail []*raftpb.Entry
 	var mark Mark
-	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
+	next := members{voters: loss.Voters}
 	err := g.call(func() (err error) {
 		if g.log.lastIndex() != loss.Kept || g.importing {
 			return fmt.Errorf("%w: the group has moved on", ErrBadForce)
 		}
+		// A lost log may have leapt before, which only its membership shows.
+		next.index = max(loss.Kept, loss.Witnessed, g.view.index) + indexLeap
 		s.applying = true
 		g.workers.Add(1)
 		mark = Mark{next.index, highestTerm(g.log, s.answers, s.attested) + termLeap, next.appendTo(nil)}
@@ -201,7 +236,8 @@ func (g *Group) leap(s *survey, loss Loss) error {
 	}
 	return g.call(func() error {
 		g.logger.Warn("forced to go on", "voters", loss.Voters, "kept", loss.Kept, "witnessed", loss.Witnessed)
-		snapshot := snapshotAt(point{mark.Term, mark.Index}, next)
+		g.begunAt = point{mark.Term, mark.Index}
+		snapshot := snapshotAt(g.begunAt, next)
 		if g.node == nil {
 			g.adoptCopy(snapshot)
 			return nil

@@ -63,6 +63,9 @@ type Group struct {
 	// lastTick holds the indexes at the last tick, and the commit index at the one before.
 	lastTick struct{ commit, commitBefore, applied uint64 }
 
+	// begunAt is where this run began the group's history anew, if it did; see seed.go.
+	begunAt point
+
 	restart  restart
 	election election
 	leading  leading
@@ -112,8 +115,11 @@ func newGroup(e *Engine, id GroupID, founders []NodeID, machine Machine, mark Ma
 
 // load finds where the machine stands.
 func (g *Group) load(founders []NodeID, mark Mark) (err error) {
+	g.applied = point{mark.Term, mark.Index}
+	if g.log.stateAt == 0 {
+		g.startLog(len(founders) > 0)
+	}
 	if mark.Index > 0 {
-		g.applied = point{mark.Term, mark.Index}
 		g.members, err = parseMembers(mark.Members)
 		return err
 	}
@@ -128,6 +134,16 @@ func (g *Group) load(founders []NodeID, mark Mark) (err error) {
 		g.applied, g.members = origin, members{index: origin.index, voters: g.log.founders}
 	}
 	return nil
+}
+
+// startLog decides what it means that no log is stored.
+func (g *Group) startLog(founder bool) {
+	switch unused := g.engine.config.Unused; {
+	case unused && g.applied.isSeed():
+		g.begunAt = g.applied
+	case !unused || !founder:
+		g.log.emptied = true
+	}
 }
 
 // alignLog makes the log continue the machine. The machine is ahead after a

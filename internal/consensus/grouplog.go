@@ -36,6 +36,8 @@ type slot struct {
 type groupLog struct {
 	// lost is where the log ended when it had to be dropped; see noteLoss.
 	lost point
+	// emptied says that the replica started with no log, and has not caught up since.
+	emptied bool
 
 	id GroupID
 

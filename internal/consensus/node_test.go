@@ -19,6 +19,7 @@ const detectionTime = 350 * time.Millisecond
 type image struct {
 	fs       *vfs.MemFS
 	machines map[GroupID]state
+	unused   bool
 }
 
 func emptyImage() image { return image{fs: vfs.NewCrashableMem()} }
@@ -37,6 +38,15 @@ type node struct {
 	groups   map[GroupID]*Group
 	machines map[GroupID]*listMachine
 	hooks    map[string]func() error
+	unused   bool
+}
+
+func (n *node) markUsed() {
+	if n.engine.Flush() == nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.unused = false
+	}
 }
 
 // on runs a hook whenever the node's disk or a machine reaches a point.
@@ -88,9 +98,9 @@ func (n *node) hookedFS() vfs.FS {
 
 // image returns what a power cut would leave now, if that share of unflushed blocks survived.
 func (n *node) image(percent int, random *rand.Rand) image {
-	i := image{n.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), map[GroupID]state{}}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	i := image{n.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), map[GroupID]state{}, n.unused}
 	for id, m := range n.machines {
 		i.machines[id] = m.durableState()
 	}

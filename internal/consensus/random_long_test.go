@@ -7,3 +7,5 @@ import "testing"
 func TestManyRandomFaults(t *testing.T) { randomFaults(t, 100, 5100) }
 
 func TestManyRandomFaultsWithWitnesses(t *testing.T) { randomFaultsWithWitnesses(t, 12, 2000) }
+
+func TestManyLivesOfASite(t *testing.T) { livesOfASite(t, 24, 3000) }

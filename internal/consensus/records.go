@@ -20,6 +20,8 @@ const (
 	recordDrop  = 4
 	recordLoss  = 16 // term, index: where the log ended when its machine was lost
 	recordEnd   = 17 // term, index: where the log ends, in case all its entries get trimmed
+	// recordEmptied follows each state record for as long as the log is emptied.
+	recordEmptied = 18
 	// recordTestimony belongs to the witness, so a replica's recordDrop leaves it.
 	recordTestimony = 5 // term, end's term, end's index, members
 )
@@ -105,6 +107,9 @@ func (s *store) replay(ref wal.Ref, record []byte) error {
 	switch kind {
 	case recordState:
 		l.term, l.vote, l.founders, l.stateAt = d.number(), d.number(), d.nodes(), ref.At
+		l.emptied = false
+	case recordEmptied:
+		l.emptied = true
 	case recordEntry:
 		previousTerm, commit, e := d.entry()
 		if e.GetIndex() == 0 {
@@ -236,6 +241,9 @@ func (s *store) noteLoss(l *groupLog) {
 
 // writeReach follows each state record, so that trimming never hides how far the log went.
 func (s *store) writeReach(l *groupLog) {
+	if l.emptied {
+		s.write(l, recordEmptied, nil)
+	}
 	end := l.end()
 	if end.index > origin.index {
 		s.write(l, recordEnd, nil, end.term, end.index)

@@ -16,7 +16,7 @@ import (
 //
 //   - neither campaigns nor votes for a log below the floor (mayCampaign, belowFloor);
 //   - takes no commit index from a heartbeat (distrustHeartbeat);
-//   - keeps asking, and uses each peer's lowest answer (onAnswer), but no less than a witness knows of (consultWitnesses);
+//   - keeps asking, and uses each peer's lowest answer (onAnswer), but no less than a witness knows of (consult);
 //   - raises its term if it hears a leader but gains nothing (watchGain).
 //
 // At all times a candidate flushes before it asks for votes (dispatch), and a
@@ -37,6 +37,7 @@ type restart struct {
 	vouchers     []NodeID
 	began, askAt time.Duration
 	sealing
+	consultation consultation
 
 	// gainedAt is when the log last grew, to gained, or had a reason not to.
 	gained   point
@@ -50,7 +51,7 @@ func (r *restart) addContact(id NodeID) {
 }
 
 func (r *restart) floor() point {
-	floor := r.consulting.held
+	floor := r.consultation.held
 	for _, answer := range r.attested {
 		floor = later(floor, answer.end)
 	}
@@ -71,16 +72,15 @@ func (g *Group) pollRestart() {
 	if !r.recovering || g.engine.now < r.askAt {
 		return
 	}
-	if g.engine.now < r.consulting.until {
-		g.sendSeal(g.possibleWitnesses(), 0)
-	} else {
-		r.consulting = consulting{}
-	}
+	g.sendSeal(g.awaited(), 0)
 	g.joinIfAnswered() // the time for a seal may have come
+	g.endConsultation()
 	r.askAt = g.engine.now + askInterval
 	peers, seal := r.vouchers, uint64(0)
 	if g.node == nil {
 		peers, seal = except(union(g.possibleVoters(), r.contacts), g.self), g.askWitnesses()
+	} else if r.absent != 0 {
+		peers = union(peers, []NodeID{r.absent}) // It may come back empty, and know of nobody to ask.
 	}
 	for _, id := range peers {
 		g.sendReport(id, kindAsk, r.nonce, seal)
@@ -88,14 +88,24 @@ func (g *Group) pollRestart() {
 	g.checkFloor()
 }
 
-func (g *Group) sendReport(to NodeID, kind, nonce, seal uint64) {
+// describe returns what this replica says of itself.
+func (g *Group) describe() *report {
 	r := &report{
-		nonce: nonce, term: g.log.term, end: g.log.end(), seal: seal,
-		recovering: g.restart.recovering, view: g.view, proposed: g.proposed(),
+		term: g.log.term, end: g.log.end(), recovering: g.restart.recovering, emptied: g.log.emptied, source: g.isSource(),
+		view: g.view, proposed: g.proposed(),
+	}
+	if r.end.before(g.log.lost) {
+		r.lost = g.log.lost
 	}
 	if g.engine.store.flushed(g.log.stateAt) {
 		r.flushedTerm = g.log.term
 	}
+	return r
+}
+
+func (g *Group) sendReport(to NodeID, kind, nonce, seal uint64) {
+	r := g.describe()
+	r.nonce, r.seal = nonce, seal
 	g.engine.outbox.addReport(to, g.log.id, kind, r)
 }
 
@@ -131,16 +141,18 @@ func (g *Group) onAnswer(from NodeID, answer *report) {
 		return
 	default:
 		answer.term = max(answer.term, earlier.term)
-		if earlier.end.before(answer.end) {
+		// An emptied log's end says nothing of what it held, so it does not outlast its repair.
+		if earlier.end.before(answer.end) && (answer.emptied || !earlier.emptied) {
 			answer.end = earlier.end
 		}
 	}
-	if earlier := r.answers[from]; earlier == nil || answer.end.before(earlier.end) {
-		g.consultWitnesses()
+	if earlier := r.answers[from]; earlier == nil || answer.end.before(earlier.end) || answer.emptied && !earlier.emptied {
+		g.consult()
 	}
 	r.answers[from] = answer
 	g.published.stale = true
 	g.joinIfAnswered()
+	g.endConsultation()
 	g.checkFloor()
 }
 
@@ -181,12 +193,12 @@ func (g *Group) waitingFor() []NodeID {
 	r := &g.restart
 	if g.node == nil {
 		_, witnesses := g.sealable()
-		return append(g.missingVoters(), r.unattested(witnesses, 0)...)
+		return union(g.missingVoters(), r.unattested(witnesses, 0), g.overdue())
 	}
 	switch {
 	case g.leadership.Leader != 0 || !r.recovering:
 	case r.absent == 0:
-		return r.witnessesAhead(g.reach())
+		return union(r.witnessesAhead(g.reach()), g.overdue())
 	case g.reach().before(r.floor()):
 		return []NodeID{r.absent}
 	}
@@ -204,14 +216,29 @@ func (g *Group) reach() point {
 	return end
 }
 
+// answered reports whether a waiting replica has heard enough to take part.
+func (g *Group) answered() bool {
+	switch {
+	case g.hasSourcesWord():
+		return true
+	case len(g.unvouched()) > 0:
+		return false
+	case len(g.missingVoters()) > 0:
+		return g.sealedOut()
+	default:
+		return len(g.awaited()) == 0
+	}
+}
+
 func (g *Group) joinIfAnswered() {
-	if g.node != nil || g.view.index == 0 {
+	if g.node != nil || g.view.index == 0 || !g.answered() {
 		return
 	}
-	if missing := len(g.missingVoters()) > 0; missing && !g.sealedOut() || !missing && g.restart.consulting.until != 0 {
-		return
+	if g.hasSourcesWord() || g.untouchedSeed() {
+		g.log.emptied = false // there was nothing to lose
 	}
 	r := &g.restart
+	r.consultation = consultation{}
 	term := highestTerm(g.log, r.attested)
 	for _, id := range except(g.possibleVoters(), g.self) {
 		if answer := r.answers[id]; answer != nil {
@@ -234,6 +261,10 @@ func (g *Group) checkFloor() {
 	r := &g.restart
 	if r.recovering && g.node != nil && !g.flushed.before(g.floor()) {
 		*r = restart{}
+		if g.log.emptied {
+			g.log.emptied = false
+			g.engine.store.writeState(g.log, g.log.term, g.log.vote)
+		}
 		g.planFirstElection()
 		g.published.stale = true
 	}
@@ -280,9 +311,16 @@ func (g *Group) watchGain(lacking bool) {
 
 // floor is how far a recovering replica's log may have gone.
 func (g *Group) floor() point {
-	floor := g.restart.floor()
-	if g.restart.recovering && floor.before(g.log.lost) {
-		return g.log.lost
+	r := &g.restart
+	if !r.recovering {
+		return point{}
+	}
+	floor := later(r.floor(), g.log.lost)
+	// Another's loss may be a tail that was never committed, so it holds back only a replica that knows of its own.
+	if g.log.emptied {
+		for _, id := range r.vouchers {
+			floor = later(floor, r.answers[id].lost)
+		}
 	}
 	return floor
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -32,13 +31,6 @@ type sealing struct {
 	// absent is the voter that was shut out.
 	absent       NodeID
 	witnessNonce uint64
-	consulting   consulting
-}
-
-// consulting is a wait for any witness's answer. Until it ends the floor stays at held or above.
-type consulting struct {
-	until time.Duration
-	held  point
 }
 
 // sealable returns the one voter that a waiting replica could do without, or
@@ -61,16 +53,6 @@ func (g *Group) possibleWitnesses() (witnesses []NodeID) {
 		witnesses = union(witnesses, m.witnesses)
 	}
 	return except(witnesses, g.self)
-}
-
-// consultWitnesses comes before a voter's answer is taken or lowered. That voter and this replica may be
-// the two that held an entry, and both have lost it. Only a witness that is asked afterwards can tell.
-func (g *Group) consultWitnesses() {
-	r := &g.restart
-	if len(g.possibleWitnesses()) > 0 && g.view.isVoter(g.self) {
-		r.consulting = consulting{until: g.engine.now + sealAfter, held: r.floor()}
-		r.witnessNonce, r.askAt = rand.Uint64(), 0
-	}
 }
 
 // witnessesAhead lists those that know of entries after a point.
@@ -108,6 +90,7 @@ func (g *Group) sendSeal(witnesses []NodeID, term uint64) {
 }
 
 func (g *Group) onSealed(from NodeID, answer *report) {
+	g.learnView(answer.view)
 	r := &g.restart
 	if !r.recovering || answer.nonce != r.witnessNonce {
 		return
@@ -119,8 +102,9 @@ func (g *Group) onSealed(from NodeID, answer *report) {
 	if earlier == nil || earlier.term < answer.term || earlier.term == answer.term && earlier.end.before(answer.end) {
 		r.attested[from], r.askAt, g.published.stale = answer, 0, true
 	}
-	r.consulting = consulting{}
+	r.consultation.answered = union(r.consultation.answered, []NodeID{from})
 	g.joinIfAnswered()
+	g.endConsultation()
 	g.checkFloor()
 }
 

@@ -21,7 +21,7 @@ type publishedStatus struct {
 func (g *Group) Status() Status {
 	s := *g.published.status.Load()
 	s.Voters, s.Learners, s.Witnesses = slices.Clone(s.Voters), slices.Clone(s.Learners), slices.Clone(s.Witnesses)
-	s.Followers, s.WaitingFor = slices.Clone(s.Followers), slices.Clone(s.WaitingFor)
+	s.Followers, s.WaitingFor, s.LostCopies = slices.Clone(s.Followers), slices.Clone(s.WaitingFor), slices.Clone(s.LostCopies)
 	s.Applied = max(s.Applied, g.published.applied.Load())
 	s.Commit = max(s.Commit, g.published.commit.Load(), s.Applied)
 	return s
@@ -32,7 +32,7 @@ func (g *Group) publish() {
 		Leader: g.leadership.Leader, Term: max(g.leadership.Term, g.log.term),
 		Voters: g.members.voters, Learners: g.members.learners, Witnesses: g.members.witnesses,
 		Commit: g.log.commit, Applied: g.applied.index,
-		Followers: g.followers(), Recovering: g.restart.recovering, WaitingFor: g.waitingFor(),
+		Followers: g.followers(), Recovering: g.restart.recovering, WaitingFor: g.waitingFor(), LostCopies: g.lostCopies(),
 	}
 	g.published.status.Store(s)
 	g.published.stale = false

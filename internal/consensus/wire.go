@@ -9,7 +9,7 @@ import (
 
 // A frame is a version and then messages, each a group, a kind and a sized body.
 const (
-	wireVersion = 4
+	wireVersion = 5
 
 	kindRaft = 1
 	// kindRaftRecovering is a Raft message from a replica that is below its floor.
@@ -53,6 +53,11 @@ type report struct {
 	// seal, in an ask, is a term that the other replica must move up to.
 	seal       uint64
 	recovering bool
+	// emptied and lost are its log's, but lost is zero once the log has come that far again.
+	emptied bool
+	lost    point
+	// source says that the group's history begins at end; see seed.go.
+	source bool
 	// view is the newest committed membership that it knows of.
 	view members
 	// proposed lists the later memberships in its log.
@@ -60,11 +65,8 @@ type report struct {
 }
 
 func (r *report) encode() []byte {
-	var recovering uint64
-	if r.recovering {
-		recovering = 1
-	}
-	body := appendNumbers(make([]byte, 0, 64), r.nonce, r.term, r.end.term, r.end.index, r.flushedTerm, r.seal, recovering)
+	body := appendNumbers(make([]byte, 0, 64), r.nonce, r.term, r.end.term, r.end.index, r.flushedTerm, r.seal,
+		bit(r.recovering), bit(r.emptied), r.lost.term, r.lost.index, bit(r.source))
 	body = appendNumbers(r.view.appendTo(body), uint64(len(r.proposed)))
 	for _, m := range r.proposed {
 		body = m.appendTo(body)
@@ -72,9 +74,20 @@ func (r *report) encode() []byte {
 	return body
 }
 
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 func parseReport(body []byte) (*report, error) {
 	d := decoder{rest: body}
-	r := &report{d.number(), d.number(), point{d.number(), d.number()}, d.number(), d.number(), d.number() != 0, d.members(), nil}
+	r := &report{
+		nonce: d.number(), term: d.number(), end: point{d.number(), d.number()}, flushedTerm: d.number(), seal: d.number(),
+		recovering: d.number() != 0, emptied: d.number() != 0, lost: point{d.number(), d.number()}, source: d.number() != 0,
+		view: d.members(),
+	}
 	for n := d.count(); n > 0 && d.err == nil; n-- {
 		r.proposed = append(r.proposed, d.members())
 	}

@@ -40,6 +40,11 @@ func (e *Engine) witness(m message) {
 	if len(e.witnessReplies) >= maxUnflushedWrites || !known && len(e.store.testimonies) >= maxTestimonies {
 		return
 	}
+	// A replica that is about to start may know of a later membership.
+	g := e.running(m.group)
+	if m.kind == kindSeal && g == nil && e.store.logs[m.group] != nil {
+		return
+	}
 	asked := m.report
 	advances := m.kind == kindNote && asked.term >= t.term && t.end.before(asked.end)
 	if advances {
@@ -52,6 +57,9 @@ func (e *Engine) witness(m message) {
 	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.end}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
+		if g != nil {
+			reply.report.view = g.view
+		}
 	}
 	e.witnessReplies = append(e.witnessReplies, reply)
 }

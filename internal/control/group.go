@@ -5,10 +5,9 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"log/slog"
 	"sync"
 
@@ -64,13 +63,13 @@ func (p *proposal) Abandon() { p.done <- false }
 
 // Start starts a replica. founders are the group's first voters, if this server is one.
 func Start(cfg Config, founders []consensus.NodeID) (*Replica, error) {
+	state, err := Stored(cfg.Folder)
+	if err != nil {
+		return nil, err
+	}
 	r := &Replica{
 		Config: cfg, tasks: wait.NewGroup(), stirred: wait.NewBell(),
-		commands: make(chan command, maxCommands), state: new(pb.ControlState),
-	}
-	err := cfg.Folder.Load(stateFile, r.state)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, folder.ErrDamaged) {
-		return nil, err
+		commands: make(chan command, maxCommands), state: cmp.Or(state, new(pb.ControlState)),
 	}
 	if r.raft, err = cfg.Engine.Add(consensus.GroupID(cfg.Group), founders, machine{r}); err != nil {
 		return nil, err

@@ -116,16 +116,46 @@ func hostStatuses(m *pb.SiteMap, view *roster.View) []*tesselv1.HostStatus {
 	return slices.SortedFunc(maps.Values(hosts), func(a, b *tesselv1.HostStatus) int { return cmp.Compare(a.Name, b.Name) })
 }
 
+// MayBeHandingOver reports whether a group lacks a leader or a copy though all its
+// servers are well. That is how it looks while one leader hands it to another.
+func MayBeHandingOver(m *pb.SiteMap, view *roster.View) bool {
+	unwell := func(name string) bool {
+		return !view.Heard[name].GetRecovered() || view.Heard[name].GetStatus().GetTrouble() != ""
+	}
+	for i, group := range m.GetGroups() {
+		if view.Report(uint32(i)).GetCopies() < placement.Copies && !slices.ContainsFunc(m.Names(group.Want), unwell) {
+			return true
+		}
+	}
+	return false
+}
+
 func groupStatus(m *pb.SiteMap, view *roster.View, group uint32) *tesselv1.ShardStatus {
-	var waitingFor []uint64
+	var waitingFor, lost []uint64
 	for _, member := range view.Heard {
 		waitingFor = append(waitingFor, member.Groups[group].GetWaitingFor()...)
+		lost = append(lost, member.Groups[group].GetLostCopies()...)
 	}
-	slices.Sort(waitingFor)
-	return &tesselv1.ShardStatus{
+	status := &tesselv1.ShardStatus{
 		Shard: group, Leader: view.Leaders[group].Link.Name, Replicas: m.Names(m.Groups[group].Want),
-		Copies: view.Report(group).GetCopies(), WaitingFor: m.Names(slices.Compact(waitingFor)), Moving: m.Groups[group].Moving(),
+		Copies: view.Report(group).GetCopies(), Moving: m.Groups[group].Moving(),
 	}
+	// One lost copy stops no group, and nor do replicas that have yet to hear from its leader.
+	if names := distinctNames(m, lost); status.Leader == "" && len(names) > 1 {
+		status.LostCopies = names
+		for _, id := range m.Groups[group].Want {
+			if _, heard := view.Heard[m.Server(id).GetName()]; !heard {
+				waitingFor = append(waitingFor, id)
+			}
+		}
+	}
+	status.WaitingFor = distinctNames(m, waitingFor)
+	return status
+}
+
+func distinctNames(m *pb.SiteMap, ids []uint64) []string {
+	slices.Sort(ids)
+	return m.Names(slices.Compact(ids))
 }
 
 func groupTrouble(group *tesselv1.ShardStatus) string {
@@ -134,6 +164,9 @@ func groupTrouble(group *tesselv1.ShardStatus) string {
 		troubles = append(troubles, "no leader among "+strings.Join(group.Replicas, ", "))
 	} else if group.Copies < placement.Copies {
 		troubles = append(troubles, fmt.Sprintf("%d of %d copies are up to date", group.Copies, placement.Copies))
+	}
+	if len(group.LostCopies) > 0 {
+		troubles = append(troubles, strings.Join(group.LostCopies, ", ")+" have lost their copies, so saved steps may be missing (see server abandon)")
 	}
 	if len(group.WaitingFor) > 0 {
 		troubles = append(troubles, "a restarted replica waits for "+strings.Join(group.WaitingFor, ", "))

@@ -56,8 +56,8 @@ func (c *Config) fill(ctx context.Context, data *folder.Folder, from *backup.Rea
 	for _, name := range c.founders() {
 		founders = append(founders, &pb.Server{Name: name, Address: c.addresses()[name], State: tesselv1.ServerState_ACTIVE})
 	}
-	// Under a new id, the site believes no process of the earlier one.
-	site := placement.Restored(rand.Uint64()|1, founders, c.Shards+1, c.Name)
+	// It gets a new id, under which it believes no process of the earlier site.
+	site := placement.Restored(founders, c.Shards+1, c.Name)
 	files, err := disk.GuardManifest(c.Env.FS, data.Path(storeFolder))
 	if err != nil {
 		return err

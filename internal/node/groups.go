@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/control"
@@ -64,7 +66,7 @@ func (g *groups) open() error {
 	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := consensus.Open(consensus.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
-		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full,
+		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Servers: g.servers,
 	})
 	if err != nil {
 		return err
@@ -75,6 +77,16 @@ func (g *groups) open() error {
 		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
 	}
 	return g.reportSetAside()
+}
+
+// servers lists all that have not been removed.
+func (g *groups) servers() (ids []consensus.NodeID) {
+	for i, server := range g.node.maps.Map().Servers {
+		if server.State != tesselv1.ServerState_REMOVED {
+			ids = append(ids, consensus.NodeID(i+1))
+		}
+	}
+	return ids
 }
 
 func (g *groups) close() error {
@@ -119,6 +131,20 @@ func (g *groups) Erase(group uint32) error {
 	g.shards.Stop(group)
 	g.jury.Forget(group)
 	return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), g.state.Drop(group))
+}
+
+func (g *groups) Flush() error { return g.shared.Engine.Flush() }
+
+// remains finds what a folder without a site map has left of its site.
+func (n *lifetime) remains(data *folder.Folder) (_ *pb.SiteMap, used bool, _ error) {
+	state, err := control.Stored(data)
+	if err != nil || state != nil {
+		return state.GetMap(), true, err
+	}
+	if _, err = n.cfg.Env.FS.Stat(data.Path(logFolder)); errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	return nil, true, err
 }
 
 func (g *groups) Raft(group uint32) *consensus.Group {

@@ -138,6 +138,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	n.maps, err = sitemap.Start(sitemap.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
+		Remains: func() (*pb.SiteMap, bool, error) { return n.remains(data) },
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,9 @@ import (
 // relayedStatusTime bounds the wait for another site's server, which spends half of it at most on its roll call.
 const relayedStatusTime = 2 * time.Second
 
+// handOverTime is ample for a new leader to take over and count its copies.
+const handOverTime = 500 * time.Millisecond
+
 // Status describes the site. Only its own servers know its tractors, so a guest asks one of them.
 func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus {
 	if b.node.cfg.isServer() {
@@ -54,6 +57,22 @@ func (n *lifetime) answerStatus(ctx context.Context, mapVersion uint64, patience
 	return &pb.Answer{Answer: &pb.Answer_SiteStatus{SiteStatus: n.status(ctx, mapVersion)}}
 }
 
+// awaitHandOvers returns a view in which no group is just between two leaders, if one comes soon.
+func (n *lifetime) awaitHandOvers(ctx context.Context, m *pb.SiteMap) *roster.View {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
+	for {
+		view, changed := n.roster.Watch()
+		if ctx.Err() != nil || !control.MayBeHandingOver(m, view) {
+			return view
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // status is the site as this process sees it.
 func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus {
 	m, changed := n.maps.Watch()
@@ -64,8 +83,9 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 		}
 		m, changed = n.maps.Watch()
 	}
-	view, missing := n.roster.CallRoll(ctx)
-	status := control.Status(m, view, missing)
+	_, missing := n.roster.CallRoll(ctx)
+	status := control.Status(m, n.awaitHandOvers(ctx, m), missing)
+	status.Problems = append(status.Problems, n.maps.Obstacles()...)
 	status.Tractors = n.fleet.List()
 	if outage := n.fleet.Outage(); outage != "" {
 		status.Problems = append(status.Problems, outage)

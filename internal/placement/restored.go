@@ -8,8 +8,9 @@ import (
 
 // Restored returns the first map of a site whose state is all on one founder. That
 // one leads every group until the planner spreads them, and no group may begin empty.
-func Restored(siteID uint64, founders []*pb.Server, groups int, source string) *pb.SiteMap {
-	m := Found(siteID, founders, groups)
+// It has no site id until that founder starts.
+func Restored(founders []*pb.Server, groups int, source string) *pb.SiteMap {
+	m := Found(0, founders, groups)
 	m.Version = Founding + 1
 	id := m.ID(source)
 	for _, p := range m.Groups {

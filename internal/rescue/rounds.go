@@ -114,7 +114,9 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *consensus.Grou
 		return nil
 	}
 	found := &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Kept: loss.Kept, Witnessed: loss.Witnessed, Forced: forcing && err == nil}
-	if err != nil {
+	if unnamed, ok := errors.AsType[consensus.UnnamedError](err); ok {
+		found.Obstacle = r.Maps.Map().Server(uint64(unnamed.ID)).GetName() + " may hold a later copy, does not answer, and was not named"
+	} else if err != nil {
 		found.Obstacle = err.Error()
 	}
 	for _, id := range loss.Voters {

@@ -20,7 +20,7 @@ func Abandonment(a *tesselv1.Abandonment) string {
 		}
 		lines = append(lines, name+": "+shardLoss(loss))
 	}
-	return strings.Join(append(lines, "Steps saved only on the lost servers vanish, though they were acknowledged. Their positions will be used again,",
+	return strings.Join(append(lines, "Steps saved only on the lost disks vanish, though they were acknowledged. Their positions will be used again,",
 		"and an outside action that they released may run a second time."), "\n")
 }
 
@@ -33,7 +33,7 @@ func shardLoss(loss *tesselv1.ShardLoss) string {
 		verb = "went on"
 	}
 	if loss.Witnessed > 0 {
-		lost = fmt.Sprintf("a witness saw the log reach %d", loss.Witnessed)
+		lost = fmt.Sprintf("the log is known to have reached %d", loss.Witnessed)
 	}
 	return fmt.Sprintf("%s with %s, from entry %d of the log on %s; %s", verb, Text(strings.Join(loss.Survivors, ", ")), loss.Kept, Text(loss.From), lost)
 }

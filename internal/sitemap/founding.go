@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -11,29 +14,87 @@ import (
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
-// found makes the site's first map, on its first founder. It needs to hear
-// every founder say that it has none: otherwise the site may exist already,
-// and this server has merely lost its disk.
-func (k *Keeper) found(view *roster.View) {
-	if k.cfg.Roster.Name() != k.cfg.Founders[0] || len(k.unheardFounders(view)) > 0 {
-		return
+const (
+	// unusedFile holds a founder's Presence.UnusedDisk, until its first replicas are on the disk.
+	unusedFile = "unused"
+	// foundAfter is how long the founders listen for a site that exists. Its servers dial them ten times in that span.
+	foundAfter = time.Second
+)
+
+// offerToFound tells the other founders that this one holds nothing. The site's first map
+// repeats the id, so that this disk, and no later empty one, may begin the site's groups.
+func (k *Keeper) offerToFound() error {
+	if k.unusedDisk == 0 {
+		k.unusedDisk = rand.Uint64() | 1
+		if err := k.cfg.Folder.Save(unusedFile, wrapperspb.UInt64(k.unusedDisk)); err != nil {
+			return err
+		}
+	}
+	k.cfg.Roster.Announce(func(p *pb.Presence) { p.UnusedDisk = k.unusedDisk })
+	return nil
+}
+
+// beginRestored gives a restored site its id. That is left to the first start, so that
+// a copy of the folder from before then begins another site, and cannot fork this one.
+func (k *Keeper) beginRestored(m *pb.SiteMap) error {
+	m.SiteId, k.restored = rand.Uint64()|1, true
+	return k.cfg.Folder.Save(File, m)
+}
+
+// Unused reports whether the site began with this server's disk, on which no replica has run since.
+func (k *Keeper) Unused() bool {
+	m := k.Map()
+	return k.restored || k.unusedDisk != 0 && m.Server(m.ID(k.cfg.Roster.Name())).GetFoundingDisk() == k.unusedDisk
+}
+
+// MarkUsed says that the server's first replicas are on the disk, so that a later start without them is a loss.
+func (k *Keeper) MarkUsed() error { return k.cfg.Folder.Remove(unusedFile) }
+
+// mayFound reports whether this is the first founder, and hears every founder say that it holds
+// nothing. Otherwise the site may exist already, and some servers have merely lost their disks.
+func (k *Keeper) mayFound(view *roster.View) bool {
+	if k.Map() != nil || k.cfg.Roster.Name() != k.cfg.Founders[0] || len(k.unreadyFounders(view)) > 0 {
+		return false
 	}
 	for _, member := range view.Heard {
 		if member.SiteId != 0 && member.Class == tesselv1.HostClass_SERVER {
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// found makes the site's first map.
+func (k *Keeper) found(view *roster.View) {
 	var founders []*pb.Server
 	for _, name := range k.cfg.Founders {
 		member := view.Heard[name]
-		founders = append(founders, &pb.Server{Name: name, Address: member.PeerAddress, Rack: member.Rack, State: tesselv1.ServerState_ACTIVE})
+		founders = append(founders, &pb.Server{
+			Name: name, Address: member.PeerAddress, Rack: member.Rack, State: tesselv1.ServerState_ACTIVE, FoundingDisk: member.UnusedDisk,
+		})
 	}
 	k.cfg.Log.Info("founding the site", "servers", k.cfg.Founders)
 	k.Offer(placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1))
 }
 
-func (k *Keeper) unheardFounders(view *roster.View) []string {
-	return slices.DeleteFunc(slices.Clone(k.cfg.Founders), func(name string) bool { return view.Link(name).Name != "" })
+func (k *Keeper) unreadyFounders(view *roster.View) []string {
+	return slices.DeleteFunc(slices.Clone(k.cfg.Founders), func(name string) bool { return view.Heard[name].GetUnusedDisk() != 0 })
+}
+
+// Obstacles says which founders keep the site from being founded, while this process has no map.
+func (k *Keeper) Obstacles() (problems []string) {
+	if k.Map() != nil {
+		return nil
+	}
+	view := k.cfg.Roster.View()
+	for _, name := range k.unreadyFounders(view) {
+		if member, heard := view.Heard[name]; !heard {
+			problems = append(problems, "the founder "+name+" is silent")
+		} else if member.SiteId == 0 {
+			problems = append(problems, "the founder "+name+" has data, but has lost the site's map")
+		}
+	}
+	return problems
 }
 
 // mayBeOutdated keeps an empty process from a survivor of a site that a founder has since restored.

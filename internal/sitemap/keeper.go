@@ -10,9 +10,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/folder"
@@ -39,6 +43,9 @@ type Config struct {
 	Shards    int
 	// Folder is nil on a worker.
 	Folder *folder.Folder
+	// Remains is called if the folder has no map. It returns any other copy
+	// of one that is there, and whether the folder has ever held a replica.
+	Remains func() (_ *pb.SiteMap, used bool, _ error)
 	// Mesh must not have started.
 	Mesh   *mesh.Mesh
 	Roster *roster.Roster
@@ -52,6 +59,9 @@ type Keeper struct {
 	current atomic.Pointer[pb.SiteMap]
 	changes wait.Signal
 	tasks   *wait.Group
+	// unusedDisk is the id in unusedFile, if any. restored says that this is the first start after a restore.
+	unusedDisk uint64
+	restored   bool
 
 	mu      sync.Mutex
 	offered *pb.SiteMap
@@ -63,18 +73,8 @@ func Start(cfg Config) (*Keeper, error) {
 	k := &Keeper{cfg: cfg, tasks: wait.NewGroup(), offers: wait.NewBell()}
 	cfg.Mesh.SetPeers(cfg.Addresses)
 	if cfg.Folder != nil {
-		stored := new(pb.SiteMap)
-		switch err := cfg.Folder.Load(File, stored); {
-		case errors.Is(err, folder.ErrDamaged):
-			cfg.Log.Warn("the site map will be fetched from another server", "error", err)
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil:
+		if err := k.load(); err != nil {
 			return nil, err
-		default:
-			if err := k.check(stored); err != nil {
-				return nil, err
-			}
-			k.publish(stored)
 		}
 	}
 	cfg.Mesh.Handle(roster.MapChannel, func(_ string, frame []byte) {
@@ -84,6 +84,50 @@ func Start(cfg Config) (*Keeper, error) {
 	})
 	k.tasks.Go(k.run)
 	return k, nil
+}
+
+// load takes up the stored map. Without one, a founder that holds nothing else offers to found the site.
+func (k *Keeper) load() error {
+	unused, stored := new(wrapperspb.UInt64Value), new(pb.SiteMap)
+	if _, err := k.read(unusedFile, unused); err != nil {
+		return err
+	}
+	k.unusedDisk = unused.Value
+	found, err := k.read(File, stored)
+	if err != nil {
+		return err
+	}
+	if !found {
+		var used bool
+		if stored, used, err = k.cfg.Remains(); err != nil {
+			return err
+		}
+		if stored == nil && !used && slices.Contains(k.cfg.Founders, k.cfg.Roster.Name()) {
+			return k.offerToFound()
+		}
+	}
+	if stored == nil {
+		return nil
+	}
+	if err = k.check(stored); err == nil && stored.SiteId == 0 {
+		err = k.beginRestored(stored)
+	}
+	if err == nil {
+		k.publish(stored)
+	}
+	return err
+}
+
+func (k *Keeper) read(name string, into proto.Message) (found bool, _ error) {
+	switch err := k.cfg.Folder.Load(name, into); {
+	case errors.Is(err, folder.ErrDamaged):
+		k.cfg.Log.Warn("a damaged file was set aside", "error", err)
+		return false, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	default:
+		return err == nil, err
+	}
 }
 
 // Close stops the keeper.
@@ -112,10 +156,13 @@ func (k *Keeper) run(ctx context.Context) {
 	complain := time.NewTicker(complainEvery)
 	defer complain.Stop()
 	told := map[roster.Link]uint64{}
+	var listened <-chan time.Time
 	for {
 		view, changed := k.cfg.Roster.Watch()
-		if k.Map() == nil {
-			k.found(view)
+		if !k.mayFound(view) {
+			listened = nil
+		} else if listened == nil {
+			listened = time.After(foundAfter)
 		}
 		if err := errors.Join(k.adopt(view), k.checkSite(view)); err != nil {
 			k.cfg.Fatal(err)
@@ -129,9 +176,14 @@ func (k *Keeper) run(ctx context.Context) {
 			return
 		case <-changed:
 		case <-k.offers:
+		case <-listened:
+			listened = nil
+			if view = k.cfg.Roster.View(); k.mayFound(view) {
+				k.found(view)
+			}
 		case <-complain.C:
 			if k.Map() == nil {
-				k.cfg.Log.Warn("waiting for a server that knows the site, or for all of its founders", "unheard", k.unheardFounders(view))
+				k.cfg.Log.Warn("waiting for a server that knows the site, or for all of its founders", "obstacles", k.Obstacles())
 			}
 		}
 	}

@@ -2,15 +2,19 @@ package upkeep
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
 	reportEvery = 200 * time.Millisecond
+	// reportAfterElection gives both followers the time to answer a new leader.
+	reportAfterElection = 20 * time.Millisecond
 	// countEvery is longer, because each change of a report is news to the whole site.
 	countEvery = 2 * time.Second
 )
@@ -41,6 +45,24 @@ func (k *Keeper) report(ctx context.Context) {
 		case <-changed:
 		case <-k.reportIsDue:
 		case <-tick.C:
+		}
+	}
+}
+
+// reportElections has a new leader count its copies soon, since status waits for that.
+func (k *Keeper) reportElections(ctx context.Context) {
+	var known map[uint32]uint64
+	for {
+		view, changed := k.Roster.Watch()
+		if leads := view.Heard[k.Roster.Name()].Leads; !maps.Equal(leads, known) {
+			known = leads
+			wait.Sleep(ctx, reportAfterElection)
+			k.reportIsDue.Ring()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
 		}
 	}
 }
@@ -98,9 +120,9 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 }
 
 func (s steering) report(self consensus.NodeID, load uint32) *pb.GroupReport {
-	report := &pb.GroupReport{WaitingFor: convert[uint64](s.status.WaitingFor)}
+	report := &pb.GroupReport{WaitingFor: convert[uint64](s.status.WaitingFor), LostCopies: convert[uint64](s.status.LostCopies)}
 	if s.status.Leader != self {
-		if report.WaitingFor == nil {
+		if report.WaitingFor == nil && report.LostCopies == nil {
 			return nil
 		}
 		return report

@@ -29,6 +29,8 @@ type Replicas interface {
 	Start(group uint32, founders []consensus.NodeID) error
 	// Erase stops a replica if it runs, and deletes whatever is stored for it.
 	Erase(group uint32) error
+	// Flush waits until the replicas that were started are on the disk.
+	Flush() error
 	// Raft returns nil if the replica does not run.
 	Raft(group uint32) *consensus.Group
 	// Commands counts what the replica has applied.
@@ -74,6 +76,7 @@ func Start(cfg Config) *Keeper {
 	if cfg.Replicas != nil {
 		k.tasks.Go(k.keepReplicas)
 		k.tasks.Go(k.steerGroups)
+		k.tasks.Go(k.reportElections)
 	}
 	return k
 }
@@ -124,7 +127,7 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 	kept := map[uint32]bool{}
 	for {
 		m, changed := k.Maps.Watch()
-		self := m.ID(k.Roster.Name())
+		self, first := m.ID(k.Roster.Name()), len(kept) == 0
 		for i, p := range m.GetGroups() {
 			group, keep := uint32(i), p.Keeps(self)
 			// The first pass erases too, in case a crash cut an erasure short.
@@ -143,6 +146,12 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 				return
 			}
 		}
+		if first && self != 0 {
+			if err := k.markUsed(); err != nil {
+				k.Fatal(err)
+				return
+			}
+		}
 		if m.Server(self).GetState() == tesselv1.ServerState_REMOVED {
 			k.Log.Warn("this server has been removed from its site, and may be stopped")
 		}
@@ -152,6 +161,13 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 		case <-changed:
 		}
 	}
+}
+
+func (k *Keeper) markUsed() error {
+	if err := k.Replicas.Flush(); err != nil {
+		return err
+	}
+	return k.Maps.MarkUsed()
 }
 
 // founders returns a group's first voters, its leader first, unless it has been changed since.
