@@ -23,6 +23,9 @@ type Target struct {
 	CheckURL string
 	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
 	Timeout time.Duration
+	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
+	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
+	QuoteKey bool
 }
 
 // caller performs the commitments to one target.

@@ -69,6 +69,14 @@ func TestCallCarriesTheBodyAndHeaders(t *testing.T) {
 	}
 }
 
+func TestATargetMayAskForItsKeyInQuotes(t *testing.T) {
+	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, r.Header.Get("Idempotency-Key"))
+	})
+	result := newCaller(Target{URL: server.URL, QuoteKey: true}).Do(t.Context(), commitment(""))
+	require.Equal(t, `"a/k/job%2B88%20100%25"`, string(result.Data))
+}
+
 func TestAnyTextSurvivesAHeader(t *testing.T) {
 	proptest.Check(t, func(t *rapid.T) {
 		text := rapid.OneOf(rapid.String(), rapid.StringMatching(`[%2F+ /\r\n]*`)).Draw(t, "text")

@@ -60,6 +60,9 @@ func (c *caller) post(ctx context.Context, address string, commitment *tesselv1.
 	if err != nil {
 		return reply{}, false, err
 	}
+	if c.target.QuoteKey {
+		request.Header.Set("Idempotency-Key", strconv.Quote(request.Header.Get("Idempotency-Key")))
+	}
 	to := request.URL
 	conn, err := c.transport.NewClientConn(ctx, to.Scheme, net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), defaultPorts[to.Scheme])))
 	if err != nil {

@@ -89,6 +89,8 @@ type Target struct {
 	// Timeout is how long a call may go unanswered before it is in doubt.
 	// It defaults to DefaultTimeout.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
+	// QuoteKey sends Idempotency-Key as a quoted string.
+	QuoteKey bool `yaml:"quote_key,omitempty"`
 }
 
 // Defaults.

@@ -34,7 +34,7 @@ func TestExampleLoadsHoweverItWasSaved(t *testing.T) {
 				Servers: []Member{{"s1", "127.0.0.1:7421"}, {"s2", "127.0.0.1:7422"}, {"s3", "127.0.0.1:7423"}}},
 			DataDir:    filepath.Join(filepath.Dir(path), "data", "s1"),
 			PeerListen: "127.0.0.1:7421", APIListen: DefaultAPI, APIAdvertise: DefaultAPI,
-			Targets: map[string]Target{"crane": {"http://127.0.0.1:7400/move", "http://127.0.0.1:7400/check", 20 * time.Second}},
+			Targets: map[string]Target{"crane": {URL: "http://127.0.0.1:7400/move", CheckURL: "http://127.0.0.1:7400/check", Timeout: 20 * time.Second}},
 		}, got)
 	}
 }

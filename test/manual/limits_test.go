@@ -92,6 +92,12 @@ var limitSources = map[string]string{
 	"Headers":                                                     "gateway.maxHeaderBytes gateway.headerTimeout",
 	"Time for a single request to arrive":                         "gateway.transferTimeout",
 	"Requests that have partly arrived, and answers not yet read": "gateway.maxHeldBytes",
+	"One tractor's links":                                         "relay.maxLinks",
+	"One tractor's calls, over all its links":                     "relay.maxHeldCalls relay.maxHeldBytes",
+	"All tractors' calls":                                         "relay.maxFleetBytes",
+	"One tractor's reads at once":                                 "relay.maxReads relay.maxWaitingReads relay.maxLoads",
+	"Answers that one tractor has not read":                       "relay.maxUnsentBytes",
+	"Its credential's `--send-to` patterns":                       "trust.maxReachBytes",
 	"TLS handshakes a second on a port":                           "trust.handshakesPerSecond trust.handshakeQueue",
 
 	"Founding servers, at least": "config.minServers",
