@@ -12,7 +12,7 @@ import (
 )
 
 // DigestFormat must rise whenever one log may give other rows, or other digests of them.
-const DigestFormat = 5
+const DigestFormat = 6
 
 // What a slice takes in, of rows and again of entries. The last one may take it over the bytes.
 const (

@@ -13,6 +13,7 @@ type table byte
 const (
 	clockTable   table = 'T' // → the shard's clock
 	outageTable  table = 'O' // → that clock at the last outage that no server timed
+	rulesTable   table = 'V' // → the newest format of batch that was applied, if above the first
 	restoreTable table = 'F' // → the latest Restoration
 
 	liveRunTable  table = 'L' // run → RunRow
@@ -24,6 +25,7 @@ const (
 	nameTable     table = 'n' // subject →
 	pendingTable  table = 'p' // subject → the run in its SubjectRow
 	snapshotTable table = 'z' // subject, position → Snapshot
+	formsTable    table = 'v' // subject → FormsRow
 
 	rejectedTable table = 'j' // subject, epoch, position, start of the hash → RejectedStep
 
@@ -63,7 +65,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, parkedCountTable, requestTable:
+	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

@@ -8,7 +8,6 @@ package shard
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -50,6 +49,7 @@ type Machine struct {
 	wallUnixMS int64
 	// firstRules says that the batch that is being applied must get the first release's verdicts.
 	firstRules bool
+	rules      uint32
 	scratch    []byte
 	spare      spares
 	// restored is nil unless the shard comes from a backup.
@@ -62,6 +62,7 @@ func Open(tables Reader) (*Machine, error) {
 	err := guard(func() {
 		m.view = newView(tables)
 		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
+		m.loadRules()
 		m.loadRuns()
 		m.restored = m.restoration()
 		m.due = dueBound{unixMS: earliest, loose: true}
@@ -104,10 +105,7 @@ func (m *Machine) HeadBytes() int {
 }
 
 func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
-	if batch.GetFormat() > BatchFormat {
-		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", batch.Format, BatchFormat))
-	}
-	m.firstRules = batch.GetFormat() == FirstFormat
+	m.adoptRules(batch.GetFormat())
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
@@ -138,6 +136,7 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 	if refused := checkSize("the command", len(encoded), maxCommandBytes); refused != nil {
 		return refuse(refused)
 	}
+	m.haltIfUnknown(encoded)
 	// The command points into the batch, so whatever is kept of it is copied.
 	command := m.spare.commandFor(encoded)
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {

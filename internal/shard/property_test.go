@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -68,7 +69,9 @@ func (m mangler) Do(batch *pb.Batch, repeat bool) *pb.Result {
 			decoded.GetStep().Subject += "x"
 			damaged = st.Batch(batch.ClockMs, batch.WallUnixMs, &decoded)
 		}
-		m.victim.Do(damaged, false)
+		if shard.Screen(damaged.Commands[0], damaged.Format) == nil {
+			m.victim.Do(damaged, false)
+		}
 	}
 	m.victim.Do(batch.CloneVT(), false)
 	return m.rig.Do(batch, repeat)

@@ -49,6 +49,7 @@ type Shard struct {
 type state struct {
 	mark      Mark
 	clock     uint64
+	rules     uint32
 	runs      []*pb.Run
 	nextDue   int64
 	nextRetry uint64
@@ -98,6 +99,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 
 func (s *Shard) summarize(next *state, mark Mark) {
 	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
+	next.rules = s.machine.Rules()
 	next.clock, next.runs = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextRetry = s.machine.NextRetry()
@@ -180,6 +182,9 @@ func (s *Shard) Mark() Mark { return s.state.Load().mark }
 
 // Clock is the shard's clock, in milliseconds.
 func (s *Shard) Clock() uint64 { return s.state.Load().clock }
+
+// Rules is the newest format of batch that the shard has applied.
+func (s *Shard) Rules() uint32 { return s.state.Load().rules }
 
 // Runs lists the runs that have not ended, by id. The list must not be changed.
 func (s *Shard) Runs() []*pb.Run { return s.state.Load().runs }
