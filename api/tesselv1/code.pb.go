@@ -295,8 +295,10 @@ type Unreadable struct {
 	// How many, up to 1,000.
 	Subjects uint32 `protobuf:"varint,2,opt,name=subjects,proto3" json:"subjects,omitempty"`
 	// One of them, and why.
-	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Subject string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	Reason  string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It is the other hosts that cannot read them, so this one keeps them although it drains.
+	ByOthers      bool `protobuf:"varint,5,opt,name=by_others,json=byOthers,proto3" json:"by_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Unreadable) GetReason() string {
 	return ""
 }
 
+func (x *Unreadable) GetByOthers() bool {
+	if x != nil {
+		return x.ByOthers
+	}
+	return false
+}
+
 var File_tessel_v1_code_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_code_proto_rawDesc = "" +
@@ -381,13 +390,14 @@ const file_tessel_v1_code_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\tR\aworkers\x12\x1a\n" +
-	"\btractors\x18\x04 \x03(\tR\btractors\"n\n" +
+	"\btractors\x18\x04 \x03(\tR\btractors\"\x8b\x01\n" +
 	"\n" +
 	"Unreadable\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bsubjects\x18\x02 \x01(\rR\bsubjects\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reasonB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1b\n" +
+	"\tby_others\x18\x05 \x01(\bR\bbyOthersB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_code_proto_rawDescOnce sync.Once

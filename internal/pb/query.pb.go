@@ -41,6 +41,7 @@ type Query struct {
 	//	*Query_Recall
 	//	*Query_Subjects
 	//	*Query_Feed
+	//	*Query_Needs
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_Owed
@@ -220,6 +221,15 @@ func (x *Query) GetFeed() *ReadFeed {
 	return nil
 }
 
+func (x *Query) GetNeeds() *GetNeeds {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Needs); ok {
+			return x.Needs
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -339,6 +349,10 @@ type Query_Feed struct {
 	Feed *ReadFeed `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Query_Needs struct {
+	Needs *GetNeeds `protobuf:"bytes,77,opt,name=needs,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -386,6 +400,8 @@ func (*Query_Subjects) isQuery_Query() {}
 
 func (*Query_Feed) isQuery_Query() {}
 
+func (*Query_Needs) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -413,6 +429,7 @@ type Answer struct {
 	//	*Answer_Recalled
 	//	*Answer_Subjects
 	//	*Answer_Feed
+	//	*Answer_Needs
 	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_Owed
@@ -596,6 +613,15 @@ func (x *Answer) GetFeed() *FeedPart {
 	return nil
 }
 
+func (x *Answer) GetNeeds() *Needs {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Needs); ok {
+			return x.Needs
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetParked() *tesselv1.ParkedPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Parked); ok {
@@ -703,6 +729,10 @@ type Answer_Feed struct {
 	Feed *FeedPart `protobuf:"bytes,31,opt,name=feed,proto3,oneof"`
 }
 
+type Answer_Needs struct {
+	Needs *Needs `protobuf:"bytes,77,opt,name=needs,proto3,oneof"`
+}
+
 type Answer_Parked struct {
 	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
 }
@@ -748,6 +778,8 @@ func (*Answer_Recalled) isAnswer_Answer() {}
 func (*Answer_Subjects) isAnswer_Answer() {}
 
 func (*Answer_Feed) isAnswer_Answer() {}
+
+func (*Answer_Needs) isAnswer_Answer() {}
 
 func (*Answer_Parked) isAnswer_Answer() {}
 
@@ -1444,7 +1476,7 @@ type GetStanding struct {
 	Subject    string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Tractor    string                 `protobuf:"bytes,2,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	InboxAfter uint64                 `protobuf:"varint,3,opt,name=inbox_after,json=inboxAfter,proto3" json:"inbox_after,omitempty"`
-	// The version that the tractor's link speaks. Its server sets this.
+	// The tractor's, as in tessel.v1.Host.
 	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1522,9 +1554,7 @@ type Standing struct {
 	// If a tractor holds the subject: that run is known to be silent.
 	HolderSilent bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
 	// On a restored site: the epochs up to this were the earlier site's.
-	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	// If no tractor holds the subject: what a host must read to run it.
-	Needs         []*tesselv1.Form `protobuf:"bytes,77,rep,name=needs,proto3" json:"needs,omitempty"`
+	EpochFloor    uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,9 +1645,91 @@ func (x *Standing) GetEpochFloor() uint64 {
 	return 0
 }
 
-func (x *Standing) GetNeeds() []*tesselv1.Form {
+type GetNeeds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNeeds) Reset() {
+	*x = GetNeeds{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNeeds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNeeds) ProtoMessage() {}
+
+func (x *GetNeeds) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[13]
 	if x != nil {
-		return x.Needs
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNeeds.ProtoReflect.Descriptor instead.
+func (*GetNeeds) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetNeeds) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+// Needs is what a host must read to run a subject: its journal's events, and the actions of its unsettled commitments.
+type Needs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forms         []*tesselv1.Form       `protobuf:"bytes,1,rep,name=forms,proto3" json:"forms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Needs) Reset() {
+	*x = Needs{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Needs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Needs) ProtoMessage() {}
+
+func (x *Needs) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Needs.ProtoReflect.Descriptor instead.
+func (*Needs) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Needs) GetForms() []*tesselv1.Form {
+	if x != nil {
+		return x.Forms
 	}
 	return nil
 }
@@ -1635,7 +1747,7 @@ type GetBase struct {
 
 func (x *GetBase) Reset() {
 	*x = GetBase{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[13]
+	mi := &file_tessel_cluster_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1759,7 @@ func (x *GetBase) String() string {
 func (*GetBase) ProtoMessage() {}
 
 func (x *GetBase) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[13]
+	mi := &file_tessel_cluster_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1772,7 @@ func (x *GetBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBase.ProtoReflect.Descriptor instead.
 func (*GetBase) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBase) GetSubject() string {
@@ -1699,7 +1811,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[14]
+	mi := &file_tessel_cluster_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1823,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[14]
+	mi := &file_tessel_cluster_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1836,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Base) GetImage() *Image {
@@ -1769,7 +1881,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	mi := &file_tessel_cluster_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1893,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[15]
+	mi := &file_tessel_cluster_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1906,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recall) GetSubject() string {
@@ -1836,7 +1948,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[16]
+	mi := &file_tessel_cluster_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1960,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[16]
+	mi := &file_tessel_cluster_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1973,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recalled) GetIds() []*tesselv1.RequestID {
@@ -1892,7 +2004,7 @@ type Remembered struct {
 
 func (x *Remembered) Reset() {
 	*x = Remembered{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[17]
+	mi := &file_tessel_cluster_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2016,7 @@ func (x *Remembered) String() string {
 func (*Remembered) ProtoMessage() {}
 
 func (x *Remembered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[17]
+	mi := &file_tessel_cluster_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2029,7 @@ func (x *Remembered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remembered.ProtoReflect.Descriptor instead.
 func (*Remembered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Remembered) GetId() *tesselv1.RequestID {
@@ -1959,7 +2071,7 @@ type CountOwed struct {
 
 func (x *CountOwed) Reset() {
 	*x = CountOwed{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[18]
+	mi := &file_tessel_cluster_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2083,7 @@ func (x *CountOwed) String() string {
 func (*CountOwed) ProtoMessage() {}
 
 func (x *CountOwed) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[18]
+	mi := &file_tessel_cluster_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2096,7 @@ func (x *CountOwed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountOwed.ProtoReflect.Descriptor instead.
 func (*CountOwed) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountOwed) GetNowUnixMs() int64 {
@@ -2005,7 +2117,7 @@ type Owed struct {
 
 func (x *Owed) Reset() {
 	*x = Owed{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[19]
+	mi := &file_tessel_cluster_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2129,7 @@ func (x *Owed) String() string {
 func (*Owed) ProtoMessage() {}
 
 func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[19]
+	mi := &file_tessel_cluster_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2142,7 @@ func (x *Owed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owed.ProtoReflect.Descriptor instead.
 func (*Owed) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Owed) GetOpen() int64 {
@@ -2058,7 +2170,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x9a\b\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xcc\b\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2075,7 +2187,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x17.tessel.cluster.GetBaseH\x00R\x04base\x120\n" +
 	"\x06recall\x18\x17 \x01(\v2\x16.tessel.cluster.RecallH\x00R\x06recall\x12<\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x126\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x120\n" +
+	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x12/\n" +
 	"\x04owed\x183 \x01(\v2\x19.tessel.cluster.CountOwedH\x00R\x04owed\x12!\n" +
@@ -2084,7 +2197,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidityB\a\n" +
-	"\x05query\"\x98\b\n" +
+	"\x05query\"\xc7\b\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2102,7 +2215,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04base\x18\x16 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x126\n" +
 	"\brecalled\x18\x17 \x01(\v2\x18.tessel.cluster.RecalledH\x00R\brecalled\x124\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
-	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12/\n" +
+	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12-\n" +
+	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12*\n" +
 	"\x04owed\x183 \x01(\v2\x14.tessel.cluster.OwedH\x00R\x04owed\x128\n" +
@@ -2171,7 +2285,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1f\n" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xee\x02\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xc7\x02\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2181,8 +2295,11 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
 	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
-	"epochFloor\x12%\n" +
-	"\x05needs\x18M \x03(\v2\x0f.tessel.v1.FormR\x05needs\"k\n" +
+	"epochFloor\"$\n" +
+	"\bGetNeeds\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\".\n" +
+	"\x05Needs\x12%\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"k\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
@@ -2229,7 +2346,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -2244,110 +2361,114 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Held)(nil),                            // 10: tessel.cluster.Held
 	(*GetStanding)(nil),                     // 11: tessel.cluster.GetStanding
 	(*Standing)(nil),                        // 12: tessel.cluster.Standing
-	(*GetBase)(nil),                         // 13: tessel.cluster.GetBase
-	(*Base)(nil),                            // 14: tessel.cluster.Base
-	(*Recall)(nil),                          // 15: tessel.cluster.Recall
-	(*Recalled)(nil),                        // 16: tessel.cluster.Recalled
-	(*Remembered)(nil),                      // 17: tessel.cluster.Remembered
-	(*CountOwed)(nil),                       // 18: tessel.cluster.CountOwed
-	(*Owed)(nil),                            // 19: tessel.cluster.Owed
-	(*tesselv1.DescribeRequest)(nil),        // 20: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 21: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 22: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 23: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 24: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 25: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 26: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 27: tessel.cluster.ReadFeed
-	(*tesselv1.ListParkedRequest)(nil),      // 28: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 29: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 30: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 31: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 32: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 33: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 34: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 35: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 36: tessel.cluster.FeedPart
-	(*tesselv1.ParkedPage)(nil),             // 37: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 38: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 39: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 40: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 41: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 42: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 43: tessel.v1.SetTimer
-	(*Trial)(nil),                           // 44: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 45: tessel.v1.Form
-	(*tesselv1.Host)(nil),                   // 46: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 47: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 48: tessel.v1.RequestID
+	(*GetNeeds)(nil),                        // 13: tessel.cluster.GetNeeds
+	(*Needs)(nil),                           // 14: tessel.cluster.Needs
+	(*GetBase)(nil),                         // 15: tessel.cluster.GetBase
+	(*Base)(nil),                            // 16: tessel.cluster.Base
+	(*Recall)(nil),                          // 17: tessel.cluster.Recall
+	(*Recalled)(nil),                        // 18: tessel.cluster.Recalled
+	(*Remembered)(nil),                      // 19: tessel.cluster.Remembered
+	(*CountOwed)(nil),                       // 20: tessel.cluster.CountOwed
+	(*Owed)(nil),                            // 21: tessel.cluster.Owed
+	(*tesselv1.DescribeRequest)(nil),        // 22: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 23: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 24: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 25: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 26: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 27: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 28: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 29: tessel.cluster.ReadFeed
+	(*tesselv1.ListParkedRequest)(nil),      // 30: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 31: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 32: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 33: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 34: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 35: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 36: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 37: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 38: tessel.cluster.FeedPart
+	(*tesselv1.ParkedPage)(nil),             // 39: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 40: tessel.v1.SiteStatus
+	(*Validity)(nil),                        // 41: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 42: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 43: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 44: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 45: tessel.v1.SetTimer
+	(*Trial)(nil),                           // 46: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 47: tessel.v1.Form
+	(*tesselv1.Host)(nil),                   // 48: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 49: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 50: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	21, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	22, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	23, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	24, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	22, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	23, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	24, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	25, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	26, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	25, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	27, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
-	13, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
-	15, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	26, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	27, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
-	28, // 14: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	18, // 15: tessel.cluster.Query.owed:type_name -> tessel.cluster.CountOwed
-	29, // 16: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	30, // 17: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	31, // 18: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 19: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	32, // 20: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	33, // 21: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 22: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 23: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 24: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	34, // 25: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 26: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	14, // 27: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	16, // 28: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	35, // 29: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	36, // 30: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	37, // 31: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 32: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	19, // 33: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
-	38, // 34: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	39, // 35: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	40, // 36: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	29, // 37: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 38: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	41, // 39: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	42, // 40: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	32, // 41: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	43, // 42: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 43: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	44, // 44: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	45, // 45: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 46: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	46, // 47: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	47, // 48: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 49: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 50: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	32, // 51: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 52: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	45, // 53: tessel.cluster.Standing.needs:type_name -> tessel.v1.Form
-	4,  // 54: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	17, // 55: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	15, // 56: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	48, // 57: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	15, // 58: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	48, // 59: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	40, // 60: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	15, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
+	17, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
+	28, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	29, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
+	30, // 15: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	20, // 16: tessel.cluster.Query.owed:type_name -> tessel.cluster.CountOwed
+	31, // 17: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	32, // 18: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	33, // 19: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 20: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	34, // 21: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	35, // 22: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 23: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 24: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 25: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	36, // 26: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 27: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 28: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 29: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	37, // 30: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	38, // 31: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 32: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	39, // 33: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 34: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	21, // 35: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
+	40, // 36: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	41, // 37: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	42, // 38: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	31, // 39: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 40: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	43, // 41: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	44, // 42: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	34, // 43: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	45, // 44: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 45: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	46, // 46: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	47, // 47: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 48: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	48, // 49: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	49, // 50: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 51: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 52: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	34, // 53: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 54: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	47, // 55: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 56: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 57: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 58: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	50, // 59: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 60: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	50, // 61: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	42, // 62: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2373,6 +2494,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Recall)(nil),
 		(*Query_Subjects)(nil),
 		(*Query_Feed)(nil),
+		(*Query_Needs)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_Owed)(nil),
@@ -2394,6 +2516,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Recalled)(nil),
 		(*Answer_Subjects)(nil),
 		(*Answer_Feed)(nil),
+		(*Answer_Needs)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_Owed)(nil),
@@ -2405,7 +2528,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

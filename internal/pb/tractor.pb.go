@@ -245,7 +245,7 @@ type Down struct {
 	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Why the server ends the link. Nothing follows it.
 	Refusal *tesselv1.Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// In answer to a heartbeat: the version that the link speaks.
+	// In the first message, unless the tractor is of the first release: the version that the link speaks.
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// The server's monotonic clock.
 	UptimeMs      uint64 `protobuf:"varint,12,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
@@ -369,7 +369,7 @@ type TractorLink struct {
 	UnheardMs uint32 `protobuf:"varint,9,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
 	// For how much longer it starts no action, since an earlier run may still.
 	QuietMs uint64 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
-	// The version that the link speaks. Its server sets this.
+	// As in tessel.v1.Host.
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// For its subject's kind alone. It is sent when a link comes into use, and only some of a server's reports repeat it.
 	Code *tesselv1.Code `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`

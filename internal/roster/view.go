@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -50,6 +51,8 @@ type View struct {
 	Leaders []Leader
 	// Routes is the same knowledge for clients.
 	Routes *tesselv1.Routes
+
+	mixedKinds func() map[string]bool
 }
 
 // Link returns the link to a process, which is zero if it is silent.
@@ -99,6 +102,7 @@ func (v *View) Choose(id, kind, except string) (host string) {
 
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
+	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
 	for _, member := range heard {
 		for shard, term := range member.Leads {
 			if int(shard) <= shards && term > view.Leaders[shard].Term {
