@@ -43,4 +43,6 @@ const (
 	ByRuling = tesselv1.Basis_RULING
 	// Unstarted means that the commitment was cancelled before its action began.
 	Unstarted = tesselv1.Basis_UNSTARTED
+	// KeyClosed means that the outside system has closed the commitment's [Key], so its action never ran and now cannot.
+	KeyClosed = tesselv1.Basis_KEY_CLOSED
 )
