@@ -74,7 +74,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
-		Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
+		Map: n.maps.Map, Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
 	}
 	return g.reportSetAside()
 }

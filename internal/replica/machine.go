@@ -38,7 +38,7 @@ func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
 		return nil, nil
 	}
 	if m.comparison.due.Load() != nil {
-		return pb.Encode(&pb.Batch{Format: shard.BatchFormat, Compare: m.comparison.due.Swap(nil)}), nil
+		return pb.Encode(&pb.Batch{Format: t.format.Load(), Compare: m.comparison.due.Swap(nil)}), nil
 	}
 	if data, p := m.nextBatch(t); p != nil {
 		return data, p

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -32,8 +33,16 @@ func (p *proposal) finish(results []*pb.Result) {
 }
 
 func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
+	t := r.tenure.Load()
+	if t == nil {
+		return false
+	}
+	if refused := shard.Screen(command, t.format.Load()); refused != nil {
+		r.tasks.Go(func(context.Context) { done(refused) })
+		return true
+	}
 	r.mu.Lock()
-	if r.tenure.Load() == nil || r.queuedBytes > maxQueuedBytes {
+	if r.tenure.Load() != t || r.queuedBytes > maxQueuedBytes {
 		r.mu.Unlock()
 		return false
 	}
@@ -72,7 +81,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		return nil, nil
 	}
 	return pb.Encode(&pb.Batch{
-		Format:     shard.BatchFormat,
+		Format:     t.format.Load(),
 		ClockMs:    t.clock(r.Clock.Uptime()),
 		WallUnixMs: r.Clock.Now().UnixMilli(),
 		OutageMs:   t.takeOutage(),

@@ -50,6 +50,9 @@ type tenure struct {
 	outage uint64
 	logged bool
 
+	// format is that of its batches.
+	format atomic.Uint32
+
 	// These tell the leader's duties to look again.
 	dueChanged, outgoing wait.Bell
 	nextDue              atomic.Int64
@@ -91,7 +94,7 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.fireRetries, r.wakePending, r.carryParcels, r.compareSlices} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.fireRetries, r.wakePending, r.carryParcels, r.compareSlices, r.raiseRules} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)
@@ -119,6 +122,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 		t.clockAtStart = max(t.clockAtStart, t.outage+1)
 		t.tick.Store(true)
 	}
+	r.reviewRules(t)
 	r.tenure.Store(t)
 	r.ready.Ring()
 	return t

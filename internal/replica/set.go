@@ -27,6 +27,8 @@ type Config struct {
 	Clock        env.Clock
 	ClockChecked <-chan struct{}
 	Log          *slog.Logger
+	// Map returns the newest site map.
+	Map func() *pb.SiteMap
 	// Wake finds a host for a subject that has work pending. It must not block for long.
 	Wake func(subject string)
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
