@@ -61,21 +61,18 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 		patience = longPatience // It watches the shards for seconds before it answers.
 	}
 	t := a.client.newTour(req)
-	for {
-		stay, err := t.next(ctx)
-		if err != nil {
-			return t.conclude(err, decides)
-		}
+	t.decision = newDecision(req)
+	err := t.run(ctx, patience, func(s *stay) error {
 		proto.Reset(reply.(proto.Message))
-		err = stay.within(t.patience(patience), func() error { return stay.conn.Invoke(stay.ctx, method, req, reply, options...) })
-		stay.leave()
-		if err == nil {
-			return nil
+		if t.decision != nil {
+			return t.decision.attempt(s, method, reply, options)
 		}
-		if err := t.failed(ctx, err); err != nil {
-			return t.conclude(err, decides)
-		}
+		return s.conn.Invoke(s.ctx, method, req, reply, options...)
+	})
+	if err != nil && decides && t.mayHaveRun && !a.client.rulesOutAll(ctx, req, refusal.From(err)) {
+		return refusal.New(refusal.Unknown, "the decision may have been saved, and is safe to repeat: %s", refusal.From(err).Reason)
 	}
+	return err
 }
 
 func (a anyServer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -47,7 +47,7 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 	busy, calls := l.sent.Len() >= busyLink, c.takeQueued(l)
 	// A server is quicker if the requests for one shard, and for one subject, come together.
 	slices.SortFunc(calls, func(a, b placed) int { return cmp.Or(cmp.Compare(a.hash, b.hash), a.place-b.place) })
-	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, len(calls)), Tags: make([]uint64, len(calls))}
+	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, len(calls)), Tags: make([]uint64, len(calls)), HeardMs: l.uptimeMS}
 	for i, k := range calls {
 		prefetch.Bytes(k.req.Data)
 		prefetch.Text(k.req.Subject)
@@ -100,6 +100,7 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	}
 	c.mu.Lock()
 	defer c.unlock()
+	l.uptimeMS = max(l.uptimeMS, batch.UptimeMs)
 	if batch.Routes != nil {
 		if err := c.takeRoutes(l, batch.Routes); err != nil {
 			return err

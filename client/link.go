@@ -39,6 +39,9 @@ type link struct {
 	silence context.CancelFunc
 	quiet   int // ticks
 
+	// uptimeMS is the latest reading of the server's clock, by which it tells how old a batch is.
+	uptimeMS uint64
+
 	queue fifo.Queue[*call]
 	sent  fifo.Window[call]
 	// The server has read up to newestAnswered at least. It last answered at answeredAt, in ticks.

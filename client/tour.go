@@ -23,6 +23,8 @@ type tour struct {
 	last *tesselv1.Refusal
 	// mayHaveRun is set by an attempt that did not end with a definite answer.
 	mayHaveRun bool
+	// decision is set if the attempts have tokens.
+	decision *decision
 }
 
 // stay is one attempt. Its context ends when its server breaks or falls silent.
@@ -41,6 +43,24 @@ func (c *Client) newTour(req any) *tour {
 		t.to.site = cmp.Or(t.to.site, about.GetSite())
 	}
 	return t
+}
+
+// run makes attempts until one succeeds, or the call must end.
+func (t *tour) run(ctx context.Context, patience time.Duration, attempt func(*stay) error) error {
+	for {
+		s, err := t.next(ctx)
+		if err != nil {
+			return err
+		}
+		err = s.within(t.patience(patience), func() error { return attempt(s) })
+		s.leave()
+		if err == nil {
+			return nil
+		}
+		if err := t.failed(ctx, err); err != nil {
+			return err
+		}
+	}
 }
 
 // next waits for a usable link.
@@ -106,7 +126,10 @@ func (s *stay) within(patience time.Duration, wait func() error) error {
 // failed takes an attempt's error. It returns nil, after a back-off, if the call should go on.
 func (t *tour) failed(ctx context.Context, err error) error {
 	refused, answered := apiwire.FromStatus(err)
-	t.mayHaveRun = t.mayHaveRun || !answered || refused.Code == string(refusal.Unknown)
+	t.mayHaveRun = t.mayHaveRun || leavesDoubt(refused, answered)
+	if t.decision != nil {
+		t.mayHaveRun = t.decision.begin.Previous != 0
+	}
 	if !answered && refused.Retryable() {
 		refused = refusal.New(refusal.Unavailable, "%s did not answer: %s", t.to.avoid.address, refused.Reason)
 	}
@@ -117,12 +140,4 @@ func (t *tour) failed(ctx context.Context, err error) error {
 		return t.last
 	}
 	return nil
-}
-
-// conclude keeps a call that changes something from being reported as not run when it may have.
-func (t *tour) conclude(err error, changes bool) error {
-	if refused := refusal.From(err); changes && t.mayHaveRun && (refused.Retryable() || blamesServer(refused) || deniesAccess(refused)) {
-		return refusal.New(refusal.Unknown, "the decision may have been saved, and is safe to repeat: %s", refused.Reason)
-	}
-	return err
 }

@@ -43,14 +43,11 @@ func takeoverCommand() *cobra.Command {
 		Use: "takeover SUBJECT [HOST] --reason TEXT", Args: cobra.RangeArgs(1, 2),
 		Short: "Restart a subject elsewhere without its holder's help, which puts its actions under way in doubt",
 	}
-	stopped := cmd.Flags().Bool("stopped", false, "you know that its holder has stopped, so new actions need not wait out the lease")
+	stopped := cmd.Flags().Bool("stopped", false, "you know that its holder, or the tractor that it was taken from, has stopped, so new actions need not wait out the lease")
+	epoch := cmd.Flags().Uint64("epoch", 0, "end only this epoch, so that running the command again ends no later one (default: the current one)")
 	by, reason := signatureFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		now, err := r.describe(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		request := &tesselv1.TakeOverSubjectRequest{Subject: args[0], To: append(args, "")[1], Epoch: now.Epoch, Stopped: *stopped, By: *by, Reason: *reason}
+		request := &tesselv1.TakeOverSubjectRequest{Subject: args[0], To: append(args, "")[1], Epoch: *epoch, Stopped: *stopped, By: *by, Reason: *reason}
 		return emitAnswer(ctx, r, r.client.Admin().TakeOverSubject, request, show.Description)
 	})
 }

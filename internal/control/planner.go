@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 type command struct {
-	*pb.SetServerState
+	*pb.Command
 	came time.Duration
 	done func(*pb.Result)
 }
@@ -28,11 +29,11 @@ type command struct {
 // Submit takes an encoded command, or reports false. done gets nil if the outcome is unknown.
 func (r *Replica) Submit(encoded []byte, done func(*pb.Result)) bool {
 	c := new(pb.Command)
-	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil {
+	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil {
 		return false
 	}
 	select {
-	case r.commands <- command{c.GetServerState(), r.Clock.Uptime(), done}:
+	case r.commands <- command{c, r.Clock.Uptime(), done}:
 		return true
 	default:
 		return false
@@ -44,6 +45,7 @@ func (r *Replica) run(ctx context.Context) {
 	tick := time.NewTicker(planEvery)
 	defer tick.Stop()
 	var sightings sightings
+	tokens := tokenKeeper{r, map[string]issue{}}
 	var held *command // It waits for shards' leaders, and later commands wait behind it.
 	for {
 		commands := r.commands
@@ -61,11 +63,11 @@ func (r *Replica) run(ctx context.Context) {
 				r.raft.Notify()
 			}
 		case c := <-commands:
-			if !r.answer(ctx, &sightings, c) {
+			if !r.answer(ctx, &sightings, tokens, c) {
 				held = &c
 			}
 		case <-tick.C:
-			if held != nil && r.answer(ctx, &sightings, *held) {
+			if held != nil && r.answer(ctx, &sightings, tokens, *held) {
 				held = nil
 			}
 			current, leads := r.current()
@@ -92,7 +94,7 @@ func (r *Replica) current() (_ *pb.SiteMap, leads bool) {
 }
 
 // answer reports false if a command would be refused while a shard may only be between leaders.
-func (r *Replica) answer(ctx context.Context, sightings *sightings, c command) bool {
+func (r *Replica) answer(ctx context.Context, sightings *sightings, tokens tokenKeeper, c command) bool {
 	// A command that changes nothing is answered without the log, so the map must be the newest.
 	if r.raft.Barrier(ctx) != nil {
 		c.done(nil)
@@ -100,28 +102,17 @@ func (r *Replica) answer(ctx context.Context, sightings *sightings, c command) b
 	}
 	current, _ := r.current()
 	now := r.Clock.Uptime()
+	if begin := c.GetBeginDecision(); begin != nil {
+		c.done(tokens.beginDecision(ctx, current, begin, now))
+		return true
+	}
 	survey := sightings.survey(current, r.Roster.View(), now)
-	result := r.obey(ctx, current, survey, c.SetServerState)
-	if result.GetRefusal() != nil && slices.Contains(survey.Leaders, nil) && now-c.came < leaderPatience {
+	result := tokens.setState(ctx, current, survey, c.GetServerState(), now)
+	if result.GetRefusal().GetCode() == string(refusal.WrongState) && slices.Contains(survey.Leaders, nil) && now-c.came < leaderPatience {
 		return false
 	}
 	c.done(result)
 	return true
-}
-
-func (r *Replica) obey(ctx context.Context, current *pb.SiteMap, survey placement.Survey, c *pb.SetServerState) *pb.Result {
-	next, refused := placement.SetState(current, survey, c)
-	switch {
-	case refused != nil:
-		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}
-	case next == nil:
-		return &pb.Result{MapVersion: current.Version}
-	case r.propose(ctx, next):
-		r.Log.Info("a server's state changed", "server", c.Server, "state", c.State)
-		return &pb.Result{MapVersion: next.Version}
-	default:
-		return nil
-	}
 }
 
 // sightings remembers since when each server has been heard, or silent.

@@ -39,7 +39,11 @@ type journey struct {
 	done func(*tesselv1.Receipt)
 	// began is zero until the request is first parked or reviewed, which spares most a system call.
 	began time.Duration
-	hop   hop
+	// arrived is the time of the last patrol before the request came.
+	arrived time.Duration
+	hop     hop
+	// placed is as in pb.Forward, for the latest hop.
+	placed bool
 	// at is where the request is now. If it is zero, the request waits for retryAt.
 	at      roster.Link
 	retryAt time.Duration
@@ -71,10 +75,12 @@ type leg struct {
 	req    *tesselv1.SendRequest
 	to     string
 	placed bool
+	// heard is as in pb.Forward.
+	heard uint64
 }
 
 func (d *desk) accept(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	j := &journey{req: req, done: done}
+	j := &journey{req: req, done: done, arrived: time.Duration(d.patrolled.Load())}
 	d.mu.Lock()
 	j.hop.tag = d.open.Add(j)
 	// The view is read under the lock, so a review after any change sees this request.
@@ -89,9 +95,13 @@ func (d *desk) aim(j *journey, to roster.Link, placed bool) leg {
 		d.park(j, nil)
 		return leg{}
 	}
-	j.at = to
+	j.at, j.placed = to, placed
 	j.hop.round++
-	return leg{j.hop, j.req, to.Name, placed}
+	next := leg{hop: j.hop, req: j.req, to: to.Name, placed: placed}
+	if to.Name != d.Roster.Name() {
+		next.heard = d.readings.of(to.Name).Load()
+	}
+	return next
 }
 
 func (d *desk) park(j *journey, why *tesselv1.Refusal) {
@@ -112,17 +122,24 @@ func (d *desk) send(l leg) {
 			d.redirected(hop, next)
 		}
 	default:
-		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed}
+		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed, HeardMs: l.heard}
 		if !d.Mesh.Offer(l.to, roster.ForwardChannel, pb.Encode(&forward)) {
 			d.answered(l.hop, refusal.Receipt(refusal.New(refusal.Moving, "%s cannot be reached, or the link to it is full", l.to)))
 		}
 	}
 }
 
+// redirected sends a request on to a host or, if that is "", again to where it was found stale.
 func (d *desk) redirected(h hop, host string) {
 	var next leg
 	d.mu.Lock()
-	if j := d.open.Find(h.tag); j != nil && j.hop == h {
+	switch j := d.open.Find(h.tag); {
+	case j == nil || j.hop != h:
+	case outlived(j.arrived, d.Clock.Uptime()):
+		d.park(j, errOutlived)
+	case host == "":
+		next = d.aim(j, d.Roster.View().Link(j.at.Name), j.placed)
+	default:
 		next = d.aim(j, d.Roster.View().Link(host), true)
 	}
 	d.mu.Unlock()
@@ -173,7 +190,9 @@ func (d *desk) review() {
 	view := d.Roster.View()
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
 	for j := range d.open.All {
-		j.began = cmp.Or(j.began, now)
+		if j.began = cmp.Or(j.began, now); outlived(j.arrived, now) {
+			j.began = j.arrived
+		}
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
 			// Without a leader its holder cannot save it, so the caller hears sooner.

@@ -9,11 +9,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -38,9 +40,10 @@ type Leader interface {
 	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
 }
 
-// Commander changes any shard; see package route.
+// Commander reaches any shard; see package route.
 type Commander interface {
 	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
+	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
 }
 
 // Config is a dispatcher's surroundings.
@@ -62,6 +65,9 @@ type Dispatcher struct {
 	desks []*desk
 	// parked rings when a request has to wait for another attempt.
 	parked wait.Bell
+	// patrolled is the uptime at the last patrol. It dates requests without a system call.
+	patrolled atomic.Int64
+	readings  readings
 }
 
 // New starts a dispatcher.
@@ -70,6 +76,7 @@ func New(cfg Config) *Dispatcher {
 	for shard := range cfg.Roster.View().Shards() {
 		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), open: fifo.WindowFrom[journey](rand.Uint64() >> 1)})
 	}
+	d.patrolled.Store(int64(d.Clock.Uptime()))
 	cfg.Mesh.Handle(roster.ForwardChannel, d.forwarded)
 	cfg.Mesh.Handle(roster.ReturnChannel, d.returned)
 	cfg.Mesh.Handle(roster.WakeChannel, func(_ string, id []byte) { d.Host.Wake(string(id)) })
@@ -119,8 +126,10 @@ func (d *Dispatcher) watch(ctx context.Context) {
 		case <-retry:
 			retry = nil
 		case <-patrol.C:
+			d.patrolled.Store(int64(d.Clock.Uptime()))
 		case <-changed:
 			_, changed = d.Roster.Watch()
+			d.readings.forgetSilent(d.Roster.View())
 		}
 		for _, desk := range d.desks {
 			desk.review()
@@ -155,12 +164,19 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 	if forward.UnmarshalVT(frame) != nil || forward.Request == nil {
 		return
 	}
+	now := limits.Reading(d.Clock.Uptime())
+	stale := limits.TooOld(forward.HeardMs, now)
 	reply := func(receipt *tesselv1.Receipt, place string) {
-		if !d.Mesh.Offer(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place})) {
+		back := pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place, Stale: stale, UptimeMs: now}
+		if !d.Mesh.Offer(from, roster.ReturnChannel, pb.Encode(&back)) {
 			// Only this request is then tried again. After a loss, all on the link would be.
 			full := refusal.Receipt(refusal.New(refusal.Unknown, "the link from %s had no room for the answer", d.Roster.Name()))
-			d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: full}))
+			d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: full, UptimeMs: now}))
 		}
+	}
+	if stale {
+		reply(nil, "")
+		return
 	}
 	done := func(receipt *tesselv1.Receipt) { reply(receipt, "") }
 	switch next := d.arrive(forward.Request, forward.Placed, done); {
@@ -173,10 +189,14 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 	}
 }
 
-func (d *Dispatcher) returned(_ string, frame []byte) {
+func (d *Dispatcher) returned(from string, frame []byte) {
 	back := new(pb.Return)
 	if back.UnmarshalVT(frame) != nil || back.Ticket == nil || int(back.Ticket.Shard) >= len(d.desks) {
 		return
+	}
+	// Answers come in any order. A stale one's reading is new, even if it is lower after a reboot.
+	if heard := d.readings.of(from); back.Stale || back.UptimeMs > heard.Load() {
+		heard.Store(back.UptimeMs)
 	}
 	desk, hop := d.desks[back.Ticket.Shard], hop{back.Ticket.Tag, back.Ticket.Round}
 	if back.Receipt != nil {

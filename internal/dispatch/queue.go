@@ -33,7 +33,7 @@ func (d *desk) giveUp(j *journey) {
 func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, queueTime)
 	defer cancel()
-	receipt := d.post(ctx, j.req)
+	receipt := d.post(ctx, j.req, j.arrived)
 	if receipt.Position == 0 && receipt.Refusal != nil {
 		return j.failure(receipt.Refusal)
 	}
@@ -41,16 +41,24 @@ func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 }
 
 // post puts a request in its subject's inbox, unless its id is known.
-func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
+func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) *tesselv1.Receipt {
+	shard := subject.Shard(req.Subject, len(d.desks))
+	clock, err := d.Shards.Query(ctx, shard, &pb.Query{Relaxed: true, WantsValidity: true})
+	if err != nil {
+		return refusal.Receipt(refusal.From(err))
+	}
+	if outlived(arrived, d.Clock.Uptime()) {
+		return refusal.Receipt(errOutlived)
+	}
 	seconds := cmp.Or(req.QueueSeconds, uint32(unaskedQueueTime/time.Second))
-	post := &pb.Post{Subject: req.Subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
+	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
 		Id:      &tesselv1.RequestID{Name: req.RequestId, Sequence: req.Sequence},
 		Command: req.Command,
 		Data:    req.Data,
 		Expires: timestamppb.New(d.Clock.Now().Add(time.Duration(seconds) * time.Second)),
 		Seconds: seconds,
 	}}}}
-	result, err := d.Shards.Command(ctx, subject.Shard(req.Subject, len(d.desks)), &pb.Command{Command: &pb.Command_Post{Post: post}})
+	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {
 	case err != nil:
 		return refusal.Receipt(refusal.From(err))

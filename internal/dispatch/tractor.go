@@ -28,6 +28,7 @@ type Fleet interface {
 // sendToTractor passes a request through the inbox, so that it has a definite
 // answer even if the link dies under it.
 func (d *Dispatcher) sendToTractor(req *tesselv1.SendRequest, at spot, done func(*tesselv1.Receipt)) {
+	arrived := d.Clock.Uptime()
 	d.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, queueTime)
 		defer cancel()
@@ -35,7 +36,7 @@ func (d *Dispatcher) sendToTractor(req *tesselv1.SendRequest, at spot, done func
 			done(d.refuseOffline(ctx, req, at.host))
 			return
 		}
-		receipt := d.post(ctx, req)
+		receipt := d.post(ctx, req, arrived)
 		if receipt.Status == tesselv1.Status_QUEUED && !at.silent {
 			if outcome := d.outcome(ctx, req, tractorWait); outcome != nil {
 				receipt = outcome

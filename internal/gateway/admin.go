@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -70,8 +72,12 @@ func (a admin) setState(ctx context.Context, req *tesselv1.ServerRequest, state 
 	if refused = cmp.Or(refused, checkName("server", req.Server)); refused != nil {
 		return nil, refused
 	}
-	controlGroup := shard{at.Backend, uint32(at.Shards)}
-	result, err := controlGroup.command(ctx, &pb.Command{Command: &pb.Command_ServerState{ServerState: &pb.SetServerState{Server: req.Server, State: state}}})
+	token, err := a.token(ctx, req.Token, &tesselv1.BeginDecisionRequest{Site: req.Site, Server: req.Server})
+	if err != nil {
+		return nil, err
+	}
+	set := &pb.SetServerState{Server: req.Server, State: state, Token: token}
+	result, err := controlGroup(at).command(ctx, &pb.Command{Command: &pb.Command_ServerState{ServerState: set}})
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +89,7 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 	if req.ToAnyServer && req.To != "" {
 		return nil, refusal.New(refusal.Invalid, "give either to or to_any_server")
 	}
-	now, at, err := a.locate(ctx, req.Subject, req.By)
+	now, at, token, err := a.begin(ctx, req.Subject, req.By, req.Token)
 	if err != nil {
 		return nil, err
 	}
@@ -105,46 +111,58 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 		return nil, err
 	}
 	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: to, Reason: "moved by " + cmp.Or(req.By, "an operator")}}
-	if err := a.post(ctx, req.Subject, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: wish}}); err != nil {
-		return nil, err
-	}
-	return a.Describe(ctx, &tesselv1.DescribeRequest{Subject: req.Subject})
+	post := &pb.Post{Subject: req.Subject, Token: token, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: wish}}}
+	return a.carryOut(ctx, req.Subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 }
 
 // TakeOverSubject ends a subject's epoch without its holder's help.
 func (a admin) TakeOverSubject(ctx context.Context, req *tesselv1.TakeOverSubjectRequest) (*tesselv1.Description, error) {
-	now, at, err := a.locate(ctx, req.Subject, req.By)
+	if refused := checkReason(req.Reason); refused != nil {
+		return nil, refused
+	}
+	now, at, token, err := a.begin(ctx, req.Subject, req.By, req.Token)
 	if err != nil {
-		return nil, err
-	}
-	if req.Epoch != 0 && req.Epoch < now.Epoch {
-		return now, nil
-	}
-	to := cmp.Or(req.To, at.Operator.Choose(req.Subject, now.Holder.GetName()))
-	if err := checkHost(at, to, req.Subject, true); err != nil {
 		return nil, err
 	}
 	takeover := &pb.Takeover{
-		Subject: req.Subject, Epoch: cmp.Or(req.Epoch, now.Epoch), To: to, Stopped: req.Stopped,
+		Subject: req.Subject, Epoch: cmp.Or(req.Epoch, now.Epoch), Current: req.Epoch == 0, To: req.To, Stopped: req.Stopped, Token: token,
 		Reason: refusal.Clip("taken over by " + cmp.Or(req.By, "an operator") + ": " + cmp.Or(req.Reason, "no reason given")),
 	}
-	home, err := a.shardOf(req.Subject, checkReason(req.Reason))
-	if err != nil {
-		return nil, err
+	if req.Epoch == 0 && req.Token == 0 {
+		takeover.Unnamed = chain.Digest(req.To, strconv.FormatBool(req.Stopped), []byte(takeover.Reason))
 	}
-	if _, err := home.command(ctx, &pb.Command{Command: &pb.Command_Takeover{Takeover: takeover}}); err != nil {
-		return nil, err
+	if takeover.Epoch >= now.Epoch { // An epoch that is over needs no successor.
+		takeover.To = cmp.Or(req.To, at.Operator.Choose(req.Subject, now.Holder.GetName()))
+		if err := checkHost(at, takeover.To, req.Subject, true); err != nil {
+			return nil, err
+		}
 	}
-	return a.Describe(ctx, &tesselv1.DescribeRequest{Subject: req.Subject})
+	return a.carryOut(ctx, req.Subject, &pb.Command{Command: &pb.Command_Takeover{Takeover: takeover}})
 }
 
-func (a admin) locate(ctx context.Context, id, by string) (*tesselv1.Description, *Site, error) {
+// begin describes a subject once the decision has its token, so that no earlier decision can land unseen.
+func (a admin) begin(ctx context.Context, id, by string, given uint64) (now *tesselv1.Description, at *Site, token uint64, err error) {
 	at, refused := a.siteOf(id)
 	if refused = cmp.Or(refused, checkName("by", cmp.Or(by, "anyone"))); refused != nil {
-		return nil, nil, refused
+		return nil, nil, 0, refused
+	}
+	if token, err = a.token(ctx, given, &tesselv1.BeginDecisionRequest{Subject: id}); err != nil {
+		return nil, nil, 0, err
+	}
+	now, err = a.Describe(ctx, &tesselv1.DescribeRequest{Subject: id})
+	return now, at, token, err
+}
+
+// carryOut sends a decision to its subject's shard, and describes the subject afterwards.
+func (a admin) carryOut(ctx context.Context, id string, c *pb.Command) (*tesselv1.Description, error) {
+	if err := a.command(ctx, id, c); err != nil {
+		return nil, err
 	}
 	now, err := a.Describe(ctx, &tesselv1.DescribeRequest{Subject: id})
-	return now, at, err
+	if err != nil { // A retryable refusal would say that nothing was done.
+		return nil, refusal.New(refusal.Unknown, "the decision is saved, but its subject could not be described: %v", err)
+	}
+	return now, nil
 }
 
 func checkHost(at *Site, host, id string, needed bool) error {

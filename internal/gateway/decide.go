@@ -7,17 +7,24 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	rules "github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // GetCommitment reads one commitment.
 func (s *service) GetCommitment(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, error) {
+	c, _, err := s.lookAt(ctx, req)
+	return c, err
+}
+
+// lookAt also returns the validity for a decision about the commitment as it is now.
+func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, *pb.Validity, error) {
 	at, err := s.shardOf(req.Subject, checkName("id", req.Id))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}})
-	return answer.GetCommitment(), err
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true})
+	return answer.GetCommitment(), answer.GetValidity(), err
 }
 
 // CancelCommitment cancels a commitment unless its action has started.
@@ -51,7 +58,10 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		item:  &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
-			if c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {
+			if second := rules.CheckFirstRuling(c, ruling.Settlement); second != nil {
+				return false, second
+			}
+			if c.PendingRuling == nil && c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {
 				return false, wrongState(c, "only a commitment in doubt takes a ruling")
 			}
 			return c.State == req.State, nil
@@ -73,7 +83,7 @@ type decision struct {
 
 // decide posts a decision unless it is applied already, which makes a retry safe.
 func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, error) {
-	c, err := s.GetCommitment(ctx, d.about)
+	c, validity, err := s.lookAt(ctx, d.about)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +91,8 @@ func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, er
 		return decided, err
 	}
 	// If the commitment changed since the first look, perhaps by an earlier attempt, its new state gives the answer.
-	posted := s.post(ctx, d.about.Subject, d.item)
+	post := &pb.Post{Subject: d.about.Subject, Item: d.item, Validity: validity}
+	posted := s.command(ctx, post.Subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	if posted != nil && !refusal.Is(posted, refusal.WrongState) {
 		return nil, posted
 	}
@@ -100,12 +111,13 @@ func (d decision) judge(c *tesselv1.Commitment) (*tesselv1.Decided, error) {
 	return &tesselv1.Decided{Commitment: c, Pending: !applied}, nil
 }
 
-func (s *service) post(ctx context.Context, subject string, item *tesselv1.InboxItem) error {
+// command sends a decision to a subject's shard.
+func (s *service) command(ctx context.Context, subject string, c *pb.Command) error {
 	at, err := s.shardOf(subject)
 	if err != nil {
 		return err
 	}
-	_, err = at.command(ctx, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: subject, Item: item}}})
+	_, err = at.command(ctx, c)
 	return err
 }
 

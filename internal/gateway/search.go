@@ -57,7 +57,13 @@ func checkFilters(req *tesselv1.ListCommitmentsRequest) *tesselv1.Refusal {
 	if req.DueBefore != nil && !req.DueBefore.IsValid() {
 		return refusal.New(refusal.Invalid, "due_before is not a valid time")
 	}
-	return checkFilterText("key", req.Key)
+	if req.OpenedBefore != nil && !req.OpenedBefore.IsValid() {
+		return refusal.New(refusal.Invalid, "opened_before is not a valid time")
+	}
+	if err := subject.CheckLabel("kind", cmp.Or(req.Kind, "any")); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return cmp.Or(checkFilterText("key", req.Key), checkFilterText("action", req.Action), checkFilterText("name_prefix", req.NamePrefix))
 }
 
 // checkFilterText allows as much as a subject's id may have, which is more than a key in full.

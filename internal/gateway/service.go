@@ -90,6 +90,8 @@ func (s shard) command(ctx context.Context, c *pb.Command) (*pb.Result, error) {
 	defer cancel()
 	result, err := s.backend.Command(ctx, s.id, c)
 	switch {
+	case refusal.Is(err, refusal.Unavailable), refusal.Is(err, refusal.Overloaded), refusal.Is(err, refusal.Offline):
+		return nil, err
 	case err != nil:
 		return nil, refusal.New(refusal.Unknown, "the decision may or may not be saved, and is safe to repeat: %v", err)
 	case result.GetVerdict() == pb.Verdict_ACCEPTED:

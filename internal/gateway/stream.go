@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -45,15 +46,27 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 		if err := out.expect(len(batch.Requests)); err != nil {
 			return err
 		}
-		if forbidden != nil {
-			for _, tag := range batch.Tags {
-				out.put(tag, refusal.Receipt(forbidden))
-			}
+		refused := forbidden
+		if refused == nil {
+			s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
+			refused = s.checkAge(batch)
+		}
+		if refused == nil {
+			s.submitBatch(from, batch)
 			continue
 		}
-		s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
-		s.submitBatch(from, batch)
+		for _, tag := range batch.Tags {
+			out.put(tag, refusal.Receipt(refused))
+		}
 	}
+}
+
+// checkAge refuses a batch that may have lain in a socket while this server was frozen or cut off.
+func (s *service) checkAge(batch *tesselv1.SendBatch) *tesselv1.Refusal {
+	if batch.HeardMs != 0 && limits.TooOld(batch.HeardMs, limits.Reading(s.clock.Uptime())) {
+		return refusal.New(refusal.Overloaded, "the request may have been on its way for over %v", limits.CommandAge)
+	}
+	return nil
 }
 
 func (s *service) submitBatch(from *caller, batch *tesselv1.SendBatch) {
@@ -82,6 +95,9 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		}
 		if list := s.keys.Revocations(); beat && !bytes.Equal(list, toldRevoked) {
 			batch.Revocations, toldRevoked = list, list
+		}
+		if beat {
+			batch.UptimeMs = limits.Reading(s.clock.Uptime())
 		}
 		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {
 			if err := stream.Send(batch); err != nil {

@@ -125,3 +125,30 @@ func TestAWorkersCredentialMakesNoServerAndNoMap(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAServersCredentialCommandsTheControlGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := secureSite(t, nodetest.NewNetwork(1), trusttest.New(t), "yard").Found()
+		leader := s.AwaitHealth().Control.Leader
+		ask := func(name string, id trust.Identity) *pb.Result {
+			peer := mesh.New(mesh.Config{
+				Cluster: "test/yard (6 shards, founded by yard1, yard2, yard3)", Site: "yard", Name: name, Boot: 1,
+				Keys: s.Authority.Keys(s.Authority.Issue(id)), Env: env.Env{Net: s.Net.Boot(name), Clock: fault.NewFakeClock()},
+			})
+			replies := make(chan []byte, 1)
+			peer.Handle(roster.ReplyChannel, func(_ string, frame []byte) { replies <- frame })
+			peer.SetPeers(map[string]string{leader: leader + ":1"})
+			peer.Start()
+			defer peer.Close()
+			time.Sleep(time.Second)
+			begin := &pb.Command{Command: &pb.Command_BeginDecision{BeginDecision: &tesselv1.BeginDecisionRequest{Server: "yard3"}}}
+			require.True(t, peer.Send(leader, roster.AskChannel, pb.Encode(&pb.Ask{Ticket: &pb.Ticket{Shard: nodetest.Shards}, Command: pb.Encode(begin)})))
+			var reply pb.Reply
+			require.NoError(t, reply.UnmarshalVT(<-replies))
+			return reply.Result
+		}
+		require.Equal(t, "forbidden", ask("w1", trust.Identity{Role: trust.Worker, Name: "w1", Site: "yard"}).GetRefusal().GetCode())
+		require.NotZero(t, ask("east.e1", trust.Identity{Role: trust.Server, Name: "e1", Site: "east"}).GetToken().GetToken())
+	})
+}

@@ -37,12 +37,29 @@ func (p planner) retire() {
 	}
 }
 
+func noServer(name string) *tesselv1.Refusal {
+	return refusal.New(refusal.NotFound, "the site has no server %q", name)
+}
+
+// BeginDecision issues a server's next token. It returns a nil map if nothing changes.
+func BeginDecision(current *pb.SiteMap, q *tesselv1.BeginDecisionRequest) (*pb.SiteMap, *pb.Result) {
+	id := current.ID(q.Server)
+	if id == 0 {
+		return nil, &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: noServer(q.Server)}
+	}
+	tokens, result := current.Server(id).Tokens.Begin(q.Previous)
+	if tokens == nil {
+		return nil, result
+	}
+	return amend(current, func(m *pb.SiteMap) { m.Server(id).Tokens = tokens }), result
+}
+
 // SetState carries out an operator's command. It returns a nil map if nothing changes.
 func SetState(current *pb.SiteMap, survey Survey, command *pb.SetServerState) (*pb.SiteMap, *tesselv1.Refusal) {
 	id := current.ID(command.Server)
 	switch from, to := current.Server(id).GetState(), command.State; {
 	case id == 0:
-		return nil, refusal.New(refusal.NotFound, "the site has no server %q", command.Server)
+		return nil, noServer(command.Server)
 	case from == to, from == tesselv1.ServerState_REMOVED && to == tesselv1.ServerState_LEAVING,
 		from == tesselv1.ServerState_LEAVING && to == tesselv1.ServerState_DRAINING:
 		return nil, nil

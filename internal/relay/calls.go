@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -30,6 +31,11 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 			return nil
 		}
 	}
+	// A tractor of the first release does not say when it last heard this server.
+	if call.GetSend() != nil && call.HeardMs != 0 && limits.TooOld(call.HeardMs, limits.Reading(l.Clock.Uptime())) {
+		answer(refuse(call, refusal.New(refusal.Unavailable, "the request may have been on its way for over %v", limits.CommandAge)))
+		return nil
+	}
 	switch call := call.Call.(type) {
 	case *pb.Call_Command:
 		return l.command(call.Command, from, answer)
@@ -53,26 +59,39 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 }
 
 func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error {
-	to := from.shard
-	var refused *tesselv1.Refusal
-	switch c := c.GetCommand().(type) {
+	switch inner := c.GetCommand().(type) {
 	case *pb.Command_Upload:
-		if c.Upload.GetSubject() != from.subject {
+		if inner.Upload.GetSubject() != from.subject {
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
-		refused = checkSizes(c.Upload)
+		if refused := checkSizes(inner.Upload); refused != nil {
+			answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
+			return nil
+		}
 	case *pb.Command_Post:
-		to, refused = l.shardOf(c.Post.GetSubject())
+		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
+		return nil
 	case *pb.Command_Confirm, *pb.Command_Fence:
 	default:
 		return refusal.New(refusal.Forbidden, "a tractor may not send that command")
 	}
-	if refused == nil {
-		l.submit(to, c, from.onCredit, answer)
-	} else {
-		answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
-	}
+	l.submit(from.shard, c, from.onCredit, answer)
 	return nil
+}
+
+// post passes on a decision of someone on board, for as long as that caller may be waiting.
+func (l *link) post(c *pb.Command) *pb.Result {
+	to, refused := l.shardOf(c.GetPost().GetSubject())
+	if refused != nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
+	defer cancel()
+	result, err := l.Site.Command(ctx, to, c)
+	if err != nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.From(err)}
+	}
+	return result
 }
 
 func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.Down)) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -197,7 +198,7 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 // send never blocks.
 func (l *link) send(down *pb.Down) {
 	l.mu.Lock()
-	l.spoke = true
+	l.spoke, down.UptimeMs = true, limits.Reading(l.heardAt)
 	l.mu.Unlock()
 	if l.ctx.Err() != nil {
 		return

@@ -30,6 +30,7 @@ const (
 // Site is the way to the shards and subjects; see packages route and dispatch.
 type Site interface {
 	Submit(shard uint32, c *pb.Command, done func(*pb.Result))
+	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
 	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
 	Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
 }

@@ -37,6 +37,22 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	return answer
 }
 
+// withValidity answers a query, which may be empty, and dates the answer by the shard's clock.
+func (r *Replica) withValidity(ctx context.Context, q *pb.Query) *pb.Answer {
+	t, answer := r.tenure.Load(), new(pb.Answer)
+	if t == nil {
+		return nil
+	}
+	validity := pb.ValidFrom(t.clock(r.Clock.Uptime()))
+	if q.Query != nil {
+		answer = r.query(ctx, q)
+	}
+	if answer != nil {
+		answer.Validity = validity
+	}
+	return answer
+}
+
 // followers are the readers who wait for a journal to grow.
 type followers struct {
 	mu      sync.Mutex

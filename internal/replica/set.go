@@ -101,6 +101,8 @@ func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
 		return nil
 	case q.GetFeed() != nil:
 		return r.feed(ctx, q, s.feedReads)
+	case q.GetWantsValidity():
+		return r.withValidity(ctx, q)
 	default:
 		return r.query(ctx, q)
 	}

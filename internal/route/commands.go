@@ -1,62 +1,28 @@
 package route
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
-
-// maxCallerBytes bounds the commands that callers have left with one shard. A
-// command is repeated even after its caller gave up, so a shard that is down
-// would otherwise collect them without end.
-const maxCallerBytes = 16 << 20
-
-// commandOverhead is roughly what a waiting command costs beyond its bytes.
-const commandOverhead = 512
 
 // roomBytes are allocated at a time for commands. They are answered in order, so none keeps much more alive.
 const roomBytes = 32 << 10
 
 // Submit repeats a command until its shard answers. The commands for one shard
 // are sent, and their done functions called, in order. The caller bounds how
-// many it has waiting.
+// many it has waiting. It is for commands that are harmless however late they land.
 func (r *Router) Submit(shard uint32, c *pb.Command, done func(*pb.Result)) {
 	r.queues[shard].add(c, done)
-}
-
-// Command submits a command and waits. After an error it may still take effect.
-func (r *Router) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {
-	q := r.queues[shard]
-	cost := int64(c.SizeVT() + commandOverhead)
-	if q.callerBytes.Add(cost) > maxCallerBytes {
-		q.callerBytes.Add(-cost)
-		return nil, refusal.New(refusal.Overloaded, "too many commands are waiting for shard %d", shard)
-	}
-	results := make(chan *pb.Result, 1)
-	q.add(c, func(result *pb.Result) {
-		q.callerBytes.Add(-cost)
-		results <- result
-	})
-	select {
-	case result := <-results:
-		return result, nil
-	case <-ctx.Done():
-	case <-r.tasks.Context().Done():
-	}
-	return nil, refusal.New(refusal.Unknown, "shard %d did not answer in time", shard)
 }
 
 // queue holds one shard's unanswered commands. Each round sends all of them, in
 // order, to one leader; a new leader or a lost command starts a new round.
 type queue struct {
-	router      *Router
-	shard       uint32
-	callerBytes atomic.Int64
+	router *Router
+	shard  uint32
 
 	mu      sync.Mutex
 	waiting fifo.Queue[waiting]
@@ -123,7 +89,7 @@ func (q *queue) resume() {
 
 func (q *queue) startRound() {
 	q.paused, q.unsent = false, q.first
-	if q.round++; q.round == queryRound {
+	if q.round++; q.round == callRound {
 		q.round++
 	}
 	q.sendRest()

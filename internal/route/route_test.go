@@ -26,11 +26,16 @@ import (
 type leader struct {
 	snapshot *tesselv1.Snapshot
 	commands atomic.Int64
+	// results has other answers, by the count of commands.
+	results map[int64]*pb.Result
 }
 
 func (l *leader) Submit(_ uint32, _ []byte, done func(*pb.Result)) bool {
-	l.commands.Add(1)
-	done(new(pb.Result))
+	result, set := l.results[l.commands.Add(1)]
+	if !set {
+		result = new(pb.Result)
+	}
+	done(result)
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/mesh"
@@ -34,10 +35,12 @@ type Router struct {
 
 	queues     []*queue
 	turnedDown wait.Bell
+	// callerBytes is indexed by shard.
+	callerBytes []atomic.Int64
 
-	mu       sync.Mutex
-	queryTag uint64
-	queries  map[uint64]chan *pb.Answer
+	mu      sync.Mutex
+	callTag uint64
+	calls   map[uint64]chan *pb.Reply
 
 	serving chan struct{}
 }
@@ -46,7 +49,7 @@ type Router struct {
 func New(m *mesh.Mesh, r *roster.Roster, local Local) *Router {
 	router := &Router{
 		mesh: m, roster: r, local: local, tasks: wait.NewGroup(), turnedDown: wait.NewBell(),
-		queryTag: randomTag(), queries: map[uint64]chan *pb.Answer{},
+		callTag: randomTag(), calls: map[uint64]chan *pb.Reply{}, callerBytes: make([]atomic.Int64, len(r.View().Leaders)),
 		serving: make(chan struct{}, maxServedQueries),
 	}
 	for shard := range r.View().Leaders {
@@ -92,8 +95,8 @@ func (r *Router) receive(_ string, frame []byte) {
 	if reply.UnmarshalVT(frame) != nil || reply.Ticket == nil || int(reply.Ticket.Shard) >= len(r.queues) {
 		return
 	}
-	if ticket := reply.Ticket; ticket.Round == queryRound {
-		r.answered(ticket.Tag, reply.Answer)
+	if ticket := reply.Ticket; ticket.Round == callRound {
+		r.answered(ticket.Tag, reply)
 	} else {
 		r.queues[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Result)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
@@ -24,6 +26,10 @@ func (r *Router) serve(from string, frame []byte) {
 	}
 	reply := func(result *pb.Result) {
 		r.mesh.Send(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Result: result}))
+	}
+	if int(ask.Ticket.Shard) == r.roster.View().Shards() && !r.mayControl(from) {
+		reply(&pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Forbidden, "a worker's credential may not command the control group")})
+		return
 	}
 	if ask.Query == nil {
 		if !r.local.Submit(ask.Ticket.Shard, ask.Command, reply) {
@@ -47,4 +53,10 @@ func (r *Router) serve(from string, frame []byte) {
 		}
 		<-r.serving
 	})
+}
+
+// mayControl admits the site's servers, and guests, which pass on the calls of their own site's operators.
+func (r *Router) mayControl(name string) bool {
+	peer, known := r.mesh.Peer(name)
+	return known && (peer.Rank == mesh.Server || peer.Rank == mesh.Guest)
 }

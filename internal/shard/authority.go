@@ -6,14 +6,10 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
-
-// maxTakeovers bounds the different takeovers of one epoch.
-const maxTakeovers = 100
 
 // Authority says who may write a subject's journal.
 func Authority(tables Reader, subject string) (authority *pb.Authority, err error) {
@@ -156,51 +152,4 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	}
 	m.renew(c.Run)
 	return nil
-}
-
-func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
-	if refused := cmp.Or(checkSubject(t.Subject), checkPin(t.To), checkReason(t.Reason)); refused != nil {
-		return refused
-	}
-	h := m.head(t.Subject)
-	digest := chain.Digest(t.Subject, t.To, []byte(t.Reason))
-	switch earlier := h.Ouster.GetTakeovers(); {
-	case t.Epoch < h.Epoch:
-		return nil
-	case t.Epoch > h.Epoch:
-		return wrongState("%s is under epoch %d, not %d", t.Subject, h.Epoch, t.Epoch)
-	case t.IfAwaiting != "":
-		if now := m.authority(h.SubjectRow); now.Holder != nil || now.PinnedTo != t.IfAwaiting {
-			return nil
-		}
-		m.oust(h, t)
-	case slices.Contains(earlier, digest):
-	case len(earlier) >= maxTakeovers:
-		return refusal.New(refusal.Overloaded, "epoch %d of %s was taken over %d times", h.Epoch, t.Subject, len(earlier))
-	default:
-		m.oust(h, t)
-		h.Ouster.Takeovers = append(h.Ouster.Takeovers, digest)
-	}
-	if t.Stopped {
-		h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool {
-			// A tractor whose disk was replaced cannot vouch for its earlier runs, but an operator can.
-			host := m.run(b.Run).GetHost()
-			return b.Restored || b.Run == h.Ouster.Run || host.IsTractor() && host.Name == h.Ouster.Tractor
-		})
-	}
-	m.save(h)
-	return nil
-}
-
-func (m *Machine) oust(h *head, t *pb.Takeover) {
-	if h.Ouster == nil {
-		h.Ouster = &pb.Ouster{Run: h.Run, Tractor: m.oustedTractor(h)}
-	}
-	if t.IfAwaiting == "" {
-		h.Ouster.Reason = strings.Clone(t.Reason)
-	}
-	if run := m.live[h.Run]; run != nil {
-		m.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
-	}
-	m.vacate(h, t.To)
 }

@@ -24,6 +24,7 @@ const (
 	subjectTable  table = 's' // subject → SubjectRow
 	nameTable     table = 'n' // subject →
 	pendingTable  table = 'p' // subject → the run in its SubjectRow
+	decisionTable table = 'g' // subject → DecisionRow
 	snapshotTable table = 'z' // subject, position → Snapshot
 	formsTable    table = 'v' // subject → FormsRow
 

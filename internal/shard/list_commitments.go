@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/base64"
 	"slices"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -101,11 +103,24 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	list, room := new(tesselv1.CommitmentPage), pageOf(q.GetLimit())
 	// A filter may match little, so the rows that are read are bounded too.
 	effort := page{items: limits.PageItems, bytes: 16 * limits.PageBytes}
+	var h *head
+	headOf := func(subject string) *head {
+		if h == nil || h.subject != subject {
+			h = v.head(subject)
+		}
+		return h
+	}
 	v.scan(from, index.to, func(key, id []byte) bool {
 		subject, _ := cutText(key[index.subjectAt:])
 		c := shown(v.indexedCommitment(subject, id))
-		if effort.fits(c.SizeVT()) && (!passes(c, q) || gather(&room, &list.Commitments, c)) {
-			return true
+		if effort.fits(c.SizeVT()) {
+			wanted := passes(c, q) && (q.GetOpenedBefore() == nil || v.openedAt(headOf(subject), c, &effort).Before(q.OpenedBefore.AsTime()))
+			if wanted && !c.State.Settled() {
+				c = v.withRuling(headOf(subject), c)
+			}
+			if !wanted || gather(&room, &list.Commitments, c) {
+				return true
+			}
 		}
 		list.NextPageToken = base64.RawURLEncoding.EncodeToString(key[1:])
 		return false
@@ -113,9 +128,26 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: list}}
 }
 
+// openedAt reads the time of the entry that opened a commitment, and counts that against a listing's effort.
+func (v *view) openedAt(h *head, c *tesselv1.Commitment, effort *page) (at time.Time) {
+	v.links(h, c.OpenedAt-1, func(link Link) bool {
+		effort.bytes -= len(link.Entry)
+		at = decode[tesselv1.Entry](link.Entry).Time.AsTime()
+		return false
+	})
+	return at
+}
+
 // passes applies the filters that an index may not have.
 func passes(c *tesselv1.Commitment, q *tesselv1.ListCommitmentsRequest) bool {
-	if len(q.GetStates()) > 0 && !slices.Contains(q.States, c.State) {
+	_, rest, _ := strings.Cut(c.Subject, "/")
+	kind, name, _ := strings.Cut(rest, "/")
+	switch {
+	case len(q.GetStates()) > 0 && !slices.Contains(q.States, c.State),
+		q.GetAction() != "" && q.Action != c.Promise.GetAction(),
+		q.GetKind() != "" && q.Kind != kind,
+		!strings.HasPrefix(name, q.GetNamePrefix()),
+		q != nil && q.Reopened != nil && *q.Reopened != c.Reopened:
 		return false
 	}
 	deadline := c.Promise.GetDeadline()

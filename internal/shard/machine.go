@@ -159,6 +159,8 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 		return refuse(m.takeover(c.Takeover))
 	case *pb.Command_FireTimer:
 		return refuse(m.fireTimer(c.FireTimer))
+	case *pb.Command_BeginDecision:
+		return m.beginDecision(c.BeginDecision)
 	case *pb.Command_Deliver:
 		return m.deliver(c.Deliver)
 	case *pb.Command_Unpark:

@@ -10,11 +10,16 @@ import (
 )
 
 func (m *Machine) post(p *pb.Post) *pb.Result {
-	if p.Item.GetRequest() != nil {
-		return m.postRequest(p.Subject, p.Item)
-	}
-	if p.Item.GetMove() != nil {
+	switch {
+	case p.Item.GetRequest() != nil:
+		return m.postRequest(p)
+	case p.Item.GetMove() != nil && p.Token != 0:
+		return refuse(m.underToken(p.Subject, p.Token, func(*pb.DecisionRow) *tesselv1.Refusal { return m.postMove(p.Subject, p.Item) }))
+	case p.Item.GetMove() != nil:
 		return refuse(m.postMove(p.Subject, p.Item))
+	}
+	if refused := m.checkInTime(p); refused != nil {
+		return refuse(refused)
 	}
 	id, refused := checkNote(p.Item)
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
@@ -30,7 +35,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		news, refused = judgeReport(row.Commitment, item.Report)
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
-		news, refused = judgeRuling(shown(row), item.Ruling, m.waiting(h, aboutRuling(id)).GetRuling())
+		news, refused = m.judgeRuling(h, row, item.Ruling.Settlement)
 	default:
 		news, refused = judgeWish(row.Commitment)
 	}
@@ -116,21 +121,6 @@ func judgeReport(c *tesselv1.Commitment, report *tesselv1.Report) (bool, *tessel
 		return c.State == tesselv1.CommitmentState_OPEN, nil
 	case c.State.Settled():
 		return c.Settlement.Basis == tesselv1.Basis_RULING && c.Contradiction == nil && ending != c.State, nil
-	default:
-		return true, nil
-	}
-}
-
-// judgeRuling says whether a ruling is new. pending is one that waits in the inbox, or nil.
-func judgeRuling(c *tesselv1.Commitment, ruling, pending *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
-	state := ruling.Settlement.State
-	switch {
-	case c.Settlement.GetBasis() == tesselv1.Basis_RULING && c.State == state:
-		return false, nil
-	case c.State != tesselv1.CommitmentState_IN_DOUBT:
-		return false, wrongState("commitment %s is %s, and only one in doubt can be ruled on", c.Id, c.State)
-	case pending != nil && pending.Settlement.State != state:
-		return false, wrongState("%s has ruled commitment %s %s already", pending.Settlement.By, c.Id, pending.Settlement.State)
 	default:
 		return true, nil
 	}

@@ -74,8 +74,8 @@ func ask[Q interface{ GetSubject() string }](v *view, q Q, answer func(*head, Q)
 }
 
 func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
-	if h.position == 0 && h.InboxItems == 0 {
-		return Refused(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
+	if refused := h.checkExists(); refused != nil {
+		return Refused(refused)
 	}
 	now := v.authority(h.SubjectRow)
 	d := &tesselv1.Description{
@@ -93,7 +93,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
 	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
 	owes, timers := share, share
-	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, shown(row)) })
+	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, v.withRuling(h, shown(row))) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
 	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
 }
@@ -144,6 +144,9 @@ func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
 		return Refused(invalid("the request id is missing"))
 	}
 	known := v.remember(h, &tesselv1.RequestID{Name: q.RequestId, Sequence: q.Sequence})
+	if known.row == known.anothers {
+		known.row = nil // It only serves to refuse a sender. This subject never had the request.
+	}
 	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: v.outcome(h, known)}}
 }
 
@@ -152,7 +155,7 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}
-	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: shown(row)}}
+	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: v.withRuling(h, shown(row))}}
 }
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {

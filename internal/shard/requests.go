@@ -237,16 +237,16 @@ func (m *Machine) writeRequest(subject string, sequence uint64, name string) {
 	m.write(rowKey(m.spare.key[:]).request(generation(m.clock), subject, sequence, name), &m.spare.request)
 }
 
-func (m *Machine) postRequest(subject string, item *tesselv1.InboxItem) *pb.Result {
-	receipt, refused := m.queueRequest(subject, item)
+func (m *Machine) postRequest(p *pb.Post) *pb.Result {
+	receipt, refused := m.queueRequest(p)
 	if refused != nil {
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused, Receipt: refusal.Receipt(refused)}
 	}
-	return &pb.Result{Receipt: receipt, QueuedAs: item.Sequence}
+	return &pb.Result{Receipt: receipt, QueuedAs: p.Item.Sequence}
 }
 
-func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesselv1.Receipt, *tesselv1.Refusal) {
-	request := item.GetRequest()
+func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal) {
+	subject, item, request := p.Subject, p.Item, p.Item.GetRequest()
 	if request.Id.GetName() == "" {
 		return nil, invalid("a queued request needs an id")
 	}
@@ -259,7 +259,13 @@ func (m *Machine) queueRequest(subject string, item *tesselv1.InboxItem) (*tesse
 	if known.any() {
 		return m.repeat(h, request.Id, digest, known)
 	}
+	if refused := m.checkInTime(p); refused != nil {
+		return nil, refused
+	}
 	request.QueuedMs = m.clock
+	if p.Validity != nil { // Its time on the way counts.
+		request.QueuedMs = min(m.clock, p.Validity.FromMs)
+	}
 	in := intake{m: m, h: h}
 	if refused := in.check(item); refused != nil {
 		return nil, refused

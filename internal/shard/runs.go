@@ -125,7 +125,11 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 	m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
 	// A restore has set a barrier already, which an operator can lift.
 	if !stopped && !slices.ContainsFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
-		h.Barriers = append(h.Barriers, &pb.Barrier{Run: id, UntilMs: LeaseEnd(run.Host, m.leaseStart(run))})
+		barrier := &pb.Barrier{Run: id, UntilMs: LeaseEnd(run.Host, m.leaseStart(run))}
+		if run.Host.IsTractor() && !m.firstRules {
+			barrier.Epoch = h.Epoch
+		}
+		h.Barriers = append(h.Barriers, barrier)
 	}
 }
 

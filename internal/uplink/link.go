@@ -30,6 +30,8 @@ type link struct {
 	owed             bool
 	owedBytes        int
 	quiet, sinceBeat int // ticks
+	// uptimeMS is the latest reading of the server's clock, by which it tells how old a request is.
+	uptimeMS uint64
 }
 
 func (l *link) inUse() bool { return l.client.session != nil && l.client.session.link == l }
@@ -135,6 +137,7 @@ func (l *link) receive(down *pb.Down) {
 		c.patience = min(maxPatience, c.patience+1)
 	}
 	l.lively, l.everLively, l.owed, l.owedBytes, l.quiet = true, true, false, 0, 0
+	l.uptimeMS = max(l.uptimeMS, down.UptimeMs)
 	c.choose()
 	var done func(*pb.Down)
 	if l.inUse() {

@@ -172,7 +172,10 @@ func (s *Session) Query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 
 // Send forwards a valid request that has an id.
 func (s *Session) Send(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
-	down, refused := s.call(ctx, &pb.Call{Call: &pb.Call_Send{Send: req}}, refusal.Unknown)
+	s.client.mu.Lock()
+	heard := s.link.uptimeMS
+	s.client.mu.Unlock()
+	down, refused := s.call(ctx, &pb.Call{Call: &pb.Call_Send{Send: req}, HeardMs: heard}, refusal.Unknown)
 	if refused == nil && down.Receipt == nil {
 		refused = refusal.New(refusal.Unknown, "the server's answer has no receipt")
 	}

@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // Backend is one server's view of a Site. A test can replace any of its answers at any time.
@@ -31,7 +33,7 @@ func Serve(t testing.TB, site *Site, routes *tesselv1.Routes, listener net.Liste
 	b.OnQuery(site.Query)
 	b.OnCommand(func(*pb.Command) (*pb.Result, error) { return &pb.Result{}, nil })
 	b.SetRoutes(routes)
-	config := gateway.Config{Site: routes.Site, Shards: Shards, Backend: b, Listener: listener}
+	config := gateway.Config{Site: routes.Site, Shards: Shards, Backend: b, Listener: listener, Env: env.Env{Clock: fault.NewFakeClock()}}
 	for _, change := range adjust {
 		change(&config)
 	}

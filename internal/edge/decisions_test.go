@@ -1,0 +1,82 @@
+package edge_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+)
+
+func TestAnOperatorCanVouchForATractorAfterItsTakeover(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.released("job")
+		tr.kill()
+		tr.takeOver()
+		tr.call("ashore", &tesselv1.Call{Target: "crane", Data: []byte("ashore")})
+		time.Sleep(30 * time.Second)
+		require.Zero(t, y.crane.started("ashore"))
+
+		// Someone has now seen that it is switched off.
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true, Reason: "t1 is off"})
+		require.NoError(t, err)
+		vouched := time.Now()
+		for y.crane.started("ashore") == 0 && time.Since(vouched) < time.Hour {
+			time.Sleep(time.Second)
+		}
+		require.Less(t, time.Since(vouched), time.Minute)
+	})
+}
+
+// The dock got no answer. The undock was acknowledged.
+func TestADockDoesNotLandAfterItsUndock(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		const cutAfter = 10 * time.Millisecond
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		tr.undock()
+		tr.awaitHolding()
+		status, err := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+		require.NoError(t, err)
+		leader, via := status.Shards[0].Leader, "yard1"
+		if leader == via {
+			via = "yard2"
+		}
+		one := func(server string) *client.Client {
+			c, err := client.New([]string{server + ":2"}, client.WithDialer(y.Net.Boot("to "+server).Dial), client.WithGivenAddressesOnly())
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = c.Close() })
+			return c
+		}
+		first, second := one(via), one(leader)
+		time.Sleep(time.Second)
+
+		// The server has read the description, and is cut off as it posts the wish.
+		y.Net.SetDelay(leader, via, 20*time.Millisecond)
+		go func() {
+			time.Sleep(cutAfter)
+			for _, other := range []string{"yard1", "yard2", "yard3"} {
+				y.Net.Cut(via, other)
+			}
+		}()
+		ctx, cancel := context.WithTimeout(y.ctx, 5*time.Second)
+		defer cancel()
+		_, err = first.Admin().MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: tr.subject, ToAnyServer: true})
+		require.Error(t, err)
+		t.Log("dock:", err)
+		time.Sleep(5 * time.Second)
+		_, err = second.Admin().MoveSubject(y.ctx, &tesselv1.MoveSubjectRequest{Subject: tr.subject, To: "t1"})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		epoch := tr.describe().Epoch
+		y.Net.SetDelay(leader, via, 0)
+		y.Net.HealAll()
+		time.Sleep(30 * time.Second)
+		require.Equal(t, "t1", tr.describe().Holder.GetName(), "epoch %d, then %d", epoch, tr.describe().Epoch)
+	})
+}

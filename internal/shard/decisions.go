@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// inTime reports whether the shard's clock is within a validity.
+func (v *view) inTime(valid *pb.Validity) bool {
+	// The clock stood still during an outage, so nothing says how old a command from before it is.
+	if outage, found := v.get(outageTable.key()); found && valid.FromMs <= decodeNumber(outage) {
+		return false
+	}
+	// A new leader's clock starts a little behind the last one's.
+	return v.clock <= valid.UntilMs && valid.FromMs <= v.clock+(valid.UntilMs-valid.FromMs)
+}
+
+// checkInTime refuses a post whose caller may be long gone.
+func (v *view) checkInTime(p *pb.Post) *tesselv1.Refusal {
+	if p.Validity != nil && !v.inTime(p.Validity) {
+		return refusal.New(refusal.Unavailable, "the call took too long to reach the shard of %s", p.Subject)
+	}
+	return nil
+}
+
+func decisionKey(subject string) rowKey { return decisionTable.key().last(subject) }
+
+func (v *view) decisionRow(subject string) *pb.DecisionRow {
+	if row := read[pb.DecisionRow](v, decisionKey(subject)); row != nil {
+		return row
+	}
+	return new(pb.DecisionRow)
+}
+
+func (m *Machine) beginDecision(q *tesselv1.BeginDecisionRequest) *pb.Result {
+	if refused := checkSubject(q.Subject); refused != nil {
+		return refuse(refused)
+	}
+	if refused := m.head(q.Subject).checkExists(); refused != nil {
+		return refuse(refused)
+	}
+	row := m.decisionRow(q.Subject)
+	next, result := row.Tokens.Begin(q.Previous)
+	if next != nil {
+		row.Tokens, row.IssuedMs = next, m.clock
+		m.write(decisionKey(q.Subject), row)
+	}
+	return result
+}
+
+func (h *head) checkExists() *tesselv1.Refusal {
+	if h.position == 0 && h.InboxItems == 0 {
+		return refusal.New(refusal.NotFound, "there is no subject %s", h.subject)
+	}
+	return nil
+}
+
+// underToken carries out an operator's decision once, and only while its token is the latest and in time.
+func (m *Machine) underToken(subject string, token uint64, decide func(*pb.DecisionRow) *tesselv1.Refusal) *tesselv1.Refusal {
+	row := m.decisionRow(subject)
+	if repeat, refused := row.Tokens.Check(token, m.inTime(pb.ValidFrom(row.IssuedMs))); repeat || refused != nil {
+		return refused
+	}
+	if refused := decide(row); refused != nil {
+		return refused
+	}
+	row.Tokens.Use()
+	m.write(decisionKey(subject), row)
+	return nil
+}

@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// maxTakeovers bounds the different takeovers of one epoch that bear no token.
+const maxTakeovers = 100
+
+func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
+	if refused := cmp.Or(checkSubject(t.Subject), checkPin(t.To), checkReason(t.Reason)); refused != nil {
+		return refused
+	}
+	h := m.head(t.Subject)
+	switch {
+	case t.Epoch > h.Epoch:
+		return wrongState("%s is under epoch %d, not %d", t.Subject, h.Epoch, t.Epoch)
+	case t.Token != 0:
+		return m.underToken(t.Subject, t.Token, func(row *pb.DecisionRow) *tesselv1.Refusal { return m.operatorsTakeover(h, t, row) })
+	case t.Epoch < h.Epoch:
+		return nil
+	default:
+		return m.plainTakeover(h, t)
+	}
+}
+
+// plainTakeover is a leader's own, or an operator's in the first release. Its words tell a repeat.
+func (m *Machine) plainTakeover(h *head, t *pb.Takeover) *tesselv1.Refusal {
+	digest := chain.Digest(t.Subject, t.To, []byte(t.Reason))
+	switch earlier := h.Ouster.GetTakeovers(); {
+	case t.IfAwaiting != "":
+		if now := m.authority(h.SubjectRow); now.Holder != nil || now.PinnedTo != t.IfAwaiting {
+			return nil
+		}
+		m.oust(h, t)
+	case slices.Contains(earlier, digest):
+	case len(earlier) >= maxTakeovers:
+		return refusal.New(refusal.Overloaded, "epoch %d of %s was taken over %d times", h.Epoch, t.Subject, len(earlier))
+	default:
+		m.oust(h, t)
+		h.Ouster.Takeovers = append(h.Ouster.Takeovers, digest)
+	}
+	if t.Stopped {
+		m.stopWaiting(h, h.Ouster.Run, h.Ouster.Tractor)
+	}
+	m.save(h)
+	return nil
+}
+
+func (m *Machine) operatorsTakeover(h *head, t *pb.Takeover, row *pb.DecisionRow) *tesselv1.Refusal {
+	switch {
+	case t.Epoch < h.Epoch && t.Current:
+		return refusal.New(refusal.Moving, "%s has begun epoch %d meanwhile", t.Subject, h.Epoch)
+	case t.Epoch < h.Epoch && t.Stopped:
+		return m.vouchForEnded(h, t)
+	case t.Epoch < h.Epoch:
+		return nil
+	case t.Unnamed != 0 && t.Unnamed == row.UnnamedTakeover && m.clock-row.UnnamedTakeoverMs < uint64(limits.RequestMemory.Milliseconds()):
+		return wrongState("this takeover of %s was carried out already; to end epoch %d too, name it", t.Subject, h.Epoch)
+	case t.Unnamed != 0:
+		row.UnnamedTakeover, row.UnnamedTakeoverMs = t.Unnamed, m.clock
+	}
+	// The next holder would otherwise carry out an earlier move, and so undo this decision.
+	if wish := m.waiting(h, aboutMove()); wish != nil {
+		m.dequeue(h, wish)
+	}
+	m.oust(h, t)
+	if t.Stopped {
+		m.stopWaiting(h, h.Ouster.Run, cmp.Or(h.Ouster.Tractor, m.awaitedTractor(h)))
+	}
+	m.save(h)
+	return nil
+}
+
+// vouchForEnded takes an operator's word that the holder of an earlier epoch has stopped. That says nothing of a tractor that has run since.
+func (m *Machine) vouchForEnded(h *head, t *pb.Takeover) *tesselv1.Refusal {
+	if holder := m.authority(h.SubjectRow).Holder.GetHost(); holder.IsTractor() && holder.Name != t.To {
+		return wrongState("epoch %d of %s is over, and the tractor %s holds epoch %d", t.Epoch, t.Subject, holder.Name, h.Epoch)
+	}
+	for _, b := range h.Barriers {
+		if host := m.run(b.Run).GetHost(); b.Epoch > t.Epoch && host.IsTractor() && m.stands(b) {
+			return wrongState("epoch %d of %s is over, and the tractor %s has held epoch %d since", t.Epoch, t.Subject, host.Name, b.Epoch)
+		}
+	}
+	if tractor := m.awaitedTractor(h); tractor != "" {
+		m.stopWaiting(h, 0, tractor)
+		m.save(h)
+	}
+	return nil
+}
+
+// awaitedTractor names the last tractor whose lease the subject waits for, if there is one.
+func (v *view) awaitedTractor(h *head) string {
+	for _, b := range slices.Backward(h.Barriers) {
+		if host := v.run(b.Run).GetHost(); host.IsTractor() && v.stands(b) {
+			return host.Name
+		}
+	}
+	return ""
+}
+
+// stopWaiting lifts the barriers of a run, and of every run of a tractor: one whose
+// disk was replaced cannot vouch for its earlier runs, but an operator can.
+func (m *Machine) stopWaiting(h *head, run uint64, tractor string) {
+	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool {
+		return b.Restored || b.Run == run || isTractor(m.run(b.Run).GetHost(), tractor)
+	})
+}
+
+func (m *Machine) oust(h *head, t *pb.Takeover) {
+	if h.Ouster == nil {
+		h.Ouster = &pb.Ouster{Run: h.Run, Tractor: m.oustedTractor(h)}
+	}
+	if t.IfAwaiting == "" {
+		h.Ouster.Reason = strings.Clone(t.Reason)
+	}
+	if run := m.live[h.Run]; run != nil {
+		m.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
+	}
+	m.vacate(h, t.To)
+}
