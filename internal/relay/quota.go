@@ -9,10 +9,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/uplink"
 )
 
 // What one tractor may take of a server, over all its links.
@@ -20,10 +19,11 @@ const (
 	// maxLinks leaves room for a clone, and for links that the tractor has given up unheard.
 	maxLinks = 4
 	// maxHeldCalls and maxHeldBytes count calls until they are answered, though their link has ended.
-	maxHeldCalls = 2 * uplink.MaxCalls
-	maxHeldBytes = 2 * uplink.MaxCallBytes
+	// They are twice uplink's MaxCalls and MaxCallBytes.
+	maxHeldCalls = 2048
+	maxHeldBytes = 6 * limits.SnapshotBytes
 	// maxUnsentBytes has room for the largest answer.
-	maxUnsentBytes = apiwire.ReplyMessageBytes
+	maxUnsentBytes = 4 * limits.SnapshotBytes
 
 	// An answer's size is not known until it is made, so few are made at once.
 	// A read may give a page, and a load a snapshot too.
