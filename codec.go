@@ -16,6 +16,8 @@ import (
 type codec[T any] struct {
 	role   role
 	binary bool
+	// lenient lets a strict role take unknown fields.
+	lenient bool
 }
 
 func newCodec[T any](r role) (codec[T], error) {
@@ -55,7 +57,8 @@ func (c codec[T]) decode(data []byte) (value T, err error) {
 		if err = decodeStrictly(exactjson.JSON(data), &value); err == nil {
 			err = exactjson.Patch(data, &value)
 		}
-	case c.role.strict:
+	case c.lenient && len(data) == 0:
+	case c.role.strict && !c.lenient:
 		err = decodeStrictly(data, &value)
 	default:
 		err = json.Unmarshal(data, &value)

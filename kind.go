@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -15,6 +16,8 @@ type Kind[S any] struct {
 	events    map[string]func(*S, *tesselv1.Event) error
 	commands  map[string]func(*Decision, *S) error
 	actions   map[string]actionHandlers[S]
+	// reads and writes list the events and actions.
+	reads, writes kind.Forms
 	// inUse is set once other goroutines may be reading the maps.
 	inUse atomic.Bool
 }
@@ -63,6 +66,9 @@ func register[S, T, H any](k *Kind[S], table map[string]H, s *schema[T], handler
 			k.must(fmt.Errorf("%s name %q is used twice", s.role.noun, name))
 		}
 		table[name] = handler
+	}
+	if s.role.permanent {
+		declare(k, s)
 	}
 }
 

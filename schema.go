@@ -14,10 +14,13 @@ type history struct {
 	version  uint32
 	aliases  []string
 	upgrades []upgrade
+	lenient  bool
 }
 
 type upgrade struct {
-	from   uint32
+	from uint32
+	// ahead says that from is a later version.
+	ahead  bool
 	result reflect.Type
 	// decoder returns a func([]byte) (result, error).
 	decoder func(role) (any, error)
@@ -33,6 +36,17 @@ func Version(version uint32) Option {
 // Upgrade reads values that were stored as an Old, under an earlier version.
 // New is the current type, however many versions lie between.
 func Upgrade[Old, New any](from uint32, convert func(Old) New) Option {
+	return conversion(from, false, convert)
+}
+
+// ReadAhead reads values that a later release stores as a Later, under the next version.
+// This release goes on writing its own. Deploy it everywhere first: the later one
+// can then run beside it, and be rolled back to it.
+func ReadAhead[Later, Current any](version uint32, convert func(Later) Current) Option {
+	return conversion(version, true, convert)
+}
+
+func conversion[Old, New any](from uint32, ahead bool, convert func(Old) New) Option {
 	decoder := func(r role) (any, error) {
 		if convert == nil {
 			return nil, errors.New("its function is nil")
@@ -46,12 +60,21 @@ func Upgrade[Old, New any](from uint32, convert func(Old) New) Option {
 			return convert(value), nil
 		}, err
 	}
-	return func(h *history) { h.upgrades = append(h.upgrades, upgrade{from, reflect.TypeFor[New](), decoder}) }
+	return func(h *history) {
+		h.upgrades = append(h.upgrades, upgrade{from, ahead, reflect.TypeFor[New](), decoder})
+	}
 }
 
 // Alias keeps the earlier name of a renamed event, command or action working.
 func Alias(name string) Option {
 	return func(h *history) { h.aliases = append(h.aliases, name) }
+}
+
+// IgnoreUnknownFields lets a command take JSON with fields that its type lacks, so that
+// a later release can add an optional one. Without it such a command is not run, since
+// the field may be a caller's typo, or may change what the command means.
+func IgnoreUnknownFields() Option {
+	return func(h *history) { h.lenient = true }
 }
 
 // role is what a type is used for, which sets the rules for storing it.
@@ -92,6 +115,7 @@ func defineSchema[T, S any](k *Kind[S], r role, name string, options []Option) *
 	s := &schema[T]{kind: k.name, names: append([]string{name}, h.aliases...), version: h.version}
 	var err error
 	s.codec, err = newCodec[T](r)
+	s.lenient = h.lenient
 	if err = errors.Join(err, r.allow(h), s.adopt(h.upgrades)); err != nil {
 		k.must(fmt.Errorf("%s: %w", s, err))
 	}
@@ -104,6 +128,8 @@ func (r role) allow(h history) error {
 		return errors.New("a kind takes no Alias, since its name is part of each subject's id")
 	case !r.versioned && (h.version != 1 || len(h.upgrades) > 0):
 		return errors.New("a command takes no Version or Upgrade; give a new form a new name")
+	case h.lenient && r != commandRole:
+		return errors.New("only a command takes IgnoreUnknownFields")
 	case h.version == 0:
 		return errors.New("versions count from 1")
 	}
@@ -120,8 +146,10 @@ func (s *schema[T]) adopt(upgrades []upgrade) error {
 			return fmt.Errorf("the upgrade from version %d: %w", u.from, err)
 		case !fits:
 			return fmt.Errorf("the upgrade from version %d returns %v, not %v", u.from, u.result, reflect.TypeFor[T]())
-		case u.from == 0 || u.from >= s.version:
-			return fmt.Errorf("it has an upgrade from version %d, but is at version %d", u.from, s.version)
+		case u.ahead && u.from <= s.version:
+			return fmt.Errorf("it reads ahead to version %d, but is at version %d", u.from, s.version)
+		case u.from == 0 || !u.ahead && u.from >= s.version:
+			return fmt.Errorf("it has an upgrade from version %d, but is at version %d; ReadAhead reads a later one", u.from, s.version)
 		case s.upgrades[u.from] != nil:
 			return fmt.Errorf("it has two upgrades from version %d", u.from)
 		}
@@ -132,7 +160,21 @@ func (s *schema[T]) adopt(upgrades []upgrade) error {
 			return fmt.Errorf("it is at version %d, but has no upgrade from version %d", s.version, version)
 		}
 	}
+	for version := range s.upgrades {
+		if version > s.newest() {
+			return fmt.Errorf("it reads ahead to version %d, but not version %d", version, s.newest()+1)
+		}
+	}
 	return nil
+}
+
+// newest is the latest version that the schema reads.
+func (s *schema[T]) newest() uint32 {
+	newest := s.version
+	for s.upgrades[newest+1] != nil {
+		newest++
+	}
+	return newest
 }
 
 func (s *schema[T]) name() string { return s.names[0] }

@@ -22,6 +22,8 @@ const (
 	RequestBytes  = 1 << 20
 	EntryBytes    = 2 << 20
 	SnapshotBytes = 16 << 20
+	// DefinitionBytes bounds the list of one kind's events and actions, which its hosts announce.
+	DefinitionBytes = 64 << 10
 	// PageBytes ends a page of a read, once it holds one item.
 	PageBytes = 1 << 20
 	PageItems = 10_000

@@ -1,0 +1,25 @@
+package tessel
+
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+)
+
+// Code is what a host of the kind tells its site, so that it is given only subjects that it can read.
+func (k untypedKind[S]) Code() *tesselv1.KindCode {
+	return &tesselv1.KindCode{Name: k.name, Reads: k.reads, Writes: k.writes}
+}
+
+// declare adds an event or an action to the kind's code.
+func declare[S, T any](k *Kind[S], s *schema[T]) {
+	action := s.role == actionRole
+	k.writes.Add(action, s.name(), s.version)
+	for _, name := range s.names {
+		k.reads.Add(action, name, s.newest())
+	}
+	if (untypedKind[S]{k}).Code().SizeVT() > limits.DefinitionBytes {
+		k.must(fmt.Errorf("with %s, the names of its events and actions take over %d bytes", s, limits.DefinitionBytes))
+	}
+}
