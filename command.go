@@ -27,7 +27,9 @@ func (*None) UnmarshalBinary([]byte) error { return nil }
 
 // Command defines a request that a subject decides on. The handler must not
 // change the state or anything that it points to. If it returns an error, the
-// request is refused for good and the decision is dropped; see [Refuse].
+// decision is dropped, and a caller who waits is refused for good. A message, a
+// timer or a queued request is used up only by [Refuse]. Any other error, or a
+// panic, parks it for another try.
 //
 // Go does not let package variables refer to each other in a circle. Where
 // handlers do, declare one handle with its type, and assign it in func init.
@@ -49,6 +51,7 @@ func CommandWithReply[S, C, R any](k *Kind[S], name string, handle func(d *Decis
 	register(k, k.commands, c.schema, func(d *Decision, state *S) error {
 		command, err := c.schema.decode(d.in.Data)
 		if err != nil {
+			d.out.Unreadable = true
 			return refusal.New(refusal.Invalid, "%s: %v", c.schema, err)
 		}
 		reply, err := handle(d, *state, command)

@@ -71,6 +71,7 @@ func (s *state[S]) handle(d *Decision) error {
 	}
 	handle := s.kind.commands[d.in.Command]
 	if handle == nil {
+		d.out.Unreadable = true
 		return refusal.New(refusal.UnknownCommand, "kind %q has no command %q; it has %q",
 			s.kind.name, d.in.Command, slices.Sorted(maps.Keys(s.kind.commands)))
 	}

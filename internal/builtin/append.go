@@ -31,12 +31,15 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		parsed := new(tesselv1.Append) // Only this one escapes to the heap.
 		request, err = parsed, apijson.Unmarshal(in.Data, parsed)
 	default:
+		out.Unreadable = true
 		return refusal.New(refusal.UnknownCommand, "a log has the commands %q and %q, not %q", appendJSON, appendProto, in.Command)
 	}
 	if err == nil {
 		err = s.kind.check(request)
 	}
 	if err != nil {
+		// A newer release, or a target that the settings gain, may make it valid.
+		out.Unreadable = true
 		return refusal.New(refusal.Invalid, "%s: %v", in.Command, err)
 	}
 	if want := request.ExpectedPosition; want != nil && (*want < s.lastEventAt || *want > in.Position) {

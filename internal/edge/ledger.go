@@ -149,6 +149,9 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 		return denied
 	}
 	l.head, l.tail = step.Position, append(l.tail, step.Entry)
+	if entry.Parked != nil {
+		l.parkedAt = step.Position
+	}
 	if entry.Request.GetId() != nil && !l.copies[entry.Takes] {
 		remembered := shard.Remember(entry)
 		remembered.Receipt.ProvisionalRun = entry.Run
@@ -177,7 +180,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.tail = append(l.tail, entry.Raw)
 	}
 	l.head, l.saved, l.claimedAt = image.Position, image.Position, image.Position+1
-	l.stocked, l.ousted, l.stockroom = 0, false, stockroom{}
+	l.stocked, l.ousted, l.stockroom = 0, false, stockroom{parkedAt: image.Position}
 }
 
 func (l *ledger) applyLoss(loss *pb.Loss) {

@@ -16,6 +16,8 @@ type stockroom struct {
 	doubted, doubtedAt uint64
 	// copies holds the sequences of the requests that have run already. The entry that takes one is not its result.
 	copies map[uint64]bool
+	// No step after parkedAt has parked an item. Such a step takes its sender's later items out of the shard's inbox.
+	parkedAt uint64
 }
 
 // stock takes a page of the inbox at a time, which bounds the tractor's copy.
@@ -31,6 +33,9 @@ func (l *ledger) stock(standing *pb.Standing, then glance) (early bool) {
 	items := standing.Inbox.GetItems()
 	if l.inboxBehind = len(items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
 		return false
+	}
+	if standing.Position < l.parkedAt {
+		return true
 	}
 	sure := l.vet(items, standing.Position)
 	stock := &pb.Stock{Items: items[:sure], Settled: standing.Settled, ReadAtUnixMs: standing.Inbox.ReadAtUnixMs}

@@ -40,14 +40,25 @@ const (
 // Spans.
 const (
 	// helpAfter is how long turns wait behind others before one more goroutine takes them.
-	helpAfter    = time.Millisecond
-	closeWait    = 2 * time.Second
-	checkTimeout = time.Minute
+	helpAfter = time.Millisecond
+	closeWait = 2 * time.Second
+	// A turn that lasts hungAfter is named. Its handler is given up after giveUpAfter, or sooner if a hand-over waits for it.
+	hungAfter          = 10 * time.Second
+	giveUpAfter        = 30 * time.Second
+	hurriedGiveUpAfter = time.Second
+	watchEvery         = 500 * time.Millisecond
+	checkTimeout       = time.Minute
 	// outboxWait is how long a refusal for a full outbox holds back steps that send.
 	outboxWait = time.Second
 	// quietPoll is how often to ask whether a long quiet time was lifted.
 	quietPoll = 5 * time.Second
 )
+
+// vetoAfter is how many refusals of the subject's own work make it go on without the handler.
+const vetoAfter = 2
+
+// dumpBytes bounds the dump of goroutines in which a hung handler's stack is sought.
+const dumpBytes = 16 << 20
 
 // maxFailures is how many loads or steps may fail in a row before a subject rests.
 const maxFailures = 8

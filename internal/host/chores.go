@@ -94,15 +94,9 @@ func (a *incarnation) Self() *tesselv1.Host { return a.table.host.self }
 
 // NewID implements decide.Host. One counter serves every run, since the first
 // run has the same id in every shard.
-func (a *incarnation) NewID() string {
-	return fmt.Sprintf("%016x-%d", a.run, a.table.host.lastCommitment.Add(1))
+func (a *incarnation) NewID(run uint64) string {
+	return fmt.Sprintf("%016x-%d", run, a.table.host.lastCommitment.Add(1))
 }
 
 // OutboxFull implements decide.Host.
 func (a *incarnation) OutboxFull() bool { return a.before(a.outboxFullUntil) }
-
-// HandlerFailed implements decide.Host.
-func (a *incarnation) HandlerFailed(commitment string, why *tesselv1.Refusal) {
-	a.table.host.log.Error("a commitment's handler failed, so only the change to the commitment is saved",
-		"subject", a.id, "commitment", commitment, "reason", why)
-}

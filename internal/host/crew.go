@@ -11,7 +11,8 @@ import (
 // crew gives a table's subjects their turns. Usually one goroutine does, so the table, the queue to its
 // shard and all that was fetched ahead stay in one core's cache. Others join it while turns wait for long.
 type crew struct {
-	due fifo.Queue[*incarnation]
+	due     fifo.Queue[*incarnation]
+	members []*member
 	// working counts the goroutines that are not parked.
 	working int
 	// wake is for the one that is parked, if parked is set.
@@ -40,7 +41,8 @@ func (t *table) addWorker() {
 		c.parked = false
 		c.wake <- struct{}{}
 	} else {
-		t.host.goroutines.Go(t.work)
+		t.host.goroutines.Add(1)
+		go t.work()
 	}
 }
 
@@ -73,33 +75,48 @@ func (t *table) sendHelp() {
 
 // work runs the turns that are due, and then parks unless another goroutine has.
 func (t *table) work() {
+	c, m := &t.crew, newMember()
+	defer t.depart(m)
 	// No unlock is deferred, since a handler that ends this goroutine does so without the lock.
-	for c := &t.crew; ; <-c.wake {
-		t.mu.Lock()
-		t.runDueTurns()
-		if c.working--; c.working > 0 {
-			t.host.helpers.Add(-1)
-		} else if c.watching {
-			c.watching = false
-			c.watch.Stop()
-		}
+	t.mu.Lock()
+	c.members = append(c.members, m)
+	for {
+		t.runDueTurns(m)
+		t.stopWorking()
 		if c.parked || t.closed {
 			t.mu.Unlock()
 			return
 		}
 		c.parked = true
 		t.mu.Unlock()
+		<-c.wake
+		t.mu.Lock()
 	}
 }
 
-func (t *table) runDueTurns() {
+func (t *table) stopWorking() {
+	c := &t.crew
+	c.working--
+	if c.working > 0 {
+		t.host.helpers.Add(-1)
+	} else if c.watching {
+		c.watching = false
+		c.watch.Stop()
+	}
+}
+
+func (t *table) runDueTurns(m *member) {
 	draft := t.host.drafts.Get().(*decide.Draft)
-	defer t.host.drafts.Put(draft)
+	draft.CountCalls(&m.calls)
 	c := &t.crew
 	for prefetch.Front(c.due.Items(), turnDepths); c.due.Len() > 0; c.turnsEnded++ {
 		prefetch.Ahead(c.due.Items(), turnDepths)
-		t.runTurn(c.due.Pop(), draft)
+		m.serving, m.turns = c.due.Pop(), m.turns+1
+		t.runTurn(m.serving, draft)
 	}
+	m.serving = nil
+	// Not deferred, since the draft of a member that is lost in a handler is still needed.
+	t.host.drafts.Put(draft)
 }
 
 // dismissCrew ends the parked goroutine of a closed table.

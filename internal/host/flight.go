@@ -96,9 +96,10 @@ func (a *incarnation) paused() bool {
 // race, so it gets a second try first.
 func (a *incarnation) draftStep(cause any) *flight {
 	f := &flight{by: a, work: a.work, view: a.view, cause: cause}
+	a.drafted = f
 	a.draft.Start(a.view, a, a.table.host.clock.Now())
 	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
-		if _, isRequest := cause.(*request); isRequest || refused.count > 1 {
+		if _, isRequest := cause.(*request); isRequest || refused.count >= vetoAfter {
 			a.draft.Veto(refused.why)
 		}
 	}

@@ -34,6 +34,7 @@ func (h *Host) HandOver(ctx context.Context, id, to, reason string) error {
 		a.leaving.callers = append(a.leaving.callers, done)
 	})
 	if refused == nil {
+		h.table(id).hurry(id)
 		select {
 		case refused = <-done:
 		case <-ctx.Done():

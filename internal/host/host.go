@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/host/decide"
@@ -43,6 +45,8 @@ type Config struct {
 	Clock   env.Clock
 	Log     *slog.Logger
 	Memory  Memory
+	// Build names the program, so that a subject which killed one is tried on another.
+	Build string
 }
 
 // Memory says when idle subjects leave memory. A zero field takes its default.
@@ -56,7 +60,7 @@ type Memory struct {
 // Stats counts a host's work.
 type Stats struct {
 	// Totals since the host started.
-	StepsSaved, FencedWrites, Loads, Snapshots uint64
+	StepsSaved, FencedWrites, Loads, Snapshots, HandlerFailures uint64
 	// Awake is the number of subjects in memory, and Bytes an estimate of their size.
 	Awake, Bytes int64
 	// Actions is the number of outside actions under way.
@@ -85,6 +89,13 @@ type Host struct {
 	// drafts are lent to the goroutines that give turns.
 	drafts sync.Pool
 
+	failures failureLog
+	hung     atomic.Pointer[tesselv1.Stalled]
+	// soleTrial is full while a trial runs that must run alone.
+	soleTrial chan struct{}
+	startedAt time.Duration
+	build     string
+
 	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
 	queued atomic.Int64
@@ -104,6 +115,8 @@ func New(config Config) *Host {
 			Idle:  cmp.Or(config.Memory.Idle, 10*time.Minute),
 		},
 	}
+	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
+	h.soleTrial, h.startedAt, h.build = make(chan struct{}, 1), h.clock.Uptime(), config.Build
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.drafts.New = func() any { return new(decide.Draft) }
@@ -114,6 +127,7 @@ func New(config Config) *Host {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
 	}
 	h.goroutines.Go(h.sweep)
+	h.goroutines.Go(h.watchHandlers)
 	return h
 }
 
@@ -151,7 +165,7 @@ func (h *Host) Runs() []uint64 {
 // Stats returns the counters.
 func (h *Host) Stats() Stats {
 	stats := Stats{
-		FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(),
+		FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(), HandlerFailures: h.failures.total.Load(),
 		Awake: h.awake.Load(), Bytes: h.bytes.Load(), Actions: h.actions.Load(), Releases: h.releases.Load(),
 	}
 	for _, t := range h.tables {

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // inbox is the part of a subject's inbox that was read and is not yet taken.
@@ -20,6 +21,10 @@ type inbox struct {
 	wakes, wakesRead   uint32
 	moreItems, reading bool
 	asked              *question
+	// parked holds the senders that have had an item parked since the items were read. The step that parks one takes
+	// the sender's later ones out of the shard's inbox too, so no more is read until it is saved, at parkedAt.
+	parked   map[shard.Sender]bool
+	parkedAt uint64
 	// readAt is what the clock by which the items expire showed at readAtUptime.
 	readAt       int64
 	readAtUptime time.Duration
@@ -33,6 +38,7 @@ type question struct {
 }
 
 func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
+	a.parked = nil
 	if len(page.GetItems()) > 0 {
 		a.readAt, a.readAtUptime = cmp.Or(page.ReadAtUnixMs, a.table.host.clock.Now().UnixMilli()), a.uptime()
 	}
@@ -50,7 +56,7 @@ func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
 
 // readInbox fetches the next page, if the last is used up and there may be another.
 func (a *incarnation) readInbox() {
-	if a.reading || a.items.Len() > 0 || !a.moreItems && a.wakesRead == a.wakes {
+	if a.reading || a.items.Len() > 0 || a.saved < a.parkedAt || !a.moreItems && a.wakesRead == a.wakes {
 		return
 	}
 	a.reading = true
@@ -93,6 +99,13 @@ func (a *incarnation) stepInbox() bool {
 		a.woken = true
 		return a.stepBegin()
 	}
+	if a.parked != nil && shard.WaitsBehind(item) && a.parked[shard.SenderOf(item)] {
+		a.items.Pop()
+		return true
+	}
+	if item.GetRunEnded() == nil && !a.mayDecide(pb.TrialInput_INBOX_INPUT) {
+		return false
+	}
 	var needed *tesselv1.Commitment
 	if id := item.Needs(); id != "" {
 		var known bool
@@ -106,8 +119,10 @@ func (a *incarnation) stepInbox() bool {
 	}
 	f := a.draftStep(item.Sequence)
 	a.draft.Take(item, needed)
-	if item.GetRequest() != nil {
-		handled := a.draft.Step().Entry.Request
+	if entry := &a.draft.Step().Entry; entry.Parked != nil {
+		a.noteParked(item, entry.Position)
+	} else if item.GetRequest() != nil {
+		handled := entry.Request
 		id := handled.GetId()
 		f.request = &request{
 			send:   &tesselv1.SendRequest{RequestId: id.GetName(), Sequence: id.GetSequence()},
@@ -118,6 +133,13 @@ func (a *incarnation) stepInbox() bool {
 		a.byID.replace(f.request)
 	}
 	return true
+}
+
+func (a *incarnation) noteParked(item *tesselv1.InboxItem, position uint64) {
+	if a.parked == nil {
+		a.parked = map[shard.Sender]bool{}
+	}
+	a.parked[shard.SenderOf(item)], a.parkedAt = true, position
 }
 
 // commitment finds a commitment that an item is about, which is nil if there is

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -54,9 +55,13 @@ func (a *incarnation) takeTurn(m mail, draft *decide.Draft) ending {
 	a.receive(m)
 	a.land()
 	a.loseIfFenced()
-	ready := a.advance()
+	return a.endTurn(a.advance())
+}
+
+func (a *incarnation) endTurn(ready bool) ending {
 	a.passOnSlots()
-	a.draft = nil
+	a.endTrial()
+	a.draft, a.drafted = nil, nil
 	return a.rest(ready)
 }
 
@@ -112,7 +117,7 @@ func (a *incarnation) step() bool {
 	case a.items.Len() > 0:
 		return a.stepInbox()
 	case len(a.findings) > 0:
-		return a.stepFinding()
+		return a.mayDecide(pb.TrialInput_CHECK_INPUT) && a.stepFinding()
 	case a.choresDue:
 		a.stepChores()
 		return true
@@ -148,7 +153,7 @@ func (a *incarnation) busy() bool { return a.inFlight.Len() > 0 || a.busyOnGroun
 
 // busyOnGround is busy, but for the subject's flights.
 func (a *incarnation) busyOnGround() bool {
-	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.wantsView() ||
+	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
 		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && a.before(a.firstCheckAt) ||
 		len(a.attempts)+len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
 }

@@ -132,6 +132,8 @@ func (a *incarnation) install(l *load, held bool) {
 	if held {
 		a.hold(l.image.Authority.Epoch)
 		a.findOrphans()
+	} else {
+		a.suspect(l.image)
 	}
 }
 

@@ -139,6 +139,9 @@ func (a *incarnation) stepRequest() bool {
 	if r.known == nil && behindInbox && !a.paused() {
 		return false
 	}
+	if r.known == nil && !behindInbox && !a.mayDecideRequest(r) {
+		return false
+	}
 	a.waiting.pop()
 	switch {
 	case r.known != nil:

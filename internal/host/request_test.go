@@ -184,11 +184,14 @@ func TestAShardThatRefusesEverythingIsNotHammered(t *testing.T) {
 				require.Less(t, a.Stats().Loads, uint64(40))
 				a.refuse.Store(nil)
 				pass(3 * time.Second)
-				handled := s.journal(box)[0].Request
-				require.Equal(t, "q", handled.Id.Name)
-				require.Equal(t, verdict == pb.Verdict_REFUSED, handled.Refusal != nil, "only the shard's refusal is final")
-				require.Len(t, s.journal(box), 1)
-				require.Equal(t, handled.Refusal == nil, len(s.notes(box)) == 1, "it ran or was refused, not both")
+				journal := s.journal(box)
+				if verdict == pb.Verdict_REFUSED {
+					require.Equal(t, "q", journal[0].Parked.GetRequest().GetName(), "only the shard's refusal parks it")
+					journal = journal[1:]
+				}
+				require.Len(t, journal, 1)
+				require.Equal(t, "q", journal[0].Request.Id.Name)
+				require.Equal(t, []string{"x"}, s.notes(box))
 				require.Zero(t, s.describe(box).InboxCount)
 			})
 		})
@@ -214,11 +217,11 @@ func TestAFullOutboxHoldsUpOnlyStepsThatSend(t *testing.T) {
 
 		s.post(queued("q", sender, time.Hour))
 		pass(10 * time.Second)
-		require.EqualValues(t, 1, s.describe(box).InboxCount)
-		requireCode(t, refusal.Overloaded, a.send(script{}.to(box))) // It may not pass the queued request.
+		require.EqualValues(t, 1, s.describe(box).ParkedCount)
+		a.save(box, script{})
 		a.refuse.Store(nil)
-		pass(3 * time.Second)
-		require.Zero(t, s.describe(box).InboxCount)
+		pass(8 * time.Second)
+		require.Zero(t, s.describe(box).InboxCount+s.describe(box).ParkedCount)
 		require.Equal(t, []string{"hi from " + box}, s.notes(other))
 	})
 }

@@ -25,6 +25,9 @@ func (l *load) fetch() error {
 		if l.view = decide.NewView(a.id, l.run, l.image); l.bare {
 			return nil
 		}
+		if setAside := a.table.checkTrials(l.image); setAside != nil {
+			return setAside
+		}
 		snapshot := l.image.Snapshot
 		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
 			return l.replay()

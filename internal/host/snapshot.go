@@ -1,7 +1,9 @@
 package host
 
 import (
+	"errors"
 	"math/bits"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -51,7 +53,7 @@ func (t *tail) due() bool {
 func (t *tail) worthMeasuring() bool { return t.bytes >= max(measureBytes, t.stateBytes/2) }
 
 func (t *tail) measure(view *decide.View) {
-	if snapshot, err := view.Snapshot(); err == nil {
+	if snapshot, err := encodeState(view); err == nil {
 		t.stateBytes = len(snapshot.Data)
 	}
 }
@@ -71,7 +73,7 @@ func (a *incarnation) grow(step *decide.Step) {
 
 func (a *incarnation) snapshot() {
 	h := a.table.host
-	snapshot, err := a.view.Snapshot()
+	snapshot, err := encodeState(a.view)
 	if err != nil {
 		h.log.Error("a subject cannot take a snapshot, so its restores grow slower", "subject", a.id, "error", err)
 		a.tail = tail{stateBytes: a.tail.stateBytes, snapshotBytes: 2 * a.tail.bytes}
@@ -84,4 +86,15 @@ func (a *incarnation) snapshot() {
 			h.snapshots.Add(1)
 		}
 	})
+}
+
+var errEncoderExited = errors.New("the state's encoder ended its goroutine")
+
+// encodeState gives the application's encoder a goroutine of its own, which it may end without harm.
+func encodeState(view *decide.View) (snapshot *tesselv1.Snapshot, err error) {
+	var encoder sync.WaitGroup
+	err = errEncoderExited
+	encoder.Go(func() { snapshot, err = view.Snapshot() })
+	encoder.Wait()
+	return snapshot, err
 }

@@ -40,6 +40,8 @@ type mail struct {
 	// invited is the run during which Handle or Wake was last called.
 	invited uint64
 	woken   bool
+	// hurried means that a hand-over waits.
+	hurried bool
 }
 
 func newTable(h *Host, shard uint32, shards int) *table {

@@ -20,8 +20,9 @@ type work struct {
 
 	// invited is the run that may begin an epoch. Losing the subject clears it.
 	invited uint64
-	// draft is nil outside a whole turn.
-	draft *decide.Draft
+	// draft is nil outside a whole turn, and drafted is the flight for its latest step.
+	draft   *decide.Draft
+	drafted *flight
 	requests
 	inFlight flightList
 	// duties is nil between turns while all of it is zero.
@@ -39,6 +40,7 @@ type duties struct {
 	loader
 	inbox
 	commitments
+	suspicion
 	leaving *departure
 
 	alarm   *time.Timer

@@ -22,7 +22,7 @@ type Kind interface {
 // and recovers its panics.
 type State interface {
 	// Decide fills out with what an input leads to, and leaves the state as it
-	// is. If it refuses, the host ignores out.
+	// is. If it refuses, the host ignores all of out but Unreadable.
 	Decide(in *Input, out *Output) *tesselv1.Refusal
 	// Apply folds in one event of the entry at position. It may keep event.Data,
 	// but must not change it.
@@ -66,6 +66,8 @@ type Output struct {
 	Cancels  []string
 	Messages []*tesselv1.Message
 	Timers   []*tesselv1.Timer
+	// Unreadable goes with a refusal: this code does not know the command or cannot decode it, as other code may.
+	Unreadable bool
 }
 
 // Open is a new commitment.

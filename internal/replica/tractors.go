@@ -124,7 +124,7 @@ func (r *Replica) awaitOutcome(ctx context.Context, t *tenure, q *pb.Query) *pb.
 	for {
 		grown, leave := r.followers.join(q.GetOutcome().Subject)
 		answer := r.state.Query(q)
-		again := answer.GetOutcome().GetReceipt().GetStatus() == tesselv1.Status_QUEUED
+		again := answer.GetOutcome().GetReceipt().GetStatus() == tesselv1.Status_QUEUED && answer.GetOutcome().GetFailure() == nil
 		if again {
 			select {
 			case <-grown:

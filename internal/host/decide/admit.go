@@ -142,8 +142,8 @@ func (d *Draft) checkOpens(opens []kind.Open) *tesselv1.Refusal {
 		return nil
 	}
 	const reason = "the step leaves %d unsettled commitments of %d bytes; the limits are %d and %d"
-	// A caller can try again once some have settled. Anything else would hold up the reports that settle them.
-	if d.step.Entry.Takes == 0 && d.in.Command != "" && len(opens) <= limits.Unsettled {
+	// A command can be tried again once some have settled. Anything else would hold up the reports that settle them.
+	if d.in.Command != "" && len(opens) <= limits.Unsettled {
 		d.postponed = refusal.New(refusal.Overloaded, reason, count, bytes, limits.Unsettled, limits.UnsettledBytes)
 		return d.postponed
 	}

@@ -18,8 +18,8 @@ const usualEntryBytes = 4 << 10
 // Host is what deciding needs from the host that runs the subject.
 type Host interface {
 	Self() *tesselv1.Host
-	// NewID returns the id for a new commitment.
-	NewID() string
+	// NewID returns the id for a run's new commitment. A handler that was given up may still call it.
+	NewID(run uint64) string
 	// MayRelease reports whether a waiting commitment's action can start at
 	// once. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
@@ -29,8 +29,8 @@ type Host interface {
 	InboxTime() time.Time
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
-	// HandlerFailed tells of a commitment's handler that failed, which no caller hears of.
-	HandlerFailed(commitment string, why *tesselv1.Refusal)
+	// HandlerFailed tells of a handler that failed.
+	HandlerFailed(Failure)
 }
 
 // Step is a decided entry, with the parts of it that every step has. Its draft reuses
@@ -71,16 +71,20 @@ type Draft struct {
 	in    kind.Input
 	out   kind.Output
 	newID func() string
+	calls *Calls
 	// room is where entries of a usual size are encoded.
 	room []byte
 }
 
+// CountCalls must come before Start.
+func (d *Draft) CountCalls(calls *Calls) { d.calls = calls }
+
 // Start begins the view's next step.
 func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
-		d.newID, d.room = func() string { return d.host.NewID() }, make([]byte, usualEntryBytes)
+		d.newID, d.room = func() string { return d.host.NewID(d.step.Entry.Run) }, make([]byte, usualEntryBytes)
 	}
-	*d = Draft{view: view, host: host, now: now, newID: d.newID, room: d.room}
+	*d = Draft{view: view, host: host, now: now, newID: d.newID, room: d.room, calls: d.calls}
 	step := &d.step
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
@@ -93,8 +97,8 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 // Step is the step that was last started.
 func (d *Draft) Step() *Step { return &d.step }
 
-// Veto runs no handler in this step, and stands as their refusal. It is the way
-// past an input whose step the shard refuses.
+// Veto runs no handler in this step, and stands as their failure. It is the way
+// past an input whose step the shard refuses, or whose handler does not return.
 func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.

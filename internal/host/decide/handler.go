@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"cmp"
+	"fmt"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -22,7 +24,8 @@ type Request struct {
 func (d *Draft) Request(r Request) {
 	handled := d.record(r)
 	d.in = kind.Input{Command: r.Command, Data: r.Data}
-	if handled.Refusal = d.handle(); handled.Refusal == nil {
+	handled.Refusal, _ = d.handle()
+	if handled.Refusal == nil {
 		handled.Data = d.out.Reply
 	}
 }
@@ -38,14 +41,6 @@ func (d *Draft) record(r Request) *tesselv1.Handled {
 	return &step.handled
 }
 
-// command decides a message or a timer. Nobody waits for it, so its reply is not recorded.
-func (d *Draft) command(in kind.Input) {
-	d.in = in
-	if refused := d.handle(); refused != nil {
-		d.record(Request{Command: in.Command}).Refusal = refused
-	}
-}
-
 // notify makes a change to a commitment, and tells the subject that it is settled or else overdue.
 // If the handler fails the change stands, and says so. The shard then asks for it to run again.
 func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) {
@@ -54,11 +49,10 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 		d.in = kind.Input{Settled: c}
 	}
 	d.echo(shard.EchoOf(c, change))
-	refused := d.handle()
+	refused, _ := d.handle()
 	if refused == nil || d.postponed != nil {
 		return
 	}
-	d.host.HandlerFailed(change.Id, refused)
 	change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
 	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
 		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
@@ -66,34 +60,74 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	d.view.putCommitment(shard.Fold(before, d.view.subject, change, &d.step.Entry))
 }
 
+// Handler names the handler that the draft last called.
+func (d *Draft) Handler() string {
+	if c := cmp.Or(d.in.Settled, d.in.Overdue); c != nil {
+		return "commitment " + c.Id
+	}
+	return d.in.Command
+}
+
 // handle runs the handler on d.in, and adds its decision to the step whole or not at all.
-func (d *Draft) handle() *tesselv1.Refusal {
+// own says that a refusal is what the handler decided, and so no failure.
+func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {
+	refused, own, err := d.try()
+	if err != nil {
+		refused = refusal.New(refusal.HandlerFailed, "%v", err)
+	}
+	if refused != nil && d.veto == nil && d.failed(refused, own) {
+		d.host.HandlerFailed(Failure{Handler: d.Handler(), Why: refused, Stack: stackOf(err)})
+	}
+	return refused, own
+}
+
+// failed reports whether an operator should hear of a refusal.
+func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
+	switch {
+	case d.in.Settled != nil, d.in.Overdue != nil:
+		return d.postponed == nil
+	case d.step.Entry.Takes != 0:
+		return !own
+	default:
+		// A caller's mistake is only the caller's business.
+		return refusal.Is(refused, refusal.HandlerFailed)
+	}
+}
+
+func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	if d.veto != nil {
-		return final(d.veto)
+		return final(d.veto), shard.IsAnsweredAt(d.veto), nil
 	}
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
 	d.in.OnBoard, d.out = d.host.Self().IsTractor(), kind.Output{}
 	refused, err := d.decide()
 	if err != nil {
-		return refusal.New(refusal.HandlerFailed, "%v", err)
+		return nil, false, err
 	}
 	if refused != nil {
-		return final(refused)
+		refused = final(refused)
+		return refused, !d.out.Unreadable && !refusal.Is(refused, refusal.HandlerFailed), nil
 	}
 	if refused := d.admit(&d.out); refused != nil {
-		return refused
+		return refused, false, nil
 	}
-	if err := d.view.Apply(d.step.Entry.Position, d.out.Events); err != nil {
+	if err := d.apply(); err != nil {
 		d.view.spoiled = true
-		return refusal.New(refusal.HandlerFailed, "the decision could not be applied: %v", err)
+		return nil, false, fmt.Errorf("the decision could not be applied: %w", err)
 	}
 	d.add(&d.out)
-	return nil
+	return nil, false, nil
 }
 
 func (d *Draft) decide() (_ *tesselv1.Refusal, err error) {
+	defer d.calls.leave(d.calls.enter())
 	defer rescue(&err)
 	return d.view.state.Decide(&d.in, &d.out), nil
+}
+
+func (d *Draft) apply() error {
+	defer d.calls.leave(d.calls.enter())
+	return d.view.Apply(d.step.Entry.Position, d.out.Events)
 }
 
 // final makes a refusal fit for the journal, where it stands for good.

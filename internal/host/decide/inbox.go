@@ -24,14 +24,14 @@ const (
 func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	d.step.Entry.Takes = item.Sequence
 	d.echo(item.EchoMs)
-	answeredAt := item.AnsweredAt
+	answeredAt, discard := item.AnsweredAt, item.Discard
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
-		d.queued(item.Request, answeredAt)
+		d.queued(item.Request, answeredAt, discard)
 	case *tesselv1.InboxItem_Message:
-		d.delivered(item.Message)
+		d.delivered(item.Message, discard)
 	case *tesselv1.InboxItem_Timer:
-		d.fired(item.Timer)
+		d.fired(item.Timer, discard)
 	case *tesselv1.InboxItem_Overdue:
 		d.overdue(d.view.owed[item.Overdue])
 	case *tesselv1.InboxItem_Report:
@@ -53,7 +53,7 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	}
 }
 
-func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64) {
+func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64, discard *tesselv1.Refusal) {
 	r := Request{
 		ID: queued.Id.GetName(), Sequence: queued.Id.GetSequence(), Command: queued.Command, Data: queued.Data,
 		Digest: chain.Digest(d.view.subject, queued.Command, queued.Data),
@@ -64,16 +64,16 @@ func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64) {
 	case queued.Expires != nil && d.host.InboxTime().After(queued.Expires.AsTime()):
 		d.record(r).Refusal = refusal.New(refusal.Expired, "the request expired in the inbox at %s", queued.Expires.AsTime().Format(time.RFC3339))
 	default:
-		d.Request(r)
+		d.queuedRequest(r, queued.Id, discard)
 	}
 }
 
-func (d *Draft) delivered(message *tesselv1.Delivery) {
-	d.step.Entry.Cause = &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
-	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From})
+func (d *Draft) delivered(message *tesselv1.Delivery, discard *tesselv1.Refusal) {
+	cause := &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
+	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From}, cause, discard)
 }
 
-func (d *Draft) fired(fired *tesselv1.FiredTimer) {
+func (d *Draft) fired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal) {
 	set := d.view.timers[fired.Name]
 	if set == nil || set.SetAt != fired.SetAt {
 		return
@@ -81,8 +81,11 @@ func (d *Draft) fired(fired *tesselv1.FiredTimer) {
 	d.view.dropTimer(fired.Name)
 	d.echo(set.EchoMs)
 	timer := set.Timer
-	d.step.Entry.Cause = &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
-	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter})
+	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
+	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)
+	if d.step.Entry.Parked != nil {
+		d.view.putTimer(set)
+	}
 }
 
 func (d *Draft) overdue(c *tesselv1.Commitment) {

@@ -171,10 +171,3 @@ func (v *View) dropTimer(name string) {
 	v.timerBytes -= v.timers[name].GetTimer().SizeVT()
 	delete(v.timers, name)
 }
-
-// rescue turns a panic of the application's code into an error.
-func rescue(err *error) {
-	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("panic: %v", cause)
-	}
-}

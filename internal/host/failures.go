@@ -1,0 +1,39 @@
+package host
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tessel-freight/tessel/internal/host/decide"
+)
+
+// A bad release can fail thousands of times a second. The log gets a burst of those, and then a few each second.
+const (
+	failureLinesBurst     = 100
+	failureLinesPerSecond = 5
+)
+
+// failureLog counts the failures of handlers, and logs as many as it may.
+type failureLog struct {
+	total, unlogged atomic.Uint64
+	lines           *rate.Limiter
+}
+
+// HandlerFailed implements decide.Host.
+func (a *incarnation) HandlerFailed(f decide.Failure) {
+	h := a.table.host
+	h.failures.total.Add(1)
+	if !h.failures.lines.Allow() {
+		h.failures.unlogged.Add(1)
+		return
+	}
+	line := []any{"subject", a.id, "handler", f.Handler, "reason", f.Why}
+	if f.Stack != "" {
+		line = append(line, "stack", f.Stack)
+	}
+	if unlogged := h.failures.unlogged.Swap(0); unlogged > 0 {
+		line = append(line, "earlier_failures_not_logged", unlogged)
+	}
+	h.log.Error("a handler failed, so nothing that it decided is saved", line...)
+}

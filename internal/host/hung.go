@@ -1,0 +1,172 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// Go cannot stop a goroutine. So a handler that does not return is left behind: the
+// step that it was deciding is dropped, and the subject goes on from a fresh view.
+
+// member is a goroutine of a crew. The table's lock guards it.
+type member struct {
+	// goroutine is how its stack begins in a dump.
+	goroutine []byte
+	calls     decide.Calls
+	// serving is nil between turns, and turns counts those that it began.
+	serving *incarnation
+	turns   uint64
+
+	// It has been at the same turn and call since the watch saw it so.
+	seenTurn, seenCall uint64
+	seenAt             time.Duration
+	// hung names the subject once the turn has lasted too long, and givenUp says that the subject has gone on without it.
+	hung    string
+	givenUp bool
+}
+
+func newMember() *member {
+	header := make([]byte, 64)
+	header, _, _ = bytes.Cut(header[:runtime.Stack(header, false)], []byte("["))
+	return &member{goroutine: header}
+}
+
+func (h *Host) watchHandlers() {
+	for wait.Sleep(h.ctx, watchEvery) {
+		stalled := new(tesselv1.Stalled)
+		var named []*member
+		for _, t := range h.tables {
+			named = append(named, t.watchMembers(stalled)...)
+		}
+		h.hung.Store(stalled)
+		h.logHung(named)
+	}
+}
+
+// Stalled counts the handlers that hang.
+func (h *Host) Stalled() *tesselv1.Stalled {
+	return cmp.Or(h.hung.Load().CloneVT(), new(tesselv1.Stalled))
+}
+
+// watchMembers counts the members that hang, and returns copies of those that it had not found so before.
+func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
+	now := t.host.clock.Uptime()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, m := range t.crew.members {
+		if a := m.serving; a != nil {
+			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall {
+				m.seenTurn, m.seenCall, m.seenAt, m.hung = m.turns, call, now, ""
+			}
+			patience := giveUpAfter
+			if a.mail.hurried {
+				patience = hurriedGiveUpAfter
+			}
+			if now-m.seenAt >= min(hungAfter, patience) && m.hung == "" {
+				m.hung = a.id
+				named = append(named, &member{goroutine: m.goroutine, hung: m.hung})
+			}
+			if now-m.seenAt >= patience {
+				t.giveUp(m, patience)
+			}
+		}
+		if m.hung != "" && (m.serving != nil || m.givenUp) {
+			stalled.HungHandlers++
+			stalled.HungHandlerExample = fmt.Sprintf("%s, on %s", m.hung, t.host.self.Name)
+		}
+	}
+	return named
+}
+
+func (h *Host) logHung(members []*member) {
+	if len(members) == 0 {
+		return
+	}
+	dump := make([]byte, dumpBytes)
+	stacks := bytes.Split(dump[:runtime.Stack(dump, true)], []byte("\n\n"))
+	for _, m := range members {
+		var stack []byte
+		if i := slices.IndexFunc(stacks, func(s []byte) bool { return bytes.HasPrefix(s, m.goroutine) }); i >= 0 {
+			stack = stacks[i]
+		}
+		h.log.Error("a handler does not return", "subject", m.hung, "stack", string(stack))
+	}
+}
+
+// giveUp takes a subject's turn from a member that is still in the call where it was seen.
+func (t *table) giveUp(m *member, after time.Duration) {
+	ended := m.calls.End(m.seenCall)
+	if !ended {
+		return
+	}
+	a := m.serving
+	m.serving, m.givenUp = nil, true
+	// This goroutine takes the member's place, so that a stop does not wait for the handler.
+	go func() {
+		defer t.host.goroutines.Done()
+		t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after))
+	}()
+}
+
+// depart runs as a member's goroutine ends. If it is still in a turn, the application's code has ended it.
+func (t *table) depart(m *member) {
+	if cause := recover(); cause != nil {
+		panic(cause) // It may hold the lock.
+	}
+	t.mu.Lock()
+	t.crew.members = without(t.crew.members, m)
+	a, givenUp := m.serving, m.givenUp
+	t.mu.Unlock()
+	if givenUp {
+		return
+	}
+	defer t.host.goroutines.Done()
+	if a != nil {
+		t.finishTurn(a, refusal.New(refusal.HandlerFailed, "the handler ended its goroutine"))
+	}
+}
+
+// finishTurn ends the turn of a member that was lost in a handler, and gives up its place in the crew.
+func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal) {
+	a.dropStep(why)
+	how := a.endTurn(true)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stopWorking()
+	t.endTurn(a, how)
+}
+
+// dropStep takes back the step that was being decided. Its input is decided again, with why in place of the handler.
+func (a *incarnation) dropStep(why *tesselv1.Refusal) {
+	f := a.drafted
+	a.HandlerFailed(decide.Failure{Handler: a.draft.Handler(), Why: why})
+	a.noteReleases(f, a.draft.Step().Released)
+	a.undo(f)
+	if a.refusals == nil {
+		a.refusals = map[any]refusals{}
+	}
+	a.refusals[f.cause] = refusals{vetoAfter, why}
+	if f.request != nil {
+		a.redo.push(f.request)
+		a.requeue()
+	}
+	a.discard()
+}
+
+// hurry says that a hand-over waits for a subject's present turn.
+func (t *table) hurry(id string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if a := t.subjects.find(id); a != nil && a.scheduled {
+		a.mail.hurried = true
+	}
+}

@@ -1,0 +1,154 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// A stack overflow, or running out of memory, ends the process before it can say whose handler did it, and the next
+// host would meet the same input. So a host that takes a subject up after what may have been such a death runs its
+// first handlers on trial: it has the shard save a note first, and takes the note back when they have returned.
+// The notes that are left count the deaths. From the second trial on a host runs one at a time, so that
+// subjects which only died beside the guilty one are cleared.
+
+const (
+	// youngFor is how long after its start a host suspects every subject. The process
+	// that it replaces may have died before it had saved anything that a fence could end.
+	youngFor = 30 * time.Second
+	// aloneFor bounds how long one trial keeps others waiting, as its shard may be out of reach.
+	aloneFor = time.Second
+	// keptBuilds bounds the builds that a subject is known to have killed.
+	keptBuilds = 8
+)
+
+// inputs is a set of pb.TrialInput.
+type inputs uint8
+
+const everyInput = 1<<pb.TrialInput_INBOX_INPUT | 1<<pb.TrialInput_REQUEST_INPUT | 1<<pb.TrialInput_CHECK_INPUT
+
+// suspicion is a subject's work on trials.
+type suspicion struct {
+	// suspected holds the inputs whose handlers may run only on trial.
+	suspected inputs
+	// unended holds the trials of earlier hosts.
+	unended []*pb.Trial
+	trial   *trial
+}
+
+type trial struct {
+	note *pb.Trial
+	// saved says that handlers may run, and used that some have.
+	saved, used bool
+	// makeWay lets the host's next trial begin.
+	makeWay func()
+}
+
+// checkTrials refuses a subject that has killed this build too often, and has its shard show that.
+func (t *table) checkTrials(image *pb.Image) *tesselv1.Refusal {
+	for _, last := range image.Trials {
+		if last.Count < limits.Trials || !slices.Contains(last.Builds, t.host.build) {
+			continue
+		}
+		if last.Stage != pb.TrialStage_TRIAL_SET_ASIDE {
+			t.noteTrial(last, pb.TrialStage_TRIAL_SET_ASIDE, func() {})
+		}
+		return shard.SetAside(last)
+	}
+	return nil
+}
+
+func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
+	note = note.CloneVT()
+	note.Stage = stage
+	// A note that is refused came from a stale image. It is no reason to hold the subject up.
+	t.submit(&pb.Command{Command: &pb.Command_Trial{Trial: note}}, func(*pb.Result) { then() })
+}
+
+// suspect looks at a subject that this host is about to take up. A tractor runs no other subject that it could spare.
+func (a *incarnation) suspect(image *pb.Image) {
+	h := a.table.host
+	if a.trial == nil && h.provisional == nil && (image.Fenced || len(image.Trials) > 0 || a.uptime() < h.startedAt+youngFor) {
+		a.suspected, a.unended = everyInput, image.Trials
+	}
+}
+
+func (a *incarnation) unendedTrial(input pb.TrialInput) *pb.Trial {
+	if i := slices.IndexFunc(a.unended, func(t *pb.Trial) bool { return t.Input == input }); i >= 0 {
+		return a.unended[i]
+	}
+	return nil
+}
+
+// mayDecideRequest spares a request's first attempt the trial, since that cannot have killed anything yet.
+func (a *incarnation) mayDecideRequest(r *request) bool {
+	return a.suspected == 0 || !r.send.Retry && a.unendedTrial(pb.TrialInput_REQUEST_INPUT) == nil || a.mayDecide(pb.TrialInput_REQUEST_INPUT)
+}
+
+// mayDecide reports whether handlers may run on an input now. If not, it arranges for a turn in which they may.
+func (a *incarnation) mayDecide(input pb.TrialInput) bool {
+	switch t := a.trial; {
+	case a.suspected&(1<<input) == 0:
+		return true
+	case t == nil:
+		a.beginTrial(input)
+	case t.saved && t.note.Input == input:
+		t.used = true
+		return true
+	}
+	return false
+}
+
+func (a *incarnation) beginTrial(input pb.TrialInput) {
+	h, last := a.table.host, a.unendedTrial(input)
+	t := &trial{note: &pb.Trial{Subject: a.id, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}}
+	a.trial = t
+	begin := func() {
+		a.table.noteTrial(t.note, pb.TrialStage_TRIAL_BEGUN, func() { a.tell(func() { t.saved = true }) })
+	}
+	if last == nil {
+		begin()
+		return
+	}
+	h.goroutines.Go(func() {
+		builds := append(slices.DeleteFunc(slices.Clone(last.Builds), func(b string) bool { return b == h.build }), h.build)
+		t.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
+		if t.makeWay = h.awaitSoleTrial(h.ctx); t.makeWay != nil {
+			h.log.Warn("a process died while it ran this subject's handlers, so they now run alone", "subject", a.id, "deaths", last.Count)
+			begin()
+		}
+	})
+}
+
+// awaitSoleTrial returns nil if ctx ends first.
+func (h *Host) awaitSoleTrial(ctx context.Context) (makeWay func()) {
+	select {
+	case h.soleTrial <- struct{}{}:
+		makeWay = sync.OnceFunc(func() { <-h.soleTrial })
+		time.AfterFunc(aloneFor, makeWay)
+	case <-ctx.Done():
+	}
+	return makeWay
+}
+
+// endTrial runs at the end of a turn. One trial covers all of the inbox that was read.
+func (a *incarnation) endTrial() {
+	t := a.trial
+	if t == nil || !t.saved || t.used && t.note.Input == pb.TrialInput_INBOX_INPUT && a.items.Len() > 0 {
+		return
+	}
+	// A check's result comes late, and may be the first of several.
+	if t.used && t.note.Input != pb.TrialInput_CHECK_INPUT {
+		a.suspected &^= 1 << t.note.Input
+	}
+	a.trial, a.unended = nil, without(a.unended, a.unendedTrial(t.note.Input))
+	a.table.noteTrial(t.note, pb.TrialStage_TRIAL_ENDED, t.makeWay)
+	a.tell(nil) // Another input may have waited for this.
+}
