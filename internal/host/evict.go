@@ -74,6 +74,7 @@ func (h *Host) sweep() {
 			return
 		case <-ticker.C:
 		}
+		h.sweptAt.Store(int64(h.clock.Uptime()))
 		for more := true; more; {
 			more = false
 			for _, t := range h.tables {

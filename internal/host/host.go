@@ -89,6 +89,8 @@ type Host struct {
 	// drafts are lent to the goroutines that give turns.
 	drafts sync.Pool
 
+	// sweptAt is the uptime at the last sweep. It dates requests without a system call.
+	sweptAt  atomic.Int64
 	failures failureLog
 	hung     atomic.Pointer[tesselv1.Stalled]
 	// soleTrial is full while a trial runs that must run alone.
@@ -126,6 +128,7 @@ func New(config Config) *Host {
 	for shard := range config.Shards {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
 	}
+	h.sweptAt.Store(int64(h.clock.Uptime()))
 	h.goroutines.Go(h.sweep)
 	h.goroutines.Go(h.watchHandlers)
 	return h

@@ -1,10 +1,10 @@
 package host_test
 
 import (
-	"strings"
 	"bytes"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
@@ -18,6 +19,8 @@ type request struct {
 	done   func(*tesselv1.Receipt)
 	next   *request
 	digest uint64
+	// since is the time of the last sweep before it came.
+	since time.Duration
 	// repeats have the same id, and wait for this request's answer.
 	repeats requestList
 	// known is the answer, if a lookup found one.
@@ -55,6 +58,7 @@ func (a *incarnation) reserve(r *request) *tesselv1.Refusal {
 		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit is %d", len(r.send.Data), limits.RequestBytes)
 	}
 	h, weight := a.table.host, r.weight()
+	r.since = time.Duration(h.sweptAt.Load())
 	subjectFull, hostFull := a.queued.Add(weight) > subjectQueueWeight, h.queued.Add(weight) > hostQueueWeight
 	if !subjectFull && !hostFull {
 		return nil
@@ -146,12 +150,20 @@ func (a *incarnation) stepRequest() bool {
 	switch {
 	case r.known != nil:
 		a.finish(r, r.known)
+	case a.outlived(r):
+		a.refuse(r, refusal.New(refusal.Overloaded, "the request waited on host %s for over %v", a.table.host.self.Name, limits.CommandAge))
 	case behindInbox:
 		a.refuse(r, refusal.New(refusal.Overloaded, "the inbox of %s waits for room in its outbox", a.id))
 	case !a.join(r):
 		a.decideRequest(r)
 	}
 	return true
+}
+
+// outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
+func (a *incarnation) outlived(r *request) bool {
+	now := max(time.Duration(a.table.host.sweptAt.Load()), a.loadedAt)
+	return now-r.since > limits.CommandAge+sweepEvery
 }
 
 func (a *incarnation) decideRequest(r *request) {
