@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"os/user"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/show"
@@ -16,7 +14,7 @@ import (
 
 func commitmentCommand() *cobra.Command {
 	return group("commitment", "List, cancel and resolve what subjects owe",
-		listCommitmentsCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand())
+		listCommitmentsCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand(), resolveManyCommand())
 }
 
 func listCommitmentsCommand() *cobra.Command {
@@ -26,12 +24,9 @@ func listCommitmentsCommand() *cobra.Command {
 	}
 	var request tesselv1.ListCommitmentsRequest
 	states := cmd.Flags().StringSlice("state", nil, "only these of open, in-doubt, fulfilled and cancelled")
-	siteFlag(cmd, &request.Site, "the site")
-	cmd.Flags().StringVar(&request.Key, "key", "", "only those with this idempotency key, or this chosen key")
-	cmd.Flags().BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")
-	dueBefore := cmd.Flags().String("due-before", "", "only those that are unsettled and due before this RFC 3339 time, or within this span, such as 15m")
-	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
-		if request.DueBefore, err = parseMoment("--due-before", *dueBefore); err != nil {
+	readFilters := commitmentFilters(cmd, &request)
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if err := readFilters(); err != nil {
 			return err
 		}
 		for _, name := range *states {
@@ -102,19 +97,4 @@ func byFlag(cmd *cobra.Command) *string {
 		name = me.Username
 	}
 	return cmd.Flags().String("by", name, "who decides; a credential's name replaces it")
-}
-
-// parseMoment reads a time, or a span from now. It gives nil for no text.
-func parseMoment(flag, text string) (*timestamppb.Timestamp, error) {
-	if text == "" {
-		return nil, nil
-	}
-	if span, err := time.ParseDuration(text); err == nil {
-		return timestamppb.New(time.Now().Add(span)), nil
-	}
-	at, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return nil, fmt.Errorf("%s %q is neither a span such as 15m nor a time such as 2027-01-05T10:42:00Z", flag, text)
-	}
-	return timestamppb.New(at), nil
 }

@@ -8,11 +8,16 @@ import (
 
 // CommitmentLine shows a commitment on one line of a list.
 func CommitmentLine(c *tesselv1.Commitment) string {
-	line := fmt.Sprintf("%-9s  %s  %s  %s", State(c.State), Text(c.Subject), Text(c.Id), purpose(c))
+	line := fmt.Sprintf("%-9s  %s", State(c.State), CommitmentName(c))
 	if deadline := c.Promise.GetDeadline(); deadline != nil {
 		line += "  due " + moment(deadline)
 	}
 	return line
+}
+
+// CommitmentName says which commitment it is, and what for.
+func CommitmentName(c *tesselv1.Commitment) string {
+	return fmt.Sprintf("%s  %s  %s", Text(c.Subject), Text(c.Id), purpose(c))
 }
 
 func purpose(c *tesselv1.Commitment) string {
@@ -38,6 +43,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	}
 	if c.CancelRequested {
 		flags = append(flags, "cancel requested")
+	}
+	if c.PendingRuling != nil {
+		flags = append(flags, "ruling pending")
 	}
 	if c.Contradiction != nil {
 		flags = append(flags, "contradicted")
@@ -67,6 +75,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	if c.Reopened {
 		s.add("restore", "it was opened again after a restore, and may have run before under another id")
 	}
+	s.add("pending", settlement(c.PendingRuling))
 	s.add("settled", settlement(c.Settlement))
 	s.add("answer", Data(c.Settlement.GetData()))
 	s.add("evidence", settlement(c.Contradiction))

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// commitmentFilters adds the flags that narrow a listing of commitments, and returns a function that reads them into request.
+func commitmentFilters(cmd *cobra.Command, request *tesselv1.ListCommitmentsRequest) func() error {
+	flags := cmd.Flags()
+	siteFlag(cmd, &request.Site, "the site")
+	flags.StringVar(&request.Key, "key", "", "only those with this idempotency key, or this chosen key")
+	flags.StringVar(&request.Action, "action", "", "only those for this action, or this target of the kind log")
+	flags.StringVar(&request.Kind, "kind", "", "only those of subjects of this kind")
+	flags.StringVar(&request.NamePrefix, "prefix", "", "only those of subjects whose name, after site/kind/, starts with this")
+	flags.BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")
+	dueBefore := flags.String("due-before", "", "only those that are unsettled and due before this RFC 3339 time, or within this span, such as 15m")
+	olderThan := flags.String("older-than", "", "only those that were opened before this RFC 3339 time, or over this span ago, such as 2h")
+	reopened := flags.Bool("reopened", false, "only those that were opened again after a restore; with =false, only the others")
+	return func() (err error) {
+		// A script's empty variable must not widen a selection.
+		for _, name := range []string{"key", "action", "kind", "prefix", "due-before", "older-than"} {
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty", name)
+			}
+		}
+		if flags.Changed("reopened") {
+			request.Reopened = reopened
+		}
+		if request.DueBefore, err = parseMoment("--due-before", *dueBefore, ahead); err != nil {
+			return err
+		}
+		request.OpenedBefore, err = parseMoment("--older-than", *olderThan, ago)
+		return err
+	}
+}
+
+// The ways in which a span counts from now.
+const ahead, ago time.Duration = 1, -1
+
+// parseMoment reads a time, or a span from now. It gives nil for no text.
+func parseMoment(flag, text string, way time.Duration) (*timestamppb.Timestamp, error) {
+	if text == "" {
+		return nil, nil
+	}
+	if span, err := time.ParseDuration(text); err == nil && (span >= 0 || way == ahead) {
+		return timestamppb.New(time.Now().Add(way * span)), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s %q is neither a span such as 15m nor a time such as 2027-01-05T10:42:00Z", flag, text)
+	}
+	return timestamppb.New(at), nil
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+const (
+	maxRulingFileBytes = 64 << 20
+	// maxTitleLines is how far down a file its header may be.
+	maxTitleLines = 20
+	// maxMistakes ends the list of what is wrong with a file.
+	maxMistakes = 20
+)
+
+// rulingRow is one row of a file of rulings. It names a commitment by subject and id, or else by key.
+type rulingRow struct {
+	line             int
+	subject, id, key string
+	state            tesselv1.CommitmentState
+	reason           string
+}
+
+// readRulings reads a CSV file. defaults has the state and reason for rows that give none.
+func readRulings(in io.Reader, defaults rulingRow) ([]rulingRow, error) {
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxRulingFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxRulingFileBytes {
+		return nil, fmt.Errorf("it has over %d MiB; split it", maxRulingFileBytes>>20)
+	}
+	table, header, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)))
+	if err != nil {
+		return nil, err
+	}
+	var rows []rulingRow
+	var mistakes []error
+	for len(mistakes) < maxMistakes {
+		cells, err := table.Read()
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			mistakes = append(mistakes, fmt.Errorf("line %d: %w; put the cell in quotes, and double each quote in it", malformed.StartLine, malformed.Err))
+		}
+		if err != nil {
+			break
+		}
+		if strings.TrimSpace(strings.Join(cells, "")) == "" || slices.Equal(columnNames(cells), header) {
+			continue
+		}
+		row, err := parseRuling(header, cells, defaults)
+		if row.line, _ = table.FieldPos(0); err != nil {
+			mistakes = append(mistakes, fmt.Errorf("line %d: %w", row.line, err))
+		}
+		rows = append(rows, row)
+	}
+	return rows, errors.Join(mistakes...)
+}
+
+// findHeader returns a reader that is just past the row that names the columns. That row also shows the separator.
+func findHeader(text string) (*csv.Reader, []string, error) {
+	for _, separator := range ",;\t|" {
+		table := csv.NewReader(strings.NewReader(text))
+		table.Comma, table.FieldsPerRecord, table.TrimLeadingSpace = separator, -1, separator != '\t'
+		for range maxTitleLines {
+			cells, _ := table.Read() // A title need not be CSV.
+			header := columnNames(cells)
+			if !slices.Contains(header, "key") && (!slices.Contains(header, "subject") || !slices.Contains(header, "id")) {
+				continue
+			}
+			for _, name := range []string{"subject", "id", "key", "ruling", "reason"} {
+				if i := slices.Index(header, name); i >= 0 && slices.Contains(header[i+1:], name) {
+					line, _ := table.FieldPos(0)
+					return nil, nil, fmt.Errorf("line %d: two columns are named %s", line, name)
+				}
+			}
+			return table, header, nil
+		}
+	}
+	return nil, nil, errors.New("line 1: there is no header; begin with a row of column names such as subject,id,ruling,reason or key,ruling,reason, and save it as CSV in UTF-8")
+}
+
+func columnNames(cells []string) []string {
+	names := make([]string, len(cells))
+	for i, cell := range cells {
+		names[i] = strings.ToLower(strings.TrimSpace(cell))
+	}
+	return names
+}
+
+func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) {
+	cell := func(name string) string {
+		if i := slices.Index(header, name); i >= 0 && i < len(cells) {
+			return strings.TrimSpace(cells[i])
+		}
+		return ""
+	}
+	row := rulingRow{subject: cell("subject"), id: cell("id"), key: cell("key"), state: defaults.state, reason: cmp.Or(cell("reason"), defaults.reason)}
+	if word := cell("ruling"); word != "" {
+		row.state = parseState(word)
+	}
+	// Other columns are ignored, unless one looks like a ruling under another name and disagrees.
+	other := slices.IndexFunc(cells[:min(len(cells), len(header))], func(text string) bool {
+		state := parseState(strings.TrimSpace(text))
+		return state.Settled() && state != row.state
+	})
+	switch {
+	case !utf8.ValidString(row.subject + row.id + row.key + row.reason):
+		return row, errors.New("it is not UTF-8; save the file as CSV UTF-8")
+	case len(cells) > len(header) && strings.TrimSpace(strings.Join(cells[len(header):], "")) != "":
+		return row, fmt.Errorf("it has %d cells, and the header %d; put quotes around a cell that holds the separator", len(cells), len(header))
+	case row.key == "" && (row.subject == "" || row.id == ""):
+		return row, errors.New("it needs a subject and an id, or a key")
+	case cell("ruling") != "" && !row.state.Settled():
+		return row, fmt.Errorf("the ruling must be fulfilled or cancelled, not %.50q", cell("ruling"))
+	// A blank among other rulings is more likely undecided than meant to take the default.
+	case cell("ruling") == "" && slices.Contains(header, "ruling"):
+		return row, errors.New("its ruling is empty; fill it in, or delete the row")
+	case !row.state.Settled():
+		return row, errors.New("it has no ruling; add a column named ruling, or give fulfilled or cancelled on the command line")
+	case defaults.state != 0 && row.state != defaults.state:
+		return row, fmt.Errorf("it says %s, and the command line says otherwise", cell("ruling"))
+	case other >= 0 && !slices.Contains(header, "ruling"):
+		return row, fmt.Errorf("its column %s says %s; if that is the ruling, name the column ruling", header[other], cells[other])
+	case row.reason == "":
+		return row, errors.New("it has no reason; fill in a column named reason, or give --reason")
+	case row.subject != "":
+		_, err := subject.Parse(row.subject)
+		return row, err
+	}
+	return row, nil
+}

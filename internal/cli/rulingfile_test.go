@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func TestFilesOfRulingsAreReadAsPeopleSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("key\truling\treason\r\n\r\nK-1\tfulfilled\tKöln, gate 4\r\n")
+	require.NoError(t, err)
+	for name, text := range map[string]string{
+		"a blank line":  "key,ruling,reason\n\nK-1,fulfilled,\"Köln, gate 4\"",
+		"a spreadsheet": "\ufeffKey;Ruling;Reason;Note\r\n;;;\r\nK-1;Fulfilled;Köln, gate 4;seen\r\n;;;\r\n",
+		"a title":       "Doubts of \"Monday\"\rreason | key | ruling\rKöln, gate 4 | K-1 | FULFILLED\r",
+		"a hint":        "sep=;\nkey;ruling;reason\nK-1;fulfilled;Köln, gate 4\nkey;ruling;reason\n",
+		"UTF-16":        utf16,
+	} {
+		rows, err := readRulings(strings.NewReader(text), rulingRow{})
+		require.NoError(t, err, name)
+		require.Equal(t, []rulingRow{{line: 3, key: "K-1", state: tesselv1.CommitmentState_FULFILLED, reason: "Köln, gate 4"}}, rows, name)
+	}
+}
+
+func TestAMistakeInAFileOfRulingsIsNamedWithItsLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                                "line 1: there is no header",
+		"yard/log/a,1,cancelled\n":        "line 1: there is no header",
+		"key,ruling,ruling\n":             "line 1: two columns are named ruling",
+		"key,ruling\n\nK-1,\n":            "line 3: its ruling is empty",
+		"key,ruling\nK-1,open\n":          `line 2: the ruling must be fulfilled or cancelled, not "open"`,
+		"key,ruling\nK-1,fulfilled\n":     "line 2: it says fulfilled, and the command line says otherwise",
+		"key,state\nK-1,fulfilled\n":      "line 2: its column state says fulfilled",
+		"key,reason\nK-1,K\xf6ln\n":       "line 2: it is not UTF-8",
+		"key,reason\nK-1,gate 4, north\n": "line 2: it has 3 cells, and the header 2",
+		"key,reason\nK-1,\"open\nK-2,a\n": "line 2: extraneous or missing",
+		"key\nK-1\n":                      "line 2: it has no reason",
+		"subject,id\nyard/log/a,\n":       "line 2: it needs a subject and an id, or a key",
+		"subject,id,reason\na,1,b\n":      "line 2: ",
+	} {
+		_, err := readRulings(strings.NewReader(text), rulingRow{state: tesselv1.CommitmentState_CANCELLED})
+		require.ErrorContains(t, err, want, text)
+	}
+}

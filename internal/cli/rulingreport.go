@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+// tellRulings prints a line for each ruling and then a summary, and fails if any ruling did.
+func (r *remote) tellRulings(cmd *cobra.Command, plan []*ruling) error {
+	counts := map[progress]int{}
+	var worst *tesselv1.Refusal
+	for _, next := range plan {
+		counts[next.progress]++
+		if next.why != nil && (worst == nil || next.why.Retryable() && !refusal.Is(worst, refusal.Unknown)) {
+			worst = next.why
+		}
+		if err := r.tellRuling(next); err != nil {
+			return err
+		}
+	}
+	var summary []string
+	for _, p := range []progress{planned, applied, pending, already, failed} {
+		if counts[p] > 0 {
+			summary = append(summary, fmt.Sprint(counts[p], " ", p))
+		}
+	}
+	cmd.PrintErrln(cmp.Or(strings.Join(summary, ", "), "No commitments") + ".")
+	if counts[planned] > 0 {
+		cmd.PrintErrln("Nothing was changed. Give --yes in place of --dry-run to rule, for good.")
+	}
+	if worst != nil {
+		return refusal.New(refusal.Code(worst.Code), "%d of %d could not be ruled; running the command again is safe", counts[failed], len(plan))
+	}
+	return nil
+}
+
+func (r *remote) tellRuling(one *ruling) error {
+	c := one.commitment
+	line := fmt.Sprintf("%-9s  %-9s", one.progress, show.State(one.state))
+	if one.line > 0 {
+		line += fmt.Sprintf("  line %d", one.line)
+	}
+	if c != nil {
+		line += "  " + show.CommitmentName(c)
+	}
+	if one.why != nil {
+		line += "  " + show.Text(one.why.Error())
+	} else if one.line > 0 {
+		line += "  because " + show.Text(one.reason)
+	}
+	if r.json {
+		text, err := json.Marshal(struct {
+			Result  progress `json:"result"`
+			Line    int      `json:"line,omitempty"`
+			Subject string   `json:"subject,omitempty"`
+			ID      string   `json:"id,omitempty"`
+			Key     string   `json:"key,omitempty"`
+			Ruling  string   `json:"ruling"`
+			Code    string   `json:"code,omitempty"`
+			Error   string   `json:"error,omitempty"`
+		}{one.progress, one.line, c.GetSubject(), c.GetId(), c.GetIdempotencyKey(), one.state.String(), one.why.GetCode(), one.why.GetReason()})
+		if err != nil {
+			return err
+		}
+		line = string(text)
+	}
+	_, err := fmt.Fprintln(r.out, line)
+	return err
+}

@@ -1,0 +1,241 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+// rulingsAtOnce is high because a ruling for a tractor that is offline takes a second to be called pending.
+const rulingsAtOnce = 256
+
+func resolveManyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "resolve-many [fulfilled|cancelled] --dry-run|--yes", Args: cobra.MaximumNArgs(1),
+		Short: "Rule, for good, on all the commitments in doubt that pass some filters, or that a CSV file lists",
+		Example: "  tessel commitment resolve-many cancelled --action crane --older-than 2h --reason \"crane 14 was off\" --dry-run\n" +
+			"  tessel commitment resolve-many --file rulings.csv --yes   # columns: subject,id,ruling,reason or key,ruling,reason",
+	}
+	var filter tesselv1.ListCommitmentsRequest
+	var defaults rulingRow
+	flags, readFilters, by := cmd.Flags(), commitmentFilters(cmd, &filter), byFlag(cmd)
+	flags.StringVar(&filter.Subject, "subject", "", "only those of this subject")
+	flags.StringVar(&defaults.reason, "reason", "", "why; with --file, for the rows that give none")
+	all := flags.Bool("all", false, "every commitment in doubt on the site")
+	file := flags.String("file", "", "a CSV file that lists the commitments, or - for standard input")
+	dryRun := flags.Bool("dry-run", false, "only show what would be ruled")
+	yes := flags.Bool("yes", false, "make the rulings, which are final")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if err := readFilters(); err != nil {
+			return err
+		}
+		if len(args) > 0 {
+			if defaults.state = parseState(args[0]); !defaults.state.Settled() {
+				return fmt.Errorf("the ruling must be fulfilled or cancelled, not %q", args[0])
+			}
+		}
+		filtered := filter.SizeVT() > (&tesselv1.ListCommitmentsRequest{Site: filter.Site}).SizeVT()
+		switch {
+		case *dryRun == *yes:
+			return errors.New("give either --dry-run, to see what would be ruled, or --yes")
+		case filtered == (*all || *file != "") || *all && *file != "":
+			return errors.New("choose the commitments in one way: by filters, with --file, or with --all")
+		case *file == "" && (len(args) == 0 || strings.TrimSpace(defaults.reason) == ""):
+			return errors.New("give the ruling, fulfilled or cancelled, and --reason")
+		}
+		return nil
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) (err error) {
+		var plan []*ruling
+		if *file == "" {
+			plan, err = r.planByFilter(ctx, &filter, defaults)
+		} else {
+			plan, err = r.planFromFile(ctx, *file, filter.Site, defaults)
+		}
+		if err != nil {
+			return err
+		}
+		if *yes {
+			r.rule(ctx, plan, *by)
+		}
+		return r.tellRulings(cmd, plan)
+	})
+}
+
+// progress is how far a ruling has come. docs/cli.md promises these words to scripts.
+type progress string
+
+const (
+	planned progress = "planned"
+	applied progress = "ruled"
+	pending progress = "pending"
+	already progress = "unchanged"
+	failed  progress = "failed"
+)
+
+// ruling is a row, with the commitment that it names, if there is one.
+type ruling struct {
+	rulingRow
+	commitment *tesselv1.Commitment
+	progress   progress
+	why        *tesselv1.Refusal
+}
+
+func (r *ruling) fail(err error) { r.progress, r.why = failed, refusal.From(err) }
+
+// plan says what a ruling would do to its commitment.
+func (r *ruling) plan(c *tesselv1.Commitment) {
+	r.commitment = c
+	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
+	case first.GetState() == r.state:
+		r.progress = already
+	case first != nil:
+		r.fail(refusal.New(refusal.WrongState, "%s is %s already, by %s: %s", c.Id, show.State(first.State), first.By, first.Reason))
+	case c.State != tesselv1.CommitmentState_IN_DOUBT:
+		r.fail(refusal.New(refusal.WrongState, "%s is %s, and only a commitment in doubt takes a ruling", c.Id, show.State(c.State)))
+	default:
+		r.progress = planned
+	}
+}
+
+// planByFilter lists to the end before anything is ruled, so that a listing which fails changes nothing.
+func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitmentsRequest, row rulingRow) (plan []*ruling, _ error) {
+	filter.States = []tesselv1.CommitmentState{tesselv1.CommitmentState_IN_DOUBT}
+	for c, err := range r.Commitments(ctx, filter) {
+		if err != nil {
+			return nil, err
+		}
+		next := &ruling{rulingRow: row}
+		next.plan(c)
+		plan = append(plan, next)
+	}
+	return plan, nil
+}
+
+func (r *remote) planFromFile(ctx context.Context, path, site string, defaults rulingRow) ([]*ruling, error) {
+	in, name, err := openInput(ctx, path, r.in)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	rows, err := readRulings(in, defaults)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was ruled, because %s cannot be used:\n%w", name, err)
+	}
+	plan := make([]*ruling, len(rows))
+	looking, ctx := errgroup.WithContext(ctx)
+	looking.SetLimit(rulingsAtOnce)
+	for i, row := range rows {
+		plan[i] = &ruling{rulingRow: row}
+		looking.Go(func() error {
+			switch c, err := r.find(ctx, site, row); {
+			case err == nil:
+				plan[i].plan(c)
+			case refusal.From(err).Retryable():
+				return err
+			case refusal.Is(err, refusal.NotFound) && !norm.NFC.IsNormalString(row.subject+row.key):
+				plan[i].fail(refusal.New(refusal.NotFound, "%s; the file stores its accents as separate characters, and names must match exactly", refusal.From(err).Reason))
+			default:
+				plan[i].fail(err)
+			}
+			return nil
+		})
+	}
+	if err := looking.Wait(); err != nil {
+		return nil, err
+	}
+	return withoutRepeats(plan)
+}
+
+// find returns the one commitment that a row names.
+func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv1.Commitment, error) {
+	if row.key == "" {
+		return paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: row.subject, Id: row.id})
+	}
+	var all, unsettled []*tesselv1.Commitment
+	for c, err := range r.Commitments(ctx, &tesselv1.ListCommitmentsRequest{Site: site, Subject: row.subject, Key: row.key}) {
+		if err != nil {
+			return nil, err
+		}
+		if cmp.Or(row.id, c.Id) != c.Id {
+			continue
+		}
+		if all = append(all, c); !c.State.Settled() {
+			unsettled = append(unsettled, c)
+		}
+	}
+	if len(unsettled) == 0 { // Claims that lost the key do not matter.
+		unsettled = slices.DeleteFunc(all, func(c *tesselv1.Commitment) bool {
+			return len(all) > 1 && c.Settlement.GetBasis() == tesselv1.Basis_UNSTARTED
+		})
+	}
+	switch len(unsettled) {
+	case 0:
+		return nil, refusal.New(refusal.NotFound, "no commitment matches the key %q", row.key)
+	case 1:
+		return unsettled[0], nil
+	}
+	return nil, refusal.New(refusal.Invalid, "%d commitments have the key %q; name one by its subject and id", len(unsettled), row.key)
+}
+
+// withoutRepeats keeps the first row for each commitment, and fails if a later one disagrees with it.
+func withoutRepeats(plan []*ruling) (kept []*ruling, _ error) {
+	firsts := map[string]*ruling{}
+	for _, next := range plan {
+		switch first := firsts[next.commitment.GetId()]; {
+		case first == nil || next.commitment == nil:
+			firsts[next.commitment.GetId()], kept = next, append(kept, next)
+		case first.state != next.state:
+			return nil, fmt.Errorf("nothing was ruled, because lines %d and %d rule differently on commitment %s", first.line, next.line, next.commitment.Id)
+		}
+	}
+	return kept, nil
+}
+
+// rule carries out a plan. Once a call has had no definite answer it starts no more, since each would take the whole timeout.
+func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
+	starting, stop := context.WithCancel(ctx)
+	defer stop()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	slots := make(chan struct{}, rulingsAtOnce)
+	for _, next := range plan {
+		if next.progress != planned {
+			continue
+		}
+		slots <- struct{}{}
+		calls.Go(func() {
+			defer func() { <-slots }()
+			if starting.Err() != nil {
+				next.fail(refusal.New(refusal.Unavailable, "the command stopped before it came to this one"))
+				return
+			}
+			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
+			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
+			case err != nil:
+				if next.fail(err); next.why.Retryable() {
+					stop()
+				}
+			case decided.Pending:
+				next.commitment, next.progress = decided.Commitment, pending
+			case decided.Commitment.Settlement.GetBasis() != tesselv1.Basis_RULING:
+				next.commitment, next.progress = decided.Commitment, already
+			default:
+				next.commitment, next.progress = decided.Commitment, applied
+			}
+		})
+	}
+}
