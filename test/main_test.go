@@ -31,6 +31,7 @@ func TestMain(m *testing.M) {
 	case os.Args[1] == workCommand:
 		work(os.Args[2:])
 	default:
+		lowerFileLimit()
 		os.Exit(cli.Main(os.Args[1:]))
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/env/fdlimit"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/host"
@@ -113,6 +114,11 @@ func Start(cfg Config) (*Tractor, error) {
 
 func (t *Tractor) start(site string) (err error) {
 	cfg := &t.cfg
+	shares, err := fdlimit.Divide(cfg.Env.OpenFiles, fdlimit.Tractor)
+	if err != nil {
+		return err
+	}
+	cfg.Kinds = kind.ShareCalls(cfg.Kinds, shares.Actions)
 	keys, err := trust.LoadAs(cfg.Env, cfg.TLS, trust.Identity{Role: trust.Tractor, Name: cfg.Name, Subject: cfg.Subject})
 	if err != nil {
 		return err
@@ -143,17 +149,17 @@ func (t *Tractor) start(site string) (err error) {
 	if cfg.APIListen == "" {
 		return nil
 	}
-	return t.serve(site)
+	return t.serve(site, shares.Callers)
 }
 
-func (t *Tractor) serve(site string) error {
+func (t *Tractor) serve(site string, connections int) error {
 	listener, err := t.cfg.Env.Net.Listen(t.cfg.APIListen)
 	if err != nil {
 		return fmt.Errorf("listening for the API: %w", err)
 	}
 	api, err := gateway.Start(gateway.Config{
 		Site: site, Shards: 1, Backend: backend{t}, Listener: listener, Env: t.cfg.Env, Log: t.cfg.Log,
-		Addresses: []string{t.cfg.APIListen}, Hosts: t.cfg.APIHosts,
+		Addresses: []string{t.cfg.APIListen}, Hosts: t.cfg.APIHosts, Connections: connections,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

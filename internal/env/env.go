@@ -17,9 +17,11 @@ type Env struct {
 	Machine string
 	// Hardware names the computer across reboots, by what no copy of its disk would carry. It is empty if nothing does.
 	Hardware string
-	FS       vfs.FS
-	Net      Network
-	Clock    Clock
+	// OpenFiles is how many file descriptors the process may have. Zero is no limit.
+	OpenFiles int
+	FS        vfs.FS
+	Net       Network
+	Clock     Clock
 }
 
 // Network opens TCP connections.
@@ -48,7 +50,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{Machine: machine(), Hardware: hardware(), FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

@@ -272,7 +272,7 @@ func TestIdleConnectionsGiveWayToCallers(t *testing.T) {
 		regular := r.startPost(15, `{"command":"c"}`)
 		require.Equal(r, "200 ", r.answer(regular))
 		first := r.dial()
-		for range gateway.MaxConnections {
+		for range gateway.MaxConnections + gateway.SpareConnections {
 			r.dial()
 		}
 		began := time.Now()
@@ -284,7 +284,7 @@ func TestIdleConnectionsGiveWayToCallers(t *testing.T) {
 	})
 }
 
-func TestAConnectionPastTheLimitIsClosedAtOnce(t *testing.T) {
+func TestAConnectionPastTheLimitIsRefusedAtOnce(t *testing.T) {
 	inRig(t, func(r *rig) {
 		var conn net.Conn
 		for range gateway.MaxConnections {
@@ -292,8 +292,9 @@ func TestAConnectionPastTheLimitIsClosedAtOnce(t *testing.T) {
 		}
 		settle()
 		began := time.Now()
-		_, _ = io.Copy(io.Discard, r.dial())
+		require.Equal(r, "429 overloaded", r.answer(r.startPost(15, `{"command":"c"}`)))
 		require.Less(r, time.Since(began), 10*time.Millisecond, "on fake time")
+		r.requireProbesAnswered()
 		_, _ = io.WriteString(conn, "x")
 		require.Equal(r, "400 invalid", r.answer(conn))
 	})

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	oldreflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 	"google.golang.org/protobuf/proto"
@@ -22,8 +23,14 @@ const anyone trust.Role = "anyone"
 // access gives the role that each call needs. What is not listed is refused, with or without TLS.
 // A generated HTTP route counts as its gRPC method, and a hand-written one as "METHOD pattern".
 var access = map[string]trust.Role{
-	"GET /healthz": anyone,
-	"GET /readyz":  anyone,
+	"GET /healthz":                       anyone,
+	"GET /readyz":                        anyone,
+	"HEAD /healthz":                      anyone,
+	"HEAD /readyz":                       anyone,
+	healthv1.Health_Check_FullMethodName: anyone,
+
+	healthv1.Health_Watch_FullMethodName: trust.Read,
+	"GET /debug/pprof/{name}":            trust.Operate,
 
 	"GET /metrics":                trust.Read,
 	"GET /":                       trust.Read,

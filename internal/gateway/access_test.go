@@ -32,6 +32,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
+	"github.com/tessel-freight/tessel/internal/metrics"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/trust/trusttest"
@@ -70,7 +71,7 @@ func newGuarded(t *testing.T) *guarded {
 	g.authority.Revoke(g.revoked)
 	g.backend, _ = gatewaytest.Serve(t, gatewaytest.NewSite(), &tesselv1.Routes{Site: "north"}, listener, func(config *gateway.Config) {
 		config.Keys, config.Operator = g.authority.Keys(g.credential(trust.Server)), idleOperator{}
-		config.Monitor = &gateway.Monitor{Requests: calmMonitor{}, Metrics: http.NotFoundHandler(), Ready: func() error { return nil }}
+		config.Monitor = &gateway.Monitor{Requests: calmMonitor{}, Metrics: http.NotFoundHandler(), Profile: metrics.Profile, Ready: func() error { return nil }}
 	})
 	return g
 }
@@ -175,7 +176,7 @@ func TestEveryGRPCCallNeedsItsRole(t *testing.T) {
 		}
 		conn, err := grpc.NewClient(g.address, grpc.WithTransportCredentials(transport), grpc.WithNoProxy())
 		require.NoError(t, err)
-		for _, method := range append(methods(), "/tessel.v1.Subjects/Unlisted") {
+		for _, method := range append(methods(), "/tessel.v1.Subjects/Unlisted", "/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/Watch") {
 			stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 			require.NoError(t, err)
 			_, _ = stream.SendMsg(new(emptypb.Empty)), stream.CloseSend()

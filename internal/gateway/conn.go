@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/grpc/peer"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
 
@@ -24,8 +26,8 @@ type conn struct {
 	// proof is nil on a server without TLS, and frames is nil unless this is gRPC.
 	proof  *proof
 	frames *frameMeter
-	// calls is guarded by the gate.
-	calls int
+	// calls and probes are guarded by the gate.
+	calls, probes int
 	// unwritten counts the bytes of the answers that gRPC has queued.
 	unwritten atomic.Int64
 	welcomed  atomic.Bool
@@ -76,13 +78,20 @@ func (c *conn) secure(ctx context.Context, start string) (string, error) {
 	return c.peek()
 }
 
-// welcome notes an allowed call. /healthz does not count where a credential is needed.
-func (c *conn) welcome() {
-	if (c.proof == nil || c.proof.doubt == nil) && !c.welcomed.Swap(true) {
-		c.owner.mu.Lock()
-		defer c.owner.mu.Unlock()
-		c.owner.strangers.Remove(c.stranger)
+// welcome notes an allowed call other than a probe, unless the server has enough such connections.
+func (c *conn) welcome() *tesselv1.Refusal {
+	if c.welcomed.Load() {
+		return nil
 	}
+	s := c.owner
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !c.welcomed.Load() && len(s.open)-s.strangers.Len() >= s.most {
+		return refusal.New(refusal.Overloaded, "the server has %d callers' connections, which is its limit", s.most)
+	}
+	s.strangers.Remove(c.stranger)
+	c.welcomed.Store(true)
+	return nil
 }
 
 func (c *conn) Read(p []byte) (int, error) {

@@ -2,9 +2,10 @@ package gateway
 
 // What the tests outside the package hold the gateway to.
 const (
-	MaxConnections = maxConnections
-	MaxCalls       = maxCalls
-	MaxHeldBytes   = maxHeldBytes
+	MaxConnections   = maxConnections
+	SpareConnections = spareConnections
+	MaxCalls         = maxCalls
+	MaxHeldBytes     = maxHeldBytes
 )
 
 var Access = access
@@ -14,4 +15,14 @@ func (g *Gateway) Held() int {
 	g.splitter.mu.Lock()
 	defer g.splitter.mu.Unlock()
 	return g.splitter.held
+}
+
+// TakeAllCalls stands for as many followers as the gateway takes, until FreeAllCalls.
+func (g *Gateway) TakeAllCalls() { g.addCalls(maxCalls) }
+func (g *Gateway) FreeAllCalls() { g.addCalls(-maxCalls) }
+
+func (g *Gateway) addCalls(n int) {
+	g.calls.mu.Lock()
+	defer g.calls.mu.Unlock()
+	g.calls.add(new(conn), false, n)
 }

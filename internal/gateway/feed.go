@@ -69,7 +69,7 @@ func (s *service) serveFeed(w http.ResponseWriter, r *http.Request, _ map[string
 	}
 	// A browser reconnects to the address that it started with, whose cursor is the older.
 	req.Cursor = cmp.Or(resumed, req.Cursor)
-	w.Header().Set("Content-Type", "text/event-stream")
+	startStream(w, "text/event-stream")
 	out, started, torn := bufio.NewWriterSize(w, feedBufferBytes), false, false
 	err = s.feed(r.Context(), req, func(page *tesselv1.FeedPage) error {
 		data, err := encode(page)

@@ -75,6 +75,8 @@ type Config struct {
 	Monitor *Monitor
 	// Listener is closed by Close.
 	Listener net.Listener
+	// Connections lowers the limit of callers' connections, unless it is zero.
+	Connections int
 	// Addresses are the process's own, and Hosts those that a proxy or an alias gives it.
 	// Over HTTP it answers to their names, its credential's, localhost and IP addresses.
 	Addresses, Hosts []string
@@ -103,7 +105,7 @@ func Start(config Config) (*Gateway, error) {
 		return nil, errors.New("a gateway needs shards, a backend and a listener")
 	}
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gateway{splitter: newSplitter(config.Listener, config.Keys.NewDoor(), config.Uplink, log)}
+	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/tap"
@@ -48,6 +49,7 @@ func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
 	)
 	tesselv1.RegisterSubjectsServer(server, subjects)
 	tesselv1.RegisterAdminServer(server, admin{service: subjects})
+	healthv1.RegisterHealthServer(server, health{monitor: subjects.monitor})
 	reflection.Register(server)
 	return server
 }
@@ -61,15 +63,20 @@ func admitCall(ctx context.Context, method string, calls *gate) (context.Context
 	if refused := from.proof.allow(method); refused != nil {
 		return ctx, refused
 	}
-	if err := calls.enter(from); err != nil {
+	probe := access[method] == anyone
+	if !probe {
+		if refused := from.welcome(); refused != nil {
+			return ctx, refused
+		}
+	}
+	if err := calls.enter(from, probe); err != nil {
 		return ctx, err
 	}
-	from.welcome()
 	ctx, cancel := context.WithCancel(from.proof.introduce(ctx))
 	late := time.AfterFunc(transferTimeout, cancel)
 	context.AfterFunc(ctx, func() {
 		late.Stop()
-		calls.leave(from)
+		calls.leave(from, probe)
 	})
 	return context.WithValue(ctx, arrivalKey{}, late), nil
 }

@@ -25,7 +25,11 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 		if refused := pages.check(r); refused != nil {
 			return refused
 		}
-		from.welcome()
+		if !isProbe(r) {
+			if refused := from.welcome(); refused != nil {
+				return refused
+			}
+		}
 		body := &heldBody{from: from}
 		defer body.release()
 		if err := body.read(w, r); err != nil {
@@ -39,7 +43,7 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Cache-Control", "no-store")
 			from := connOf(r.Context())
-			if err := calls.pass(from, func() error { return serve(w, r) }); err != nil {
+			if err := calls.pass(from, isProbe(r), func() error { return serve(w, r) }); err != nil {
 				// Otherwise the refusal would wait for the rest of the body.
 				if r.ContentLength != 0 {
 					w.Header().Set("Connection", "close")

@@ -7,6 +7,10 @@ import (
 // Connections and calls.
 const (
 	maxConnections = 8192
+	// spareConnections more are let in, so that a probe is answered and a caller hears why it is not.
+	spareConnections = 32
+	// maxProbes counts the health checks under way, which are apart from the other calls.
+	maxProbes = 1024
 	// maxCalls counts gRPC and HTTP calls under way, streams included.
 	maxCalls              = 16384
 	maxCallsPerConnection = 4096

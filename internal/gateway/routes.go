@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -52,14 +51,16 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 		mux.HandlePath(http.MethodGet, "/v1/feed", subjects.serveFeed),
 		mux.HandlePath(http.MethodGet, "/", serveConsole),
 		mux.HandlePath(http.MethodGet, "/console/{file}", serveConsole),
-		mux.HandlePath(http.MethodGet, "/healthz", serveHealth),
+		health{monitor: subjects.monitor}.route(mux),
 		subjects.monitor.route(mux),
 	)
 }
 
-func serveHealth(w http.ResponseWriter, _ *http.Request, _ map[string]string) {
-	w.Header().Set("Content-Type", "application/json")
-	_, _ = io.WriteString(w, `{"status":"ok"}`+"\n")
+// startStream sets the headers of an answer that comes bit by bit.
+func startStream(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	// Otherwise nginx holds it back until a buffer is full.
+	w.Header().Set("X-Accel-Buffering", "no")
 }
 
 // checkQuery refuses the parameters that grpc-gateway would ignore, such as a misspelt filter.
@@ -96,7 +97,7 @@ func (s *service) serveFollow(w http.ResponseWriter, r *http.Request, path map[s
 		return
 	}
 	req.Subject = path["subject"]
-	w.Header().Set("Content-Type", "application/x-ndjson")
+	startStream(w, "application/x-ndjson")
 	started := false
 	err := s.follow(r.Context(), req, func(page *tesselv1.JournalPage) error {
 		if err := (jsonMarshaler{}).NewEncoder(w).Encode(page); err != nil {

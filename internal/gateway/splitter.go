@@ -21,7 +21,9 @@ const http2Start = "PRI "
 // splitter hands HTTP/2 connections to gRPC, tractors' links to the relay and the rest to net/http. Serving
 // gRPC through net/http would be simpler, but gives up gRPC's own transport.
 type splitter struct {
-	listener   net.Listener
+	listener net.Listener
+	// most bounds the connections that are not strangers.
+	most       int
 	door       *trust.Door
 	uplink     func(context.Context, *uplink.Wire) error
 	log        *slog.Logger
@@ -35,9 +37,9 @@ type splitter struct {
 	held int
 }
 
-func newSplitter(listener net.Listener, door *trust.Door, tractors func(context.Context, *uplink.Wire) error, log *slog.Logger) *splitter {
+func newSplitter(listener net.Listener, most int, door *trust.Door, tractors func(context.Context, *uplink.Wire) error, log *slog.Logger) *splitter {
 	return &splitter{
-		listener: listener, door: door, uplink: tractors, log: log, open: map[*conn]struct{}{},
+		listener: listener, most: most, door: door, uplink: tractors, log: log, open: map[*conn]struct{}{},
 		grpc: newBranch(listener.Addr()), http: newBranch(listener.Addr()),
 	}
 }
@@ -61,27 +63,23 @@ func (s *splitter) run(ctx context.Context) {
 	}
 }
 
-// admit makes room for a connection, or else closes it and returns nil.
+// admit counts a connection, in place of the oldest stranger if there is no room. It returns nil once the splitter is closed.
 func (s *splitter) admit(accepted net.Conn) *conn {
 	c := &conn{Conn: accepted, raw: accepted, owner: s}
+	var leaving *conn
 	s.mu.Lock()
-	leaving := c
-	if first := s.strangers.Front(); len(s.open) == maxConnections && first != nil {
-		leaving = first.Value.(*conn)
+	if len(s.open) == s.most+spareConnections {
+		leaving = s.strangers.Front().Value.(*conn)
 		s.forget(leaving)
 	}
-	if s.open != nil && len(s.open) < maxConnections {
+	if s.open == nil {
+		leaving, c = c, nil
+	} else {
 		s.open[c], c.stranger = struct{}{}, s.strangers.PushBack(c)
-		if leaving == c {
-			leaving = nil
-		}
 	}
 	s.mu.Unlock()
 	if leaving != nil {
 		_ = leaving.raw.Close()
-	}
-	if leaving == c {
-		return nil
 	}
 	return c
 }

@@ -12,13 +12,16 @@ import (
 // serveTractor gives a tractor's link to the relay, if its credential allows, and returns when the link has ended.
 func (s *splitter) serveTractor(ctx context.Context, c *conn) {
 	wire := uplink.Accepted(c)
-	switch refused := c.proof.allowRole(trust.Tractor, "a tractor's link"); {
+	refused := c.proof.allowRole(trust.Tractor, "a tractor's link")
+	if refused == nil {
+		refused = c.welcome()
+	}
+	switch {
 	case refused != nil:
 		wire.Part(refused)
 	case s.uplink == nil:
 		wire.Part(refusal.New(refusal.Invalid, "this is not a server, so it takes no tractors"))
 	default:
-		c.welcome()
 		wire.Part(s.uplink(c.proof.introduce(ctx), wire))
 	}
 }

@@ -22,8 +22,13 @@ type action struct {
 
 func newHostedKind(hosted kind.Hosted) *hostedKind {
 	k := &hostedKind{Kind: hosted.Kind, actions: map[string]*action{}}
+	starts, checks := actionSlots, checkSlots
+	if most := hosted.CallsAtOnce; most > 0 && most < starts+checks {
+		checks = max(most*checks/(starts+checks), 1)
+		starts = max(most-checks, 1)
+	}
 	for name, performer := range hosted.Performers {
-		k.actions[name] = &action{Performer: performer, starts: slots{free: actionSlots}, checks: slots{free: checkSlots}}
+		k.actions[name] = &action{Performer: performer, starts: slots{free: starts}, checks: slots{free: checks}}
 	}
 	return k
 }

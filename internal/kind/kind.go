@@ -111,4 +111,6 @@ type Hosted struct {
 	Kind Kind
 	// Performers is keyed by action name.
 	Performers map[string]Performer
+	// CallsAtOnce bounds the calls and checks under way for each action. Zero leaves that to the host.
+	CallsAtOnce int
 }

@@ -44,7 +44,9 @@ type Options struct {
 type Server struct {
 	*Process
 	// API is the address of its public API.
-	API     string
+	API string
+	// Peer is where its peers reach it.
+	Peer    string
 	dataDir string
 	keys    *trust.Keys
 }
@@ -152,7 +154,7 @@ func (c *Cluster) addServer(i int, options Options) error {
 		return err
 	}
 	process.Cores = options.Cores[i]
-	c.Servers = append(c.Servers, &Server{Process: process, API: api, dataDir: settings.DataDir, keys: c.keys})
+	c.Servers = append(c.Servers, &Server{Process: process, API: api, Peer: settings.Servers[len(c.Servers)].Address, dataDir: settings.DataDir, keys: c.keys})
 	return nil
 }
 

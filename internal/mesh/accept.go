@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 const maxInbound = 8192
 
 func (m *Mesh) accept() {
-	slots := make(chan struct{}, maxInbound)
+	slots := make(chan struct{}, cmp.Or(m.cfg.MaxInbound, maxInbound))
 	for {
 		conn, err := m.cfg.Listener.Accept()
 		if err != nil {
@@ -32,7 +33,7 @@ func (m *Mesh) accept() {
 			})
 		default:
 			conn.Close()
-			m.warn("refused a connection over the limit", "limit", maxInbound)
+			m.warn("refused a connection over the limit", "limit", cap(slots))
 		}
 	}
 }

@@ -44,7 +44,9 @@ type Config struct {
 	Boot uint64
 	// Listener is nil on a worker. The mesh closes it.
 	Listener net.Listener
-	Env      env.Env
+	// MaxInbound lowers the limit of accepted connections, unless it is zero.
+	MaxInbound int
+	Env        env.Env
 	// With Keys, every connection is TLS, and each peer proves its name in Site.
 	Keys *trust.Keys
 	Site string

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/env/fdlimit"
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -61,8 +62,9 @@ type Config struct {
 	APIHosts []string
 	Kinds    []kind.Hosted
 	// TLS names the credential, if there is one. keys are what it holds, for every lifetime and guest.
-	TLS  trust.Files
-	keys *trust.Keys
+	TLS    trust.Files
+	keys   *trust.Keys
+	shares fdlimit.Shares
 	// guest marks a worker that stands for a server of another site.
 	guest bool
 	// damage is what the lifetime before this one found wrong with the store.
@@ -109,7 +111,10 @@ func (c *Config) complete() error {
 	if _, listed := c.addresses()[c.Name]; listed && !c.isServer() {
 		return fmt.Errorf("a worker cannot take the name of the server %q", c.Name)
 	}
-	return nil
+	if c.guest {
+		return nil
+	}
+	return c.fitDescriptors()
 }
 
 func (c *Config) founders() []string {

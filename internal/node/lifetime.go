@@ -127,7 +127,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	}
 	n.mesh = mesh.New(mesh.Config{
 		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
-		Name:    cfg.Name, Boot: n.boot, Listener: peers, Env: cfg.Env, Log: cfg.Log,
+		Name:    cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
 		Keys: cfg.keys, Site: cfg.Site, OpenTo: roster.OpenChannels(),
 	})
 	n.parts.Add(n.mesh.Close)

@@ -80,8 +80,8 @@ func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error)
 	requests := metrics.NewRequests()
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
-		Addresses: []string{cfg.APIListen, cfg.APIAdvertise, cfg.PeerAdvertise, cfg.addresses()[cfg.Name]}, Hosts: cfg.APIHosts,
-		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Ready: n.ready},
+		Addresses: []string{cfg.APIListen, cfg.APIAdvertise, cfg.PeerAdvertise, cfg.addresses()[cfg.Name]}, Hosts: cfg.APIHosts, Connections: cfg.shares.Callers,
+		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready},
 		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: n.onSiteTime(), Log: cfg.Log,
 	})
 	if err != nil {

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package env
+
+func openFiles() int { return 0 }
