@@ -48,8 +48,8 @@ func (k *call) start() {
 
 func (k *call) try() { k.host.Track(k.request, k.answered) }
 
-func (k *call) after(delay time.Duration, next func()) {
-	k.crew.callers.Go(func(ctx context.Context) {
+func (t *tractor) after(delay time.Duration, next func()) {
+	t.crew.callers.Go(func(ctx context.Context) {
 		if wait.Sleep(ctx, delay) {
 			next()
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/audit"
@@ -20,6 +21,8 @@ import (
 
 // statusPoll is how often on-board software looks at a tractor that it waits for.
 const statusPoll = 20 * time.Millisecond
+
+const historyBackOff = 250 * time.Millisecond
 
 // tractor is one host and its on-board software.
 type tractor struct {
@@ -91,14 +94,22 @@ func (t *tractor) giveHistory(ctx context.Context) error {
 	if _, err := t.await(ctx, func(s edge.Status) bool { return s.Holds }); err != nil {
 		return err
 	}
-	h := load.Historian{Plan: t.crew.Plan, Part: t.crew.part, Saved: &t.crew.history, Send: func(request *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-		t.host.Track(request, func(receipt *tesselv1.Receipt) {
-			if receipt.ProvisionalRun == 0 {
-				done(receipt)
-			}
-		})
-	}}
+	h := load.Historian{Plan: t.crew.Plan, Part: t.crew.part, Saved: &t.crew.history, Send: t.sendHistory}
 	return h.Give(ctx, []uint32{t.number})
+}
+
+// sendHistory tries again after a refusal that is not for good, as a server's client does.
+// A history comes so fast that it can open commitments more quickly than they are settled.
+func (t *tractor) sendHistory(request *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	t.host.Track(request, func(receipt *tesselv1.Receipt) {
+		switch {
+		case receipt.ProvisionalRun != 0:
+		case receipt.Status == tesselv1.Status_REFUSED && receipt.Refusal.Retryable():
+			t.after(historyBackOff, func() { t.sendHistory(client.Again(request, receipt), done) })
+		default:
+			done(receipt)
+		}
+	})
 }
 
 // learnVerdicts records what becomes of the steps that earlier lives left unsynced, whose callers are gone.
