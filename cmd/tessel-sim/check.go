@@ -110,6 +110,7 @@ func summarise(w io.Writer, result *check.Result, outcome runner.Outcome) {
 	}
 	f := result.Figures
 	line("saved", "%d of %d steps, %.0f events/s; %d commitments, %d unsettled", f.SavedSteps, f.Steps, f.EventsPerSecond, f.Commitments, f.Unsettled)
+	line("owed", "%v", f.Endings)
 	if fates := f.Fates(); fates != "" {
 		line("unsaved", "%s", fates)
 	}

@@ -115,12 +115,8 @@ func outsideCommand() *cobra.Command {
 }
 
 // startSteered is a process.StartServer.
-func startSteered(at process.Berth) (<-chan error, error) {
+func startSteered(at process.Berth) (process.Server, error) {
 	cfg := serving.Config(at.Plan, at.Number, at.Peers)
 	cfg.DataDir, cfg.APIListen, cfg.Env, cfg.Log, cfg.TLS = at.DataDir, at.APIListen, at.Env, at.Log, at.TLS
-	server, err := serving.Start(cfg, at.Plan, at.OutsideAddress)
-	if err != nil {
-		return nil, err
-	}
-	return server.Failed(), nil
+	return serving.Start(cfg, at.Plan, at.OutsideAddress)
 }

@@ -38,10 +38,17 @@ func (s *subject) checkAction(a *record.Action) {
 	if m.action == nil || m.action.TurnedAway {
 		m.action = a
 	}
+	m.runs += int(count(!a.TurnedAway))
 	var problem string
-	switch {
-	case a.Key != m.key || a.Step != m.step:
+	switch lastEpoch, givenUp := m.oldKeys[a.Key]; {
+	case a.Key != m.key && !givenUp || a.Step != m.step:
 		problem = "an action ran with another key or content than its commitment's"
+	case givenUp && !a.TurnedAway:
+		problem = "a commitment was given a fresh key, though its action ran under the old one"
+	case givenUp && a.Epoch != lastEpoch:
+		problem = "an action was sent under another epoch than its release's"
+	case givenUp: // A late call, which found its key closed.
+		return
 	case late && !isFinal(m.state):
 	case m.released == 0:
 		problem = "an action ran without a saved release, or after it was handed back"
@@ -65,7 +72,7 @@ func (s *subject) checkOutcome(m *commitment) {
 	case m.basis == tesselv1.Basis_RULING:
 	case m.state == tesselv1.CommitmentState_FULFILLED && !ran && !c.gaps:
 		s.broke(Commitments, "a commitment is fulfilled, but its action never ran", m.fact(), found("the outside system never ran the key %q", m.key))
-	case m.state == tesselv1.CommitmentState_CANCELLED && (ran || m.action != nil && m.basis == tesselv1.Basis_UNSTARTED):
+	case m.state == tesselv1.CommitmentState_CANCELLED && (ran || m.action != nil && m.action.Key == m.key && m.basis == tesselv1.Basis_UNSTARTED):
 		s.broke(Commitments, "a commitment is cancelled, but its action was started", c.actionFact(m.action), m.fact())
 	}
 }

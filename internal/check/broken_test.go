@@ -116,7 +116,30 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"two states": func(r *run) {
 			r.list(r.commit(), open, func(c *v1.Commitment) { c.Settlement = &v1.Settlement{State: cancelled} })
 		},
-		"another state":    func(r *run) { q := r.commit(); r.settle(q, cancelled, v1.Basis_UNSTARTED); r.list(q, open) },
+		"another state": func(r *run) { q := r.commit(); r.cancel(q); r.list(q, open) },
+		"in place of a chosen": func(r *run) {
+			q := r.releasedUnderChosenKey()
+			r.renew(q, "fresh")
+			q.ownKey = "site1/k/chosen"
+			r.list(q, open)
+		},
+		"was not in use": func(r *run) { q := r.commit(); r.renew(q, "fresh"); q.ownKey = ""; r.list(q, open) },
+		"not fresh": func(r *run) {
+			q := r.released()
+			first := q.key()
+			r.renew(q, "second")
+			r.release(q)
+			r.renew(q, first)
+			q.ownKey = "second"
+			r.list(q, open)
+		},
+		"asked to be cancelled": func(r *run) {
+			q := r.released()
+			r.change(q, &v1.CommitmentChange{Change: &v1.CommitmentChange_CancelRequested{CancelRequested: true}})
+			r.handBack(q)
+			r.release(q)
+			r.list(q, open)
+		},
 		"action never ran": func(r *run) { q := r.released(); r.settle(q, fulfilled, v1.Basis_REPORT); r.list(q, fulfilled) },
 		"action was started": func(r *run) {
 			q := r.released()
@@ -126,7 +149,7 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		},
 		"settled a second time": func(r *run) {
 			q := r.commit()
-			r.settle(q, cancelled, v1.Basis_UNSTARTED)
+			r.cancel(q)
 			r.settle(q, fulfilled, v1.Basis_REPORT)
 			r.list(q, cancelled)
 		},
@@ -141,6 +164,8 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 		"without a saved commitment": func(r *run) { r.act(r.draft(box, sec, 1)) },
 		"without a saved release":    func(r *run) { q := r.commit(); r.act(q); r.list(q, open) },
 		"after it was handed back":   func(r *run) { q := r.released(); r.act(q); r.handBack(q); r.list(q, open) },
+		"ran under the old one":      func(r *run) { q := r.released(); r.act(q); r.doubt(q); r.renew(q, "fresh"); r.list(q, open) },
+		"or after it":                func(r *run) { q := r.released(); r.doubt(q); r.renew(q, "fresh"); r.act(q); r.list(q, open) },
 		"before its release": func(r *run) {
 			q := r.released()
 			r.act(q)

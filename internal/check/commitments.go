@@ -2,6 +2,7 @@ package check
 
 import (
 	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/sim/record"
@@ -11,13 +12,21 @@ import (
 type commitment struct {
 	id, key string
 	step    record.StepID
+	takes   time.Duration
 	state   tesselv1.CommitmentState
 	basis   tesselv1.Basis
 	// Positions in the journal. released is 0 while no release stands.
 	opened, released, changed uint64
 	releaseEpoch              uint64
-	listed                    bool
-	action                    *record.Action
+	// releasedTo is the host of its last release, and releasedAt the time of that entry.
+	releasedTo string
+	releasedAt record.Time
+	// oldKeys has each key that it gave up for a fresh one, with the epoch of its last release under that key.
+	oldKeys                        map[string]uint64
+	chosenKey, cancelAsked, listed bool
+	// action is one that ran, if any did, and runs counts those.
+	action *record.Action
+	runs   int
 }
 
 func isFinal(state tesselv1.CommitmentState) bool {
@@ -42,7 +51,7 @@ func (s *subject) foldCommitments(e *tesselv1.Entry) {
 		case m == nil:
 			s.broke(Commitments, "an entry changes a commitment that was never opened", found("position %d changes commitment %s", e.Position, change.Id))
 		default:
-			if problem := m.fold(change, e); problem != "" {
+			if problem := m.fold(change, e, s.journal.host); problem != "" {
 				s.broke(Commitments, "a commitment "+problem, m.fact(), found("at position %d it %s", e.Position, problem))
 			}
 		}
@@ -53,9 +62,10 @@ func (s *subject) open(id string, promise *tesselv1.Promise, position uint64) *c
 	site, _, _ := strings.Cut(s.id, "/")
 	m := &commitment{id: strings.Clone(id), key: site + "/c/" + id, state: tesselv1.CommitmentState_OPEN, opened: position, changed: position}
 	if promise.GetKey() != "" {
-		m.key = site + "/k/" + promise.GetKey()
+		m.key, m.chosenKey = site+"/k/"+promise.GetKey(), true
 	}
-	m.step, _ = record.Tag(promise.GetData())
+	order, _ := record.ParseOrder(promise.GetData())
+	m.step, m.takes = order.Step, order.Takes
 	if s.journal.commitments == nil {
 		s.journal.commitments = map[string]*commitment{}
 	}
@@ -64,7 +74,7 @@ func (s *subject) open(id string, promise *tesselv1.Promise, position uint64) *c
 }
 
 // fold applies a change, or says what is wrong with it and leaves the commitment alone.
-func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry) (problem string) {
+func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry, host string) (problem string) {
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_Open:
 		return "is opened a second time"
@@ -72,7 +82,16 @@ func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry) 
 		if m.state != tesselv1.CommitmentState_OPEN || m.released != 0 {
 			return "is released, though it is not waiting"
 		}
-		m.released, m.releaseEpoch = e.Position, e.Epoch
+		if m.cancelAsked {
+			return "is released after it was asked to be cancelled"
+		}
+		m.released, m.releaseEpoch, m.releasedTo, m.releasedAt = e.Position, e.Epoch, host, record.TimeOf(e.Time.AsTime())
+	case *tesselv1.CommitmentChange_CancelRequested:
+		m.cancelAsked = true
+	case *tesselv1.CommitmentChange_FreshKey:
+		if problem := m.renew(change.FreshKey); problem != "" {
+			return problem
+		}
 	case *tesselv1.CommitmentChange_HandBack:
 		if isFinal(m.state) || m.released == 0 {
 			return "is handed back, though no run holds it"
@@ -91,10 +110,30 @@ func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry) 
 			return "is settled as neither fulfilled nor cancelled"
 		}
 		m.state, m.basis = change.Settle.GetState(), change.Settle.GetBasis()
+		m.cancelAsked = m.cancelAsked || change.Settle.GetBy() == record.Canceller
 	default:
 		return ""
 	}
 	m.changed = e.Position
+	return ""
+}
+
+// renew gives up a key that the runtime made, with its release. That nothing ran under it is checked against the outside system.
+func (m *commitment) renew(fresh *tesselv1.FreshKey) (problem string) {
+	_, used := m.oldKeys[fresh.GetNewKey()]
+	switch {
+	case m.chosenKey:
+		return "is given a fresh key in place of a chosen one"
+	case isFinal(m.state) || m.releaseEpoch == 0:
+		return "is given a fresh key, though its key was not in use"
+	case fresh.GetOldKey() != m.key || used || fresh.GetNewKey() == m.key || fresh.GetNewKey() == "":
+		return "is given a key that is not fresh, or in place of one that it did not have"
+	}
+	if m.oldKeys == nil {
+		m.oldKeys = map[string]uint64{}
+	}
+	m.oldKeys[m.key] = m.releaseEpoch
+	m.key, m.state, m.released, m.releaseEpoch = strings.Clone(fresh.NewKey), tesselv1.CommitmentState_OPEN, 0, 0
 	return ""
 }
 
@@ -116,6 +155,7 @@ func (s *subject) concludeCommitments() {
 			s.broke(Commitments, "a commitment vanished", m.fact(), found("the list of commitments does not have it"))
 		}
 		s.checkOutcome(m)
+		s.noteEnding(m)
 	}
 	s.journal.commitments, s.listed, s.actions = nil, nil, nil
 }
@@ -145,6 +185,7 @@ func (s *subject) checkListed(listed *tesselv1.Commitment) {
 		s.broke(Commitments, problem, m.fact(), fact())
 	} else if !isFinal(m.state) {
 		m.state, m.basis = listed.State, listed.Settlement.GetBasis()
+		m.cancelAsked = m.cancelAsked || listed.CancelRequested || listed.Settlement.GetBy() == record.Canceller
 	}
 }
 

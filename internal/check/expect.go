@@ -38,12 +38,20 @@ const nothing = "nothing to measure"
 func (in *scope) share() Expectation {
 	var part, whole int64
 	for s := range in.samples() {
-		weight, counts := int64(1), s.entry != 0
+		weight, counts, owes := int64(1), s.entry != 0, s.is(commits) && s.entry != 0
 		switch in.Figure {
 		case scenario.Rejected:
 			weight, counts = int64(s.events)*count(s.is(provisional)), s.is(rejected)
 		case scenario.InDoubt:
-			weight, counts = count(s.is(commits) && s.entry != 0), s.is(unsettled)
+			weight, counts = count(owes), s.is(unsettled)
+		case scenario.Once:
+			weight, counts = count(owes && !s.is(chosenKey)), s.is(ranOnce)
+		case scenario.Cancelled:
+			weight, counts = count(owes), s.is(cancelledUnrun)
+		case scenario.Person:
+			weight, counts = count(owes), s.is(doubted|ruled)
+		case scenario.NeedlessDoubt:
+			weight, counts = count(owes), s.is(doubtedInVain)
 		}
 		part, whole = part+weight*count(counts), whole+weight
 	}
@@ -53,7 +61,7 @@ func (in *scope) share() Expectation {
 	const rounding = 1e-12 // of a share that was written in decimal
 	measured := float64(part) / float64(whole)
 	met := measured <= in.Share+rounding
-	if in.Figure == scenario.Saved {
+	if in.Figure.IsFloor() {
 		met = measured >= in.Share-rounding
 	}
 	return Expectation{Measured: percent(measured), Met: met, Samples: whole, Where: fmt.Sprintf("%d of %d", part, whole)}

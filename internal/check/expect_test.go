@@ -131,7 +131,7 @@ func TestInDoubt(t *testing.T) {
 	r := newRun(t)
 	r.list(r.released(), inDoubt)
 	done := r.commit()
-	r.settle(done, cancelled, v1.Basis_UNSTARTED)
+	r.cancel(done)
 	r.list(done, cancelled)
 	r.measures("in_doubt: 50%", "50%", true)
 	r.measures("in_doubt: 0%", "50%", false)

@@ -100,6 +100,7 @@ func (f *Figures) add(st *step) {
 	f.RejectedEvents += count(st.is(rejected)) * events
 	f.Commitments += count(st.is(commits)) * saved
 	f.Unsettled += count(st.is(unsettled))
+	f.Endings.add(st)
 }
 
 // Fates says in words what became of the unsaved steps, or returns "" if there are none.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/sim/record"
@@ -21,6 +22,8 @@ type journal struct {
 	position, epoch, run uint64
 	hash                 [sha256.Size]byte
 	handedOver           bool
+	// host began its epoch.
+	host string
 
 	tally       record.Tally
 	wrongReply  bool // one wrong state makes every later reply wrong, so only the first counts
@@ -98,6 +101,9 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 		s.checkChain(e, link)
 		s.checkWriter(e)
 		j.position, j.epoch, j.run, j.handedOver = e.Position, e.Epoch, e.Run, e.HandOver != nil
+		if e.Begin != nil {
+			j.host = strings.Clone(e.Begin.Host.GetName())
+		}
 		if e.Cause == nil {
 			s.checkStep(e)
 		} else {

@@ -110,12 +110,30 @@ var goodRecords = map[string]func(r *run){
 		r.list(q, fulfilled)
 	},
 	"in doubt before the journal says so": func(r *run) { q := r.released(); r.act(q); r.list(q, inDoubt) },
-	"a frozen sender that finds its key closed": func(r *run) {
-		q := r.released()
+	"a frozen sender that finds its chosen key closed": func(r *run) {
+		q := r.releasedUnderChosenKey()
 		r.act(q).TurnedAway = true
-		r.settle(q, cancelled, v1.Basis_LOOKUP)
+		r.settle(q, cancelled, v1.Basis_KEY_CLOSED)
 		r.list(q, cancelled)
 	},
+	"a frozen sender that finds its key closed, and a fresh key that runs": func(r *run) {
+		q := r.released()
+		r.act(q).TurnedAway = true
+		r.begin(box)
+		r.doubt(q)
+		r.renew(q, "fresh")
+		r.release(q)
+		r.fulfil(q)
+	},
+	"released again from in doubt": func(r *run) {
+		q := r.released()
+		r.begin(box)
+		r.doubt(q)
+		r.handBack(q)
+		r.release(q)
+		r.fulfil(q)
+	},
+	"cancelled on request":       func(r *run) { q := r.commit(); r.cancel(q); r.list(q, cancelled) },
 	"an operator's wrong ruling": func(r *run) { q := r.released(); r.settle(q, fulfilled, v1.Basis_RULING); r.list(q, fulfilled) },
 	"a commitment that is opened during the audit": func(r *run) {
 		q := r.send(box, sec)

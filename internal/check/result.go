@@ -89,9 +89,10 @@ type Figures struct {
 	ProvisionalEvents int64   `json:"provisional_events"`
 	RejectedEvents    int64   `json:"rejected_events"`
 	// Sync is the longest that a provisional step waited for its verdict after its tractor last came back.
-	Sync        Span  `json:"sync_ms"`
-	Commitments int64 `json:"commitments"`
-	Unsettled   int64 `json:"unsettled_commitments"`
+	Sync        Span    `json:"sync_ms"`
+	Commitments int64   `json:"commitments"`
+	Unsettled   int64   `json:"unsettled_commitments"`
+	Endings     Endings `json:"commitment_endings"`
 
 	Waits     Spread `json:"waits"`
 	ReaderLag Spread `json:"reader_lag"`

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"testing"
@@ -82,6 +83,8 @@ func (r *run) begin(subject uint32) *v1.Entry {
 type request struct {
 	*record.Sent
 	payloads [][]byte
+	// chosen is the key that the application chose, and ownKey what the outside system is given, if not the first key of the runtime's.
+	chosen, ownKey string
 }
 
 func makeRequest(id record.StepID, meant time.Duration, events int) *request {
@@ -106,10 +109,10 @@ func (r *run) send(subject uint32, meant time.Duration) *request {
 }
 
 func (q *request) commitment() string { return "c-" + q.Step.String() }
-func (q *request) key() string        { return "site1/c/" + q.commitment() }
+func (q *request) key() string        { return cmp.Or(q.ownKey, "site1/c/"+q.commitment()) }
 
 func (q *request) promise() *v1.Promise {
-	return &v1.Promise{Data: record.Order{Step: q.Step}.Marshal()}
+	return &v1.Promise{Key: q.chosen, Data: record.Order{Step: q.Step}.Marshal()}
 }
 
 // write puts a step in its subject's journal.

@@ -59,7 +59,7 @@ type step struct {
 	flags         flags
 }
 
-type flags uint16
+type flags uint32
 
 const (
 	sent flags = 1 << iota
@@ -77,6 +77,14 @@ const (
 	heard           // it got an answer of some kind, or saw its connection fail
 	unsettled       // its commitment was open or in doubt at the audit
 	toldOffline     // an attempt was refused because a tractor was offline
+
+	// How its commitment ended.
+	chosenKey
+	ranOnce        // it is fulfilled by evidence, and the outside system ran it once
+	cancelledUnrun // it is cancelled by evidence or on request, and never ran
+	doubted        // it is still in doubt
+	doubtedInVain  // although no kill can have cut its call short
+	ruled          // an operator settled it
 )
 
 func (st *step) is(f flags) bool { return st.flags&f != 0 }

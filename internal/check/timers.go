@@ -14,7 +14,7 @@ import (
 
 const (
 	// misleadingClocks is how many servers' clocks must be ahead to fire a timer early.
-	misleadingClocks = 1
+	misleadingClocks = 2
 	// clockMemory is how long a server may go by what another last said of its clock.
 	clockMemory = 5 * time.Second
 )

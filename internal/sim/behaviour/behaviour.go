@@ -41,7 +41,11 @@ func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) 
 		}
 		return tally.Reply(), nil
 	})
-	bound, err := kind.Bind(work.With(tessel.Performer[blob]{Do: performer(system.Do), Check: performer(system.Check)}))
+	crane := tessel.Performer[blob]{Do: performer(system.Do)}
+	if plan.CanAsk {
+		crane.Check = performer(system.Check)
+	}
+	bound, err := kind.Bind(work.With(crane))
 	if err != nil {
 		return tessel.Hosted{}, err
 	}

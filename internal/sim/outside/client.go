@@ -69,8 +69,7 @@ func (c *Client) call(ctx context.Context, method string, request Request, limit
 		return tessel.NotSent(err)
 	}
 	// Silence means a cut, so the connection goes, with the replies still due on it.
-	silence := time.AfterFunc(limit, line.drop)
-	defer silence.Stop()
+	defer afterSilence(limit, line.drop)()
 	var ran bool
 	call := line.Go(service+"."+method, request, &ran, make(chan *rpc.Call, 1))
 	c.line <- line
@@ -87,6 +86,24 @@ func (c *Client) call(ctx context.Context, method string, request Request, limit
 		return tessel.Failed(errClosedKey)
 	}
 	return nil
+}
+
+// afterSilence calls do after a time, unless it is stopped. The time runs in two parts,
+// so that a process which was frozen throughout first reads the replies that came meanwhile.
+func afterSilence(limit time.Duration, do func()) (stop func()) {
+	const lastPart = patience / 4
+	var stopped atomic.Bool
+	first := time.AfterFunc(limit-lastPart, func() {
+		time.AfterFunc(lastPart, func() {
+			if !stopped.Load() {
+				do()
+			}
+		})
+	})
+	return func() {
+		stopped.Store(true)
+		first.Stop()
+	}
 }
 
 // take returns the connection, which the caller must put back.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/collector"
@@ -30,6 +31,10 @@ const (
 	dataDir   = "data"
 	oldDir    = "old"
 	undoDir   = "undo"
+	// bootFile has the id of the machine's boot, once it has had a power cut.
+	bootFile = "boot"
+	// leftFile says that a server has handed its work over.
+	leftFile = "left"
 )
 
 // setup is what stays the same through all of a child's lives.
@@ -56,6 +61,8 @@ type steering struct {
 	// Conditions is by the name of a server or tractor.
 	Conditions map[string]timeline.Conditions
 	Cuts       []timeline.Link
+	// Leave tells a server to hand its work over.
+	Leave bool
 	// The rest is for a crew: how often it has been started before, time 0 once known, and whether to finish.
 	Life   int
 	Start  record.Time
@@ -85,8 +92,14 @@ type Berth struct {
 	TLS                                trust.Files
 }
 
-// StartServer starts a server, whose failure it delivers. The program brings it, so that one for tractors need link no server.
-type StartServer func(Berth) (failed <-chan error, _ error)
+// Server is a running server.
+type Server interface {
+	Failed() <-chan error
+	Leave(context.Context) error
+}
+
+// StartServer starts a server. The program brings it, so that one for tractors need link no server.
+type StartServer func(Berth) (Server, error)
 
 // Serve is a child process. It runs until it fails, or its standard input or ctx ends. start may be nil if it runs tractors.
 func Serve(ctx context.Context, dir string, start StartServer) error {
@@ -109,6 +122,8 @@ func Serve(ctx context.Context, dir string, start StartServer) error {
 		return err
 	}
 	machine := env.Real()
+	boot, _ := os.ReadFile(filepath.Join(dir, bootFile)) // Its first boot has none.
+	machine.Machine += string(boot)
 	if c.Lossy {
 		if machine.FS, err = fault.NewLossyDisk(filepath.Join(dir, undoDir)); err != nil {
 			return err
@@ -134,11 +149,22 @@ func (c *child) serveServer(ctx context.Context, machine env.Env, start StartSer
 	if err != nil {
 		return err
 	}
-	failed, err := start(berth)
+	server, err := start(berth)
 	if err != nil {
 		return err
 	}
-	return c.keepObeying(ctx, first, failed, func(steering) error { return nil })
+	leave := sync.OnceFunc(func() {
+		go func() {
+			err := server.Leave(ctx)
+			c.log.Info("left", "error", errors.Join(err, os.WriteFile(filepath.Join(c.dir, leftFile), nil, 0o600)))
+		}()
+	})
+	return c.keepObeying(ctx, first, server.Failed(), func(told steering) error {
+		if told.Leave {
+			leave()
+		}
+		return nil
+	})
 }
 
 // keepObeying also shows each message to then, from the one that was obeyed last.
@@ -185,7 +211,7 @@ type steered struct {
 func (c *child) addHost(machine env.Env, name string) env.Env {
 	h := &steered{disk: fault.NewSlowDisk(machine.FS), clock: fault.NewClock(machine.Clock)}
 	c.hosts[name] = h
-	return env.Env{Machine: machine.Machine + "/" + name, FS: h.disk, Net: c.network(c.plan, name, c.wiring.Cuts), Clock: h.clock}
+	return env.Env{Machine: machine.Machine + "/" + name, Hardware: name, FS: h.disk, Net: c.network(c.plan, name, c.wiring.Cuts), Clock: h.clock}
 }
 
 // obey waits for the next message, and applies its faults.

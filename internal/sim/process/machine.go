@@ -3,6 +3,8 @@ package process
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -26,6 +29,7 @@ const (
 	pipePatience = 10 * time.Second
 	// freezeTime lets the system calls of a process that was just paused finish.
 	freezeTime = 50 * time.Millisecond
+	leavePoll  = 5 * time.Millisecond
 )
 
 // machine is a child process that faults can strike: a server, or a crew of tractors.
@@ -69,6 +73,7 @@ func (s *machine) Start(disk scenario.Disk) error {
 	}
 	defer orders.Close()
 	var extra []*os.File
+	s.steering.Leave = false
 	if s.steering.Life = s.lives; s.listen != nil {
 		reports, theirs, err := os.Pipe()
 		if err != nil {
@@ -87,7 +92,13 @@ func (s *machine) Start(disk scenario.Disk) error {
 	return s.steer()
 }
 
+// changeDisk also gives the machine a new boot, unless only its process died.
 func (s *machine) changeDisk(disk scenario.Disk) error {
+	if disk != scenario.DiskSame {
+		if err := os.WriteFile(s.path(bootFile), []byte(rand.Text()), 0o600); err != nil {
+			return err
+		}
+	}
 	switch disk {
 	case scenario.DiskSynced:
 		if _, err := os.Stat(s.path(undoDir)); errors.Is(err, os.ErrNotExist) {
@@ -185,6 +196,22 @@ type server struct {
 	host
 	// used adds up the lives that have ended.
 	used record.Usage
+}
+
+func (s *server) Leave(ctx context.Context) {
+	left := s.path(leftFile)
+	_ = os.Remove(left) // It is there only after an earlier restart.
+	leaving := func() bool {
+		_, err := os.Stat(left)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return err != nil && s.pipe != nil && s.steering.Leave
+	}
+	if s.change(func(told *steering) { told.Leave = true }) != nil {
+		return // Failure tells of a process that does not listen.
+	}
+	for leaving() && wait.Sleep(ctx, leavePoll) {
+	}
 }
 
 func (s *server) Kill() {

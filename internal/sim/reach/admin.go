@@ -40,6 +40,7 @@ func (o *Operator) conn(server int) (conn *grpc.ClientConn, err error) {
 	redial := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, MaxDelay: time.Second}
 	conn, err = apiwire.Dial(o.site.Env.Net, o.site.Keys, o.site.Addresses[server],
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
+		grpc.WithUnaryInterceptor(o.site.Intercept),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second}))
 	if err == nil {
 		o.conns[server] = conn

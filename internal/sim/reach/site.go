@@ -3,10 +3,13 @@
 package reach
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
@@ -29,6 +32,8 @@ type Site struct {
 	// Keys is nil without TLS. credential is the same as a path, for clients.
 	Keys       *trust.Keys
 	credential string
+	// Intercept, if set, sees every call of the site's operators.
+	Intercept grpc.UnaryClientInterceptor
 }
 
 // Now is the time for the record.
@@ -92,9 +97,31 @@ func (c *Cluster) SleepUntil(ctx context.Context, at record.Time) bool {
 }
 
 // AwaitSettled waits until every shard answers, and holds no commitment that is open or in doubt.
+// If the outside system cannot be asked, it lets those in doubt be, once their number has stopped changing.
 func (c *Cluster) AwaitSettled(ctx context.Context) error {
+	if c.Plan.CanAsk {
+		return c.awaitNone(ctx, tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT)
+	}
+	for before := 0; ; {
+		var doubts int
+		err := c.awaitNone(ctx, tesselv1.CommitmentState_OPEN)
+		for _, site := range c.Sites {
+			listing := &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{tesselv1.CommitmentState_IN_DOUBT}}
+			err = cmp.Or(err, site.Commitments(ctx, listing, func(*tesselv1.Commitment) error { doubts++; return nil }))
+		}
+		if err != nil || doubts == before {
+			return err
+		}
+		before = doubts
+		wait.Sleep(ctx, lateReports)
+	}
+}
+
+// lateReports is how long a host that is back gets to say what became of its actions.
+const lateReports = 3 * time.Second
+
+func (c *Cluster) awaitNone(ctx context.Context, unsettled ...tesselv1.CommitmentState) error {
 	const pause = 100 * time.Millisecond
-	unsettled := []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}
 	for _, site := range c.Sites {
 		for {
 			err := site.Commitments(ctx, &tesselv1.ListCommitmentsRequest{States: unsettled, Limit: 1}, func(owed *tesselv1.Commitment) error {

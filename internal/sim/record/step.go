@@ -82,6 +82,9 @@ func ParseOrder(data []byte) (Order, bool) {
 	return Order{id, time.Duration(binary.LittleEndian.Uint64(data[TagBytes:]))}, true
 }
 
+// Canceller is the only operator who cancels commitments.
+const Canceller = "meddler"
+
 // Firing is the event by which a subject handles a timer.
 type Firing struct {
 	// Data is the timer's, and At when its handler ran.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
@@ -28,6 +30,8 @@ type Fleet struct {
 	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
 	Outside        env.Env
 	OutsideAddress string
+	// Intercept, if set, sees every call that the scenario's operators make.
+	Intercept grpc.UnaryClientInterceptor
 	// Meddle, if set, runs from time 0 beside the scenario's faults, and lifts its own before it returns.
 	Meddle func(context.Context, *reach.Cluster)
 	// Inspect, if set, runs after the audit, while the servers are still up.

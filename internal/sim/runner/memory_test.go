@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,8 @@ func (s *memoryServer) Kill() {
 		s.running = nil
 	}
 }
+
+func (s *memoryServer) Leave(context.Context) {}
 
 func (s *memoryServer) Usage() record.Usage { return record.Usage{Server: s.cfg.Name} }
 func (s *memoryServer) Failure() error      { return nil }

@@ -43,6 +43,9 @@ func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error
 		return outcome, err
 	}
 	defer r.cluster.Close()
+	for _, site := range r.cluster.Sites {
+		site.Intercept = fleet.Intercept
+	}
 	if err := r.supervise(ctx, r.phases); err != nil {
 		return outcome, err
 	}

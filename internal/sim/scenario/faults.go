@@ -16,6 +16,7 @@ const (
 	Cut      Verb = "cut"
 	Pause    Verb = "pause"
 	Kill     Verb = "kill"
+	Restart  Verb = "restart"
 	Stall    Verb = "stall"
 	Clock    Verb = "clock"
 	Drain    Verb = "drain"
@@ -23,7 +24,7 @@ const (
 	Takeover Verb = "takeover"
 )
 
-var verbs = []Verb{Cut, Pause, Kill, Stall, Clock, Drain, Dock, Takeover}
+var verbs = []Verb{Cut, Pause, Kill, Restart, Stall, Clock, Drain, Dock, Takeover}
 
 // Disk is what a killed machine restarts with.
 type Disk string
@@ -130,7 +131,7 @@ func (p *Plan) target(verb Verb, n *yaml.Node) (all Members) {
 			if verb != Takeover {
 				m.Subjects = nil
 			}
-			if verb == Drain {
+			if verb == Drain || verb == Restart {
 				m.Tractors = nil
 			}
 			if verb == Dock || verb == Takeover {
@@ -138,10 +139,10 @@ func (p *Plan) target(verb Verb, n *yaml.Node) (all Members) {
 			}
 		}
 		if m.Outside && verb != Cut ||
-			verb == Drain && len(m.Tractors) > 0 ||
+			(verb == Drain || verb == Restart) && len(m.Tractors) > 0 ||
 			verb == Dock && len(m.Servers)+len(m.Subjects) > 0 ||
 			verb == Takeover && len(m.Servers) > 0 {
-			fail(name, "%s cannot be aimed at %q: drain is for servers, dock for tractors, takeover for subjects or tractors, and outside can only be cut", verb, name.Value)
+			fail(name, "%s cannot be aimed at %q: drain and restart are for servers, dock for tractors, takeover for subjects or tractors, and outside can only be cut", verb, name.Value)
 		}
 		all = all.union(m)
 	}
@@ -189,7 +190,7 @@ func (p *Plan) Strikes(tractor uint32, wanted func(*Fault) bool) bool {
 
 // Offline lists the tractors that a fault stops, or leaves with no server of their site, when it strikes these members.
 func (p *Plan) Offline(f *Fault, hit Members) (tractors []uint32) {
-	if f.Verb != Cut && f.Verb != Pause && f.Verb != Kill {
+	if f.Verb != Cut && f.Verb != Pause && f.Verb != Kill && f.Verb != Restart {
 		return nil
 	}
 	for _, site := range p.Sites {

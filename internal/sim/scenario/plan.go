@@ -56,6 +56,8 @@ type Fleet struct {
 	SiteRTT time.Duration
 	// TractorLease is 0 for the product's default.
 	TractorLease time.Duration
+	// CanAsk says that the outside system can be asked whether a key has run.
+	CanAsk bool
 	// Servers and Tractors are totals. Subjects includes the tractors' own.
 	Servers, Tractors, Subjects int
 }
@@ -210,9 +212,19 @@ const (
 	Drained  Figure = "drain"
 	InDoubt  Figure = "in_doubt"
 	Lag      Figure = "lag"
+
+	Once          Figure = "once"
+	Cancelled     Figure = "cancelled"
+	Person        Figure = "person"
+	NeedlessDoubt Figure = "needless_doubt"
 )
 
-var figures = []Figure{P50, P99, P999, Max, Answer, Saved, Sync, Rejected, Drained, InDoubt, Lag}
+var figures = []Figure{P50, P99, P999, Max, Answer, Saved, Sync, Rejected, Drained, InDoubt, Lag, Once, Cancelled, Person, NeedlessDoubt}
 
 // IsShare reports whether the figure is a share, and not a time.
-func (f Figure) IsShare() bool { return f == Saved || f == Rejected || f == InDoubt }
+func (f Figure) IsShare() bool {
+	return slices.Contains([]Figure{Saved, Rejected, InDoubt, Once, Cancelled, Person, NeedlessDoubt}, f)
+}
+
+// IsFloor reports whether the figure must reach its limit, and not stay within it.
+func (f Figure) IsFloor() bool { return f == Saved || f == Once }

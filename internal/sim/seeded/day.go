@@ -33,6 +33,8 @@ type Day struct {
 	Lease time.Duration
 	// Mischief is the other faults.
 	Mischief []Mischief
+	// Extras is what it has on top of the plain day of its seed.
+	Extras []Extra
 }
 
 // Mischief is a fault that a scenario file cannot express.
@@ -46,6 +48,7 @@ type Mischief struct {
 func (d *Day) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s# %d shards, log budget %d, latency %v, flush %v, lease %v\n", d.Scenario, d.Shards, d.LogBudget, d.Latency, d.Flush, d.Lease)
+	fmt.Fprintf(&text, "# extras: %v\n", d.Extras)
 	for _, m := range d.Mischief {
 		fmt.Fprintf(&text, "# at %v: %s for %v\n", m.At, m.Kind, m.For)
 	}

@@ -11,11 +11,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
-// diskDamaged is the same disk, after harm to some of its files.
-const diskDamaged scenario.Disk = "damaged"
+// These are the same disk, after harm to some of its files.
+const (
+	diskDamaged    scenario.Disk = "damaged"
+	diskUnreadable scenario.Disk = "unreadable"
+)
+
+var harms = map[scenario.Disk]func(vfs.FS, dice) (harmed string, _ error){diskDamaged: damage, diskUnreadable: spoil}
 
 // mostDamages is how often a server recovers from damage before it gives its disk up.
 const mostDamages = 3
@@ -40,17 +46,21 @@ func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
 
 // restore returns a version of the machine's disk, or a better one if the site could not bear the loss.
 func (m *machine) restore(version scenario.Disk) *vfs.MemFS {
-	worn := version == diskDamaged && m.damages >= mostDamages
+	if version == scenario.DiskOld && m.carried && m.day.has(BadSectors) && m.luck.oneIn(2) {
+		version = diskUnreadable // The record already allows for the loss of a tractor's old disk.
+	}
+	worn := harms[version] != nil && m.damages >= mostDamages
 	if worn || version != scenario.DiskSame && version != scenario.DiskSynced && !m.site.allowLoss(m) {
 		version = scenario.DiskSynced
 	}
 	m.log.Info("starting", "server", m.cfg.Name, "disk", version)
-	if version != diskDamaged {
+	harm := harms[version]
+	if harm == nil {
 		return m.copyOf(m.disks[version], 100)
 	}
 	m.damages++
 	disk := m.copyOf(m.disks[scenario.DiskSame], 100)
-	harmed, err := damage(disk, m.dice)
+	harmed, err := harm(disk, m.dice)
 	m.log.Info("damaged", "server", m.cfg.Name, "what", harmed, "error", err) // It may not have the file yet.
 	if strings.HasPrefix(harmed, storeDir+"/") {
 		m.scarred.Store(true)
@@ -68,6 +78,17 @@ func damage(disk vfs.FS, d dice) (harmed string, err error) {
 	}
 	harmed = pick(d, harmed, harmed, harmed, storeDir, logDir)
 	return harmed + " deleted", errors.Join(disk.RemoveAll(harmed), env.SyncDir(disk, path.Dir(harmed)))
+}
+
+// spoil makes one sector of a file unreadable.
+func spoil(disk vfs.FS, d dice) (harmed string, err error) {
+	for range 20 { // Many files are empty.
+		harmed = someFile(disk, dataDir, d)
+		if err = fault.SpoilSector(disk, harmed, d.Rand); err == nil {
+			break
+		}
+	}
+	return harmed, err
 }
 
 // someFile returns the name that it is given, unless that is a folder with something in it.

@@ -26,8 +26,8 @@ type author struct {
 	yard           *yard
 }
 
-// Draw returns the day of a seed.
-func Draw(seed uint64) *Day {
+// Draw returns the day of a seed, which may have any of the allowed extras.
+func Draw(seed uint64, allowed []Extra) *Day {
 	a := &author{dice: newDice(seed, 0), day: &Day{Seed: seed}}
 	a.duration = time.Duration(a.between(8, 20)) * time.Second
 	if a.oneIn(5) {
@@ -41,10 +41,12 @@ func Draw(seed uint64) *Day {
 	a.yard = newYard(a)
 	a.fleet()
 	a.yard.writeGroups()
+	a.drawExtras(allowed)
 	a.load()
 	a.yard.writeReaders()
 	a.faults()
 	a.yard.writeFaults()
+	a.extraFaults()
 	a.line("expect:\n  - {in_doubt: 0%%}")
 	a.yard.writeExpectations()
 	slices.SortStableFunc(a.day.Mischief, func(x, y Mischief) int { return cmp.Compare(x.At, y.At) })
@@ -104,6 +106,7 @@ func (a *author) load() {
 	burst := a.upTo(a.duration - time.Second)
 	stream("hot", 300, fmt.Sprintf(", during: %v..%v", burst, burst+a.upTo(time.Second)))
 	a.yard.writeLoad()
+	a.extraLoad()
 	a.line("readers:\n  - {of: hot, count: 2}\n  - {of: subjects, count: 2, replay: true}")
 }
 

@@ -18,8 +18,12 @@ type drive struct {
 	memory *vfs.MemFS
 }
 
-func newDrive(memory *vfs.MemFS) drive {
-	room := fault.NewSmallDisk(memory)
+func newDrive(memory *vfs.MemFS, badSectors bool) drive {
+	var platter vfs.FS = memory
+	if badSectors {
+		platter = fault.BadSectors{FS: memory}
+	}
+	room := fault.NewSmallDisk(platter)
 	return drive{fault.NewSlowDisk(room), room, memory}
 }
 

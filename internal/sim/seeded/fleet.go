@@ -73,6 +73,7 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	}
 	m := &machine{
 		fleet: f, cfg: cfg, site: s, dice: newDice(f.day.Seed, uint64(number)+1), disks: map[scenario.Disk]*vfs.MemFS{},
+		luck:      newDice(f.day.Seed, forLuck+uint64(number)),
 		installed: !slices.Contains(f.plan.Groups[joiners].Servers, number),
 	}
 	m.program = m.serve

@@ -66,6 +66,7 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 	if err == nil && !slices.EqualFunc(e.status.Shards, later.Shards, func(a, b *tesselv1.ShardStatus) bool { return slices.Equal(a.Replicas, b.Replicas) }) {
 		return errors.New("its replicas keep being moved")
 	}
+	e.status = later
 	return err
 }
 

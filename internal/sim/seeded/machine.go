@@ -19,7 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
-// machine is a timeline.Machine in memory. None of its methods waits, because
+// machine is a timeline.Machine in memory. None of its methods waits with its mutex held, because
 // fake time stands still while any goroutine waits for a mutex.
 type machine struct {
 	*fleet
@@ -27,11 +27,17 @@ type machine struct {
 	site *site
 	// program is called with the mutex held at each start, and returns the work of that life.
 	program func(*life, node.Config) func() error
+	// carried says that it is a tractor.
+	carried bool
 	// scarred says that its store may have damage which no one has come across yet.
 	scarred atomic.Bool
 
 	mu   sync.Mutex
 	dice dice
+	// luck is for the extras, which must leave the draws of dice alone.
+	luck dice
+	// boots counts the starts of its kernel.
+	boots int
 	// It runs while it is installed in its site, and no fault has killed it.
 	installed, powered, paused bool
 	conditions                 timeline.Conditions
@@ -89,18 +95,26 @@ func (m *machine) setInstalled(installed bool) {
 	})
 }
 
-// restart stops the process in the orderly way, as far as ctx allows, and starts it again.
-func (m *machine) restart(ctx context.Context) {
+func (m *machine) Leave(ctx context.Context) { m.leave(ctx) }
+
+// leave returns the life that has left, or nil if no server was running.
+func (m *machine) leave(ctx context.Context) *life {
 	m.mu.Lock()
 	l := m.life
 	running := l != nil && l.server != nil
 	m.mu.Unlock()
 	if !running {
-		return
+		return nil
 	}
 	_ = l.server.Leave(ctx) // An impatient operator stops it anyway.
+	return l
+}
+
+// restart stops the process in the orderly way, as far as ctx allows, and starts it again.
+func (m *machine) restart(ctx context.Context) {
+	l := m.leave(ctx)
 	_ = m.locked(func() {
-		if m.life == l {
+		if l != nil && m.life == l {
 			m.crash()
 			m.boot(scenario.DiskSame)
 		}
@@ -196,11 +210,14 @@ func (m *machine) boot(disk scenario.Disk) {
 	}
 	l := &life{memory: m.restore(disk), clock: fault.NewClock(fault.NewFakeClock())}
 	l.ctx, l.end = context.WithCancel(context.Background())
-	l.disk, l.freezer = newDrive(l.memory), &freezer{clock: l.clock}
+	l.disk, l.freezer = newDrive(l.memory, m.damages > 0 && m.day.has(BadSectors)), &freezer{clock: l.clock}
 	l.clock.Jump(m.conditions.Skew)
 	l.freezer.set(m.paused)
+	if m.day.has(Reboots) && (disk != scenario.DiskSame || m.luck.oneIn(2)) {
+		m.boots++
+	}
 	cfg := m.cfg
-	cfg.Env = l.freezer.wrap(env.Env{Machine: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
+	cfg.Env = l.freezer.wrap(env.Env{Machine: fmt.Sprint(cfg.Name, "/", m.boots), Hardware: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
 	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
 	m.life, m.last = l, l
 	m.setDisk()

@@ -42,19 +42,29 @@ const (
 	Remove MischiefKind = "remove"
 	// Dither begins a removal, and calls it off.
 	Dither MischiefKind = "dither"
+	// LongCut parts a server from all others, while callers give it requests that have a short time to live.
+	LongCut MischiefKind = "long cut"
+	// LateCall gives an operator's decision to a server that is cut off, and then the opposite to another.
+	LateCall MischiefKind = "late call"
+	// BadSector restarts a server with a file that cannot be read in one place.
+	BadSector MischiefKind = "bad sector"
 )
 
-const operator = "meddler"
+const operator = record.Canceller
 
 // meddler makes a day's mischief.
 type meddler struct {
 	*fleet
 	cluster *reach.Cluster
 	joined  atomic.Int32
+	// decisions has every call by which an operator changed a server's state or a subject's pin.
+	decisions ledger
 
 	mu sync.Mutex
 	// blackouts are the times at which an ambush restarted a whole site.
 	blackouts []record.Time
+	// stale has the requests that must never run.
+	stale []staleRequest
 }
 
 // meddle starts at time 0, and returns when the day is over.
@@ -113,11 +123,18 @@ func (m *meddler) strike(day context.Context, mischief Mischief) {
 		m.join()
 	case Remove:
 		say("server", from)
-		one.remove(day, m.callersOf(one))
+		one.remove(day, m.adminOf(one))
 	case Dither:
 		say("server", from)
-		one.remove(ctx, m.callersOf(one))
-		_, _ = m.callersOf(one).Client.Admin().UndrainServer(day, one.request()) // If not, the removal goes ahead.
+		one.remove(ctx, m.adminOf(one))
+		_, _ = m.adminOf(one).UndrainServer(day, one.request()) // If not, the removal goes ahead.
+	case LongCut:
+		m.cutLong(day, d, one, mischief.For)
+	case LateCall:
+		m.callLate(day, d, one, mischief.For)
+	case BadSector:
+		say("server", from)
+		one.reboot(diskUnreadable)
 	}
 }
 
@@ -150,6 +167,10 @@ func (m *meddler) cutOneWay(ctx context.Context, d dice, victim, other *machine,
 
 func (m *meddler) callersOf(server *machine) *reach.Site {
 	return m.cluster.Sites[slices.Index(m.sites, server.site)]
+}
+
+func (m *meddler) adminOf(server *machine) tesselv1.AdminClient {
+	return m.decisions.watch(m.callersOf(server).Client)
 }
 
 func (m *meddler) join() {
@@ -207,5 +228,5 @@ func (m *meddler) overrule(ctx context.Context, d dice) {
 
 // move asks once. Amid faults a refusal is a right answer.
 func (m *meddler) move(ctx context.Context, via *reach.Site, subject uint32, to string) {
-	_, _ = via.Client.Admin().MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: m.cluster.IDs[subject], To: to, By: operator})
+	_, _ = m.decisions.watch(via.Client).MoveSubject(ctx, &tesselv1.MoveSubjectRequest{Subject: m.cluster.IDs[subject], To: to, By: operator})
 }

@@ -27,10 +27,16 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	var unrecovered error
 	fleet := m.forRunner()
 	m.addTractors(&fleet, job.Record)
-	fleet.Meddle = m.meddle
+	fleet.Meddle, fleet.Intercept = m.meddle, m.decisions.intercept
 	fleet.Inspect = func(ctx context.Context, cluster *reach.Cluster) {
 		endings, unrecovered = m.inspect(ctx, cluster)
-		unrecovered = errors.Join(unrecovered, demandSynced(ctx, cluster, fleet.Crews))
+		unrecovered = errors.Join(unrecovered, demandSynced(ctx, cluster, fleet.Crews), m.demandExpiry(ctx), m.decisions.demandLastWords(endings))
+		if unrecovered == nil {
+			endings, unrecovered = m.forget(ctx, endings)
+		}
+	}
+	if day.has(RoughFounding) {
+		m.lives.Go(m.upsetFounding)
 	}
 	outcome, err := runner.Run(ctx, job, fleet)
 	if m.lives.Wait(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,23 @@ var (
 	first = flag.Uint64("first", 1, "the first seed of TestSeeds")
 	logs  = flag.String("logs", "", "a folder for the whole log of each seed that fails")
 	seed  = flag.Uint64("seed", 0, "the seed that TestOneSeed runs")
+	plain = flag.Bool("plain", false, "leave out the extras of each day")
+	only  = flag.String("only", "", "the extras to allow, with commas between; the default is all")
 )
+
+func allowedExtras(t *testing.T) (allowed []seeded.Extra) {
+	switch {
+	case *plain:
+		return nil
+	case *only == "":
+		return seeded.Extras
+	}
+	for name := range strings.SplitSeq(*only, ",") {
+		require.Contains(t, seeded.Extras, seeded.Extra(name))
+		allowed = append(allowed, seeded.Extra(name))
+	}
+	return allowed
+}
 
 // patience is real time. A seed that takes so long has hung, and its stacks are printed.
 var patience = flag.Duration("patience", 5*time.Minute, "how long one seed may take")
@@ -38,14 +55,15 @@ func TestSeeds(t *testing.T) {
 	for number := *first; number < *first+*seeds; number++ {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
-			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestOneSeed$", "-test.timeout="+patience.String(), fmt.Sprint("-seed=", number))
+			day := []string{fmt.Sprint("-seed=", number), fmt.Sprint("-plain=", *plain), "-only=" + *only}
+			child := exec.CommandContext(t.Context(), os.Args[0], append(day, "-test.run=^TestOneSeed$", "-test.timeout="+patience.String())...)
 			child.Env = append(os.Environ(), "GOMAXPROCS=1")
 			output, err := child.CombinedOutput()
 			if err == nil {
 				return
 			}
-			t.Errorf("seed %d failed (%v). To run it again:\n\tgo test ./internal/sim/seeded -run OneSeed -cpu 1 -count 20 -failfast -seed %[1]d\n%[3]s",
-				number, err, logLine.ReplaceAll(output, nil))
+			t.Errorf("seed %d failed (%v). To run it again:\n\tgo test ./internal/sim/seeded -run OneSeed -cpu 1 -count 20 -failfast %s\n%s",
+				number, err, strings.Join(day, " "), logLine.ReplaceAll(output, nil))
 			if *logs != "" {
 				require.NoError(t, os.WriteFile(filepath.Join(*logs, fmt.Sprintf("seed-%d.log", number)), output, 0o600))
 			}
@@ -57,7 +75,7 @@ func TestOneSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("needs -seed")
 	}
-	day := seeded.Draw(*seed)
+	day := seeded.Draw(*seed, allowedExtras(t))
 	fmt.Print(day)
 	synctest.Test(t, func(t *testing.T) {
 		verdict, err := seeded.Run(context.Background(), day, slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})))
@@ -68,8 +86,8 @@ func TestOneSeed(t *testing.T) {
 
 func TestASeedAlwaysDrawsTheSameValidDay(t *testing.T) {
 	for number := range uint64(500) {
-		day := seeded.Draw(number)
-		require.Equal(t, day, seeded.Draw(number))
+		day := seeded.Draw(number, seeded.Extras)
+		require.Equal(t, day, seeded.Draw(number, seeded.Extras))
 		_, err := scenario.Parse([]byte(day.Scenario))
 		require.NoError(t, err, day.Scenario)
 	}

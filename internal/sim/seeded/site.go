@@ -20,6 +20,8 @@ type site struct {
 	machines []*machine
 	// lost is the latest loss of a disk, until the site has been healthy again.
 	lost atomic.Pointer[loss]
+	// forgetful allows any loss. Whoever sets it knows that a copy of every step survives.
+	forgetful atomic.Bool
 }
 
 type loss struct{ of *machine }
@@ -28,7 +30,7 @@ type loss struct{ of *machine }
 // The design survives the loss of only one copy of a shard at a time.
 func (s *site) allowLoss(m *machine) bool {
 	earlier := s.lost.Load()
-	return !m.stores() || (earlier == nil || earlier.of == m) && s.lost.CompareAndSwap(earlier, &loss{m})
+	return !m.stores() || s.forgetful.Load() || (earlier == nil || earlier.of == m) && s.lost.CompareAndSwap(earlier, &loss{m})
 }
 
 // watchRepairs notes when a lost disk has been made good, until ctx ends.
@@ -69,10 +71,10 @@ func (m *machine) request() *tesselv1.ServerRequest {
 }
 
 // remove asks for a server's removal until ctx ends, and stops it for good once the site says that it may.
-func (m *machine) remove(ctx context.Context, at *reach.Site) {
+func (m *machine) remove(ctx context.Context, admin tesselv1.AdminClient) {
 	for wait.Sleep(ctx, lookEvery) {
 		// A site that cannot spare it refuses.
-		if status, _ := at.Client.Admin().RemoveServer(ctx, m.request()); slices.Contains(hostsThatAre(status, tesselv1.ServerState_REMOVED), m.cfg.Name) {
+		if status, _ := admin.RemoveServer(ctx, m.request()); slices.Contains(hostsThatAre(status, tesselv1.ServerState_REMOVED), m.cfg.Name) {
 			m.log.Info("removed", "server", m.cfg.Name)
 			m.setInstalled(false)
 			return

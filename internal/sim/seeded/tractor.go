@@ -41,6 +41,7 @@ func (f *fleet) addTractors(whole *runner.Fleet, evidence *record.Record) {
 		}}
 		t.machine = &machine{
 			fleet: f, cfg: node.Config{Name: f.plan.TractorName(number)}, site: f.sites[f.plan.SiteOf(number)], installed: true,
+			carried: true, luck: newDice(f.day.Seed, forLuck+forTractors+uint64(number)),
 			dice: newDice(f.day.Seed, forTractors+1+uint64(number)), disks: map[scenario.Disk]*vfs.MemFS{}, program: t.prepare,
 		}
 		whole.Tractors[number], whole.Crews = t, append(whole.Crews, t)

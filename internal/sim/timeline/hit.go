@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -74,6 +75,8 @@ func (t *Timeline) actOf(ctx context.Context, hit scenario.Hit, members scenario
 		return t.takeover(members)
 	case scenario.Drain:
 		return t.drain(members.Servers)
+	case scenario.Restart:
+		return t.restart(ctx, members)
 	case scenario.Cut:
 		if t.Servers == nil && t.cutsTractors(hit) {
 			members = t.withHosts(ctx, hit.Members)
@@ -82,6 +85,25 @@ func (t *Timeline) actOf(ctx context.Context, hit scenario.Hit, members scenario
 		return signed(func(sign int) error { return t.cutter.apply(links, sign) })
 	}
 	return signed(func(sign int) error { return t.afflict(members, hit.Fault, sign) })
+}
+
+// leaveTime is how long the product lets a hand-over hold up a stop.
+const leaveTime = time.Minute
+
+// restart lets servers finish their hand-overs, even if that takes longer than the fault.
+func (t *Timeline) restart(ctx context.Context, members scenario.Members) act {
+	stop := &scenario.Fault{Verb: scenario.Kill, Disk: scenario.DiskSame}
+	return act{
+		strike: func(context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, leaveTime)
+			defer cancel()
+			return together(members.Servers, func(server uint32) error {
+				t.Servers[server].Leave(ctx)
+				return t.afflict(scenario.Members{Servers: []uint32{server}}, stop, 1)
+			})
+		},
+		lift: func(context.Context) error { return t.afflict(members, stop, -1) },
+	}
 }
 
 func (t *Timeline) sidesOf(ctx context.Context, hit scenario.Hit, struck scenario.Members) sides {

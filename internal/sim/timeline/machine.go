@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ type Machine interface {
 // Server is a Machine that is measured.
 type Server interface {
 	Machine
+	// Leave has it hand its work over, as SIGTERM does, and returns when it is ready to be killed or ctx ends.
+	Leave(ctx context.Context)
 	// Usage is what all its lives have used so far.
 	Usage() record.Usage
 }

@@ -1,0 +1,96 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Extra is a kind of load or fault that a day may have on top of the plain day of its seed.
+// Each has dice of its own, so adding one or leaving it out changes no other draw.
+type Extra string
+
+// The extras.
+const (
+	// Mail is steps that send messages and set timers.
+	Mail Extra = "mail"
+	// WrongClock sets one server's clock far out, for seconds on end.
+	WrongClock Extra = "wrong-clock"
+	// LongCuts, LateCalls and BadSectors are mischief. A tractor may have a bad sector in place of an old disk.
+	LongCuts   Extra = "long-cuts"
+	LateCalls  Extra = "late-calls"
+	BadSectors Extra = "bad-sectors"
+	// Reboots gives a machine a new boot id on the same hardware after each power cut, and after some kills.
+	Reboots Extra = "reboots"
+	// RoughFounding cuts founders off, and restarts them on any disk, while they found their site.
+	RoughFounding Extra = "rough-founding"
+	// LostDisks ends the day with a repair, and then the loss of two disks while the third copy is away.
+	LostDisks Extra = "lost-disks"
+	// LostFounders ends the day with every founder on an empty disk, beside servers that joined later.
+	LostFounders Extra = "lost-founders"
+)
+
+// Extras lists them all.
+var Extras = []Extra{Mail, WrongClock, LongCuts, LateCalls, Reboots, RoughFounding, LostDisks, LostFounders}
+
+// rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
+var rarity = map[Extra]int{Mail: 1, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, LostDisks: 8, LostFounders: 6}
+
+// forLuck is the first part of a seed's dice that machines use for extras.
+const forLuck = 1 << 24
+
+func (d *Day) has(extra Extra) bool { return slices.Contains(d.Extras, extra) }
+
+// diceOf also reports whether the seed's day has the extra, if it is allowed.
+func (d *Day) diceOf(extra Extra) (own dice, drawn bool) {
+	own = newDice(d.Seed, xxhash.Sum64String(string(extra)))
+	return own, own.oneIn(rarity[extra])
+}
+
+func (a *author) drawExtras(allowed []Extra) {
+	for _, extra := range allowed {
+		if _, drawn := a.day.diceOf(extra); drawn {
+			a.day.Extras = append(a.day.Extras, extra)
+		}
+	}
+}
+
+// times calls draw up to most times if the day has an extra, with an author who rolls that extra's dice.
+func (a *author) times(extra Extra, most int, draw func()) {
+	if !a.day.has(extra) {
+		return
+	}
+	plain := a.dice
+	a.dice, _ = a.day.diceOf(extra)
+	for range a.between(1, most) {
+		draw()
+	}
+	a.dice = plain
+}
+
+func (a *author) extraLoad() {
+	a.times(Mail, 1, func() {
+		everyone := "subjects"
+		if len(a.yard.groups) > 0 {
+			everyone = "[subjects, tractors]"
+			a.line("  - {to: tractors, onboard: true, rate: %d, size: 20B, tell: 50%%, tell_to: %s, timer: 50%%, due: 0s..4s}", a.between(1, 3), everyone)
+		}
+		a.line("  - {to: %s, rate: %d, skew: 1, size: 20B, repeat: 10%%, tell: 50%%, tell_to: %s, timer: 60%%, due: 0s..%v}",
+			everyone, a.between(3, 10), pick(a.dice, everyone, everyone, "hot"), pick(a.dice, time.Second, 5*time.Second))
+	})
+}
+
+func (a *author) extraFaults() {
+	a.times(WrongClock, 1, func() {
+		a.line("  - {at: %v, for: %v, clock: %s, by: %s}", a.upTo(a.duration/2), 2*time.Second+a.upTo(a.duration/2), pick(a.dice, a.servers...), pick(a.dice, "1m", "8760h", "-8760h"))
+	})
+	a.times(LongCuts, 1, func() {
+		lasts := shortestLongCut + a.upTo(a.duration-shortestLongCut)
+		a.meddle(LongCut, a.upTo(a.duration-lasts+time.Millisecond), lasts)
+	})
+	a.times(LateCalls, 2, func() {
+		a.meddle(LateCall, a.upTo(a.duration-time.Second), 500*time.Millisecond+a.upTo(pick(a.dice, 2*time.Second, 8*time.Second)))
+	})
+	a.times(BadSectors, 2, func() { a.meddle(BadSector, a.upTo(a.duration), 0) })
+}
