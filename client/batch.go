@@ -52,7 +52,7 @@ func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
 		prefetch.Bytes(k.req.Data)
 		prefetch.Text(k.req.Subject)
 		if k.req.RequestId == "" && k.req.Sequence == 0 {
-			k.lane = c.lanes.Take(k.hash)
+			k.lane = c.lanes.TakeIn(k.era, k.hash)
 			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
 		}
 		prefetch.Text(k.req.RequestId)
@@ -87,6 +87,7 @@ func (c *Client) takeQueued(l *link) []placed {
 		} else if k = l.queue.PopNewest(); !hasTime(k) {
 			c.giveUp(k)
 		}
+		c.followEra(k, l)
 		if !k.over {
 			calls, size = append(calls, placed{k, k.to.hash, len(calls)}), size+k.size
 		}

@@ -34,6 +34,8 @@ type link struct {
 
 	// routes is nil until the server has spoken.
 	routes *tesselv1.Routes
+	// era is the latest that any link has told for the same site. A survivor of an earlier site may still answer.
+	era uint64
 	// lively is nil before that, and ends when the server falls silent.
 	lively  context.Context
 	silence context.CancelFunc

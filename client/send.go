@@ -31,6 +31,8 @@ type call struct {
 	first tesselv1.SendRequest
 
 	attempts int
+	// era is the site's at the latest attempt that knew it.
+	era uint64
 	// mayHaveRun is set for good by an attempt that did not end with a definite answer.
 	mayHaveRun bool
 	// last is the latest answer, and in the end the caller's.

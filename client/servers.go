@@ -75,6 +75,7 @@ func (c *Client) takeRoutes(l *link, routes *tesselv1.Routes) error {
 		l.revive()
 	}
 	l.routes, s.routes, s.tried = routes, routes, true
+	c.shareEra(routes.Site)
 	c.home = cmp.Or(c.home, routes.Site)
 	if !c.givenOnly && !c.closed {
 		c.learn()

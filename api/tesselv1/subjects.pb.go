@@ -176,7 +176,9 @@ type Routes struct {
 	// The index of the server that is speaking, or -1.
 	Self int32 `protobuf:"zigzag32,4,opt,name=self,proto3" json:"self,omitempty"`
 	// Tells clusters apart, since an address may lead elsewhere from where a client stands.
-	Cluster       string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Changes when the site is restored from a backup. It is 0 on a tractor, and while the server does not know its site.
+	Era           uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Routes) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Routes) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type GetOutcomeRequest struct {
@@ -1428,13 +1437,14 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
 	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\x12 \n" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
-	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\"~\n" +
+	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\"\x90\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\x11R\aleaders\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\x11R\x04self\x12\x18\n" +
-	"\acluster\x18\x05 \x01(\tR\acluster\"h\n" +
+	"\acluster\x18\x05 \x01(\tR\acluster\x12\x10\n" +
+	"\x03era\x18\x06 \x01(\x04R\x03era\"h\n" +
 	"\x11GetOutcomeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +

@@ -277,6 +277,7 @@ func TestTheEarlierSitesProcessesAreShutOut(t *testing.T) {
 		for name, process := range survivors {
 			y.awaitRefusal(process)
 			require.NoError(t, process.Close())
+			y.client = y.Client() // One that knows only the earlier site could not tell which site had an unanswered request.
 			y.send(named(name), order{Note: "new"})
 			require.Equal(t, []string{"kept", "pinned", "new"}, y.notes(named(name)))
 		}

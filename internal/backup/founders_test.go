@@ -30,6 +30,7 @@ func TestARestoredSiteWorksBeforeItsLastFounderStarts(t *testing.T) {
 				for i := range founders - 1 {
 					y.Start(y.Server(i + 1))
 				}
+				y.client = y.Client() // One that knows only the earlier site could not tell which site had an unanswered request.
 				began := time.Now()
 				for i := range 3 * nodetest.Shards {
 					y.send(named(fmt.Sprint("new", i)), order{Note: "early"})

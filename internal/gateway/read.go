@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 
 // GetOutcome says how an earlier request stands. A refused one is an answer, not an error.
 func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*tesselv1.Receipt, error) {
-	at, err := s.shardOf(req.Subject, checkName("request_id", req.RequestId))
-	if err != nil {
-		return nil, err
+	site, refused := s.siteOf(req.Subject)
+	if refused = cmp.Or(refused, checkName("request_id", req.RequestId)); refused != nil {
+		return nil, refused
 	}
-	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
+	answer, err := site.shardOf(req.Subject).query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
 	switch outcome := answer.GetOutcome(); {
 	case err != nil:
 		return nil, err
@@ -27,7 +28,7 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
 			req.RequestId, outcome.Receipt.GetPosition())
 	case outcome.GetReceipt() == nil:
-		return nil, refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId)
+		return nil, cmp.Or(checkEra(site, req.RequestId), refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId))
 	default:
 		return outcome.Receipt, nil
 	}

@@ -57,7 +57,10 @@ func (s *service) submit(from *caller, tag uint64, req *tesselv1.SendRequest) {
 		from.answer(tag, s.monitor.end(began, receipt))
 	}
 	if req.RequestId == "" {
-		done = s.identify(req, done)
+		done = s.identify(to.Backend.Routes().GetEra(), req, done)
+	} else if forgotten := checkEra(to, req.RequestId); forgotten != nil {
+		s.running.Go(func() { sendIfKnown(to, req, forgotten, done) })
+		return
 	}
 	to.Backend.Send(req, done)
 }
@@ -78,13 +81,13 @@ func (s *service) admit(req *tesselv1.SendRequest, size int64, stream *load) (*S
 }
 
 // identify gives req an id, and returns a done that tells the caller that id if it may be needed.
-func (s *service) identify(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) func(*tesselv1.Receipt) {
+func (s *service) identify(era uint64, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) func(*tesselv1.Receipt) {
 	if req.QueueSeconds > 0 { // Plain text is easier to look up by hand.
-		name := lane.NewName()
+		name := lane.NewNameIn(era)
 		req.RequestId = name
 		return func(receipt *tesselv1.Receipt) { done(lane.Stamp(receipt, name, 0)) }
 	}
-	id := s.lanes.Take(subject.HashOf(req.Subject))
+	id := s.lanes.TakeIn(era, subject.HashOf(req.Subject))
 	req.RequestId, req.Sequence = id.Name, id.Sequence
 	return func(receipt *tesselv1.Receipt) {
 		if !s.lanes.Finish(id, receipt) {

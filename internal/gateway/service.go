@@ -67,8 +67,10 @@ func (s *service) shardOf(id string, checks ...*tesselv1.Refusal) (shard, error)
 	if refused = cmp.Or(refused, cmp.Or(checks...)); refused != nil {
 		return shard{}, refused
 	}
-	return shard{at.Backend, subject.Shard(id, at.Shards)}, nil
+	return at.shardOf(id), nil
 }
+
+func (at *Site) shardOf(id string) shard { return shard{at.Backend, subject.Shard(id, at.Shards)} }
 
 // query gives up if the shard does not answer soon.
 func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {

@@ -7,7 +7,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // BeginDecision fences every earlier decision about a server or subject that has yet to take effect.
@@ -38,7 +37,7 @@ func (a admin) issuer(req *tesselv1.BeginDecisionRequest) (*Site, shard, *tessel
 		if refused != nil {
 			return nil, shard{}, refused
 		}
-		return at, shard{at.Backend, subject.Shard(req.Subject, at.Shards)}, nil
+		return at, at.shardOf(req.Subject), nil
 	}
 	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
 	if refused = cmp.Or(refused, checkName("server", req.Server)); refused != nil {

@@ -4,7 +4,7 @@
 package lane
 
 import (
-	"crypto/rand"
+	"slices"
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -16,6 +16,8 @@ type ID struct {
 	Name     string
 	Sequence uint64
 	group    uint8
+	// shelf is the index of its era in its pool.
+	shelf uint16
 }
 
 // groups is a multiple of the usual counts of shards, so that a group lies within one.
@@ -26,24 +28,34 @@ const groups = 96
 // A lane serves one range of subjects for life. Otherwise each shard would come to
 // keep a record for every lane, and would look for each on disk when it first came.
 type Pool struct {
-	mu   sync.Mutex
+	mu sync.Mutex
+	// shelves has one for each era in use, which is seldom more than two.
+	shelves []*shelf
+}
+
+type shelf struct {
+	era  uint64
 	free [groups][]ID
 }
 
-// NewName returns 100 random bits as text.
-func NewName() string { return rand.Text()[:20] }
-
 // Take returns an id for a request to a subject. It is the next of the lane that was freed last, so that few lanes are in use.
-func (p *Pool) Take(to subject.Hash) ID {
+func (p *Pool) Take(to subject.Hash) ID { return p.TakeIn(0, to) }
+
+// TakeIn is Take for a site whose era may be known.
+func (p *Pool) TakeIn(era uint64, to subject.Hash) ID {
 	group := uint8(to.Shard(groups))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	free := p.free[group]
+	i := slices.IndexFunc(p.shelves, func(s *shelf) bool { return s.era == era })
+	if i < 0 {
+		i, p.shelves = len(p.shelves), append(p.shelves, &shelf{era: era})
+	}
+	free := p.shelves[i].free[group]
 	if len(free) == 0 {
-		return ID{NewName(), 1, group}
+		return ID{NewNameIn(era), 1, group, uint16(i)}
 	}
 	id := free[len(free)-1]
-	p.free[group] = free[:len(free)-1]
+	p.shelves[i].free[group] = free[:len(free)-1]
 	id.Sequence++
 	return id
 }
@@ -58,7 +70,8 @@ func (p *Pool) Finish(id ID, last *tesselv1.Receipt) (freed bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.free[id.group] = append(p.free[id.group], id)
+	free := &p.shelves[id.shelf].free[id.group]
+	*free = append(*free, id)
 	return true
 }
 

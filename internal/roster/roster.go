@@ -84,6 +84,9 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
+	if own.SiteId != 0 {
+		view.Routes.Era = own.Era + 1
+	}
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes
 	}
