@@ -39,6 +39,10 @@ func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 	if err != nil {
 		return spot{}, refusal.New(refusal.Invalid, "%v", err)
 	}
+	view, answered := view.For(id, parsed.Kind, func(q *pb.Query) *pb.Answer { return d.Leader.Query(d.tasks.Context(), shard, q) })
+	if !answered {
+		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
+	}
 	if pin := authority.PinnedTo; pin != "" {
 		if view.Takes(pin, parsed.Kind) {
 			return spot{host: pin}, nil

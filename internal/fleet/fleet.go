@@ -44,6 +44,8 @@ type Fleet struct {
 // record is one lifetime of one tractor.
 type record struct {
 	*pb.TractorLink
+	// code comes only with some reports.
+	code    *tesselv1.Code
 	server  string
 	heardAt time.Duration
 	// lapsed says that it has been silent for a whole lease, outages aside.
@@ -105,7 +107,7 @@ func (f *Fleet) hear(server string, report *pb.TractorLinks) {
 			continue
 		}
 		f.index(r, link.Subject)
-		*r = record{TractorLink: link, server: server, heardAt: now - time.Duration(link.UnheardMs)*time.Millisecond}
+		*r = record{TractorLink: link, code: cmp.Or(link.Code, r.code), server: server, heardAt: now - time.Duration(link.UnheardMs)*time.Millisecond}
 	}
 	for _, word := range report.Silent {
 		if r := f.find(word.Name, word.Boot); r != nil && !r.linked(now) {
@@ -262,6 +264,7 @@ func latest(records []*record) *record {
 func (f *Fleet) status(r *record) *tesselv1.TractorStatus {
 	status := &tesselv1.TractorStatus{
 		Name: r.Name, Subject: r.Subject, Server: r.server, Holds: r.Holds, BacklogSteps: r.BacklogSteps, BacklogBytes: r.BacklogBytes,
+		Version: r.Version, CannotRead: r.CannotRead,
 	}
 	if now := f.clock.Uptime(); !r.linked(now) {
 		status.Server, status.SilentSince = "", timestamppb.New(f.clock.Now().Add(r.heardAt-now))

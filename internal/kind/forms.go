@@ -71,3 +71,15 @@ func CannotRead(code *tesselv1.KindCode, needs Forms) string {
 	}
 	return ""
 }
+
+// Tally adds some subjects to a list that has one item for each kind. Its example is the first by name, so that it stays the same.
+func Tally(list []*tesselv1.Unreadable, more *tesselv1.Unreadable) []*tesselv1.Unreadable {
+	i := slices.IndexFunc(list, func(u *tesselv1.Unreadable) bool { return u.Kind == more.Kind })
+	if i < 0 {
+		return append(list, more)
+	}
+	if list[i].Subjects += more.Subjects; more.Subject < list[i].Subject {
+		list[i].Subject, list[i].Reason = more.Subject, more.Reason
+	}
+	return list
+}

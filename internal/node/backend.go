@@ -29,13 +29,13 @@ func (b backend) Abandon(ctx context.Context, servers []string, yes bool) (*tess
 }
 
 func (b backend) Choose(id, except string) string {
-	parsed, _ := subject.Parse(id)
-	return b.node.roster.View().Choose(id, parsed.Kind, except)
+	view, kind := b.node.viewFor(id)
+	return view.Choose(id, kind, except)
 }
 
 func (b backend) CanHost(host, id string) bool {
-	parsed, _ := subject.Parse(id)
-	return b.node.roster.View().Takes(host, parsed.Kind)
+	view, kind := b.node.viewFor(id)
+	return view.Takes(host, kind)
 }
 
 // visitSite returns nil for a site that the config does not name.

@@ -90,6 +90,9 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	if outage := n.fleet.Outage(); outage != "" {
 		status.Problems = append(status.Problems, outage)
 	}
+	view := n.roster.View()
+	status.Code = codeInUse(view, n.fleet.Code())
+	status.Problems = append(status.Problems, codeProblems(view, status.Tractors)...)
 	status.OtherSites = slices.Sorted(maps.Keys(n.cfg.Others))
 	return status
 }

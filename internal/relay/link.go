@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -30,6 +31,7 @@ type link struct {
 	account account
 	// reported is the attachment that the fleet last heard of. It belongs to the relay's reporter.
 	reported uint64
+	code     announcedCode
 	// quota is set once the link's tractor is known. joining is what an unfinished call has taken of it, and belongs to the receiver.
 	quota   atomic.Pointer[quota]
 	joining int
@@ -107,7 +109,7 @@ func (l *link) use(earlier, tractor *pb.TractorLink) error {
 	if err := subject.CheckLabel("tractor", tractor.Name); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
-	switch {
+	switch refused = cmp.Or(refused, l.code.take(tractor)); {
 	case refused != nil:
 		return refused
 	case earlier == nil:

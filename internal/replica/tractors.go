@@ -78,8 +78,12 @@ func (r *Replica) propose(c *pb.Command) { r.submit(pb.Encode(c), func(*pb.Resul
 func (r *Replica) tend(link *pb.TractorLink, now *pb.Authority) {
 	holder := now.Holder.GetHost()
 	switch {
-	case link.Holds && holder.GetBoot() != link.Boot, !link.Holds && holder == nil && now.PinnedTo == link.Name:
+	case link.Holds && holder.GetBoot() != link.Boot:
 		r.Fleet.Wake(link.Subject)
+	case !link.Holds && holder == nil && now.PinnedTo == link.Name:
+		r.offer(link, now)
+	case link.Holds && link.CannotRead != "" && link.BacklogBytes == 0:
+		r.bringAshore(link, now)
 	case link.Holds, link.BacklogBytes > 0, holder.IsTractor(), now.Epoch == 0, now.PinnedTo != "":
 	case now.LastPin == "" || now.LastPin == link.Name:
 		// No operator has put the subject on a server since the tractor last had it.
@@ -88,6 +92,9 @@ func (r *Replica) tend(link *pb.TractorLink, now *pb.Authority) {
 }
 
 func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
+	if !r.mayHave(link) {
+		return
+	}
 	id, _ := subject.Parse(link.Subject)
 	if now.Holder == nil && r.Roster.View().Choose(link.Subject, id.Kind, "") == "" {
 		// No host could hand it over. The reason tells this takeover from a repeat of an earlier one.
@@ -104,6 +111,7 @@ func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
 func (r *Replica) withHearsay(t *tenure, answer *pb.Answer) *pb.Answer {
 	if d := answer.GetDescription(); d != nil {
 		d.Tractor = r.Fleet.Of(d.Subject, d.Holder)
+		r.addCannotRead(d)
 	}
 	if wait := answer.GetDescription().GetActionWait(); wait != nil {
 		// The state's clock is that of the last batch.

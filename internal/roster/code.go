@@ -1,9 +1,12 @@
 package roster
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
@@ -72,4 +75,17 @@ func (v *View) For(id, kindName string, ask func(*pb.Query) *pb.Answer) (_ *View
 		return readers, true
 	}
 	return v, true
+}
+
+// AnnounceUnreadable replaces what this process says of the subjects that it cannot read, or else that only it can.
+func (r *Roster) AnnounceUnreadable(byOthers bool, list []*tesselv1.Unreadable) {
+	replace := func(old []*tesselv1.Unreadable) []*tesselv1.Unreadable {
+		next := append(slices.DeleteFunc(slices.Clone(old), func(u *tesselv1.Unreadable) bool { return u.ByOthers == byOthers }), list...)
+		slices.SortFunc(next, func(a, b *tesselv1.Unreadable) int { return cmp.Compare(a.Subject, b.Subject) })
+		return next
+	}
+	own := r.View().Heard[r.Name()].Unreadable
+	if !slices.EqualFunc(own, replace(own), func(a, b *tesselv1.Unreadable) bool { return proto.Equal(a, b) }) {
+		r.Announce(func(p *pb.Presence) { p.Unreadable = replace(p.Unreadable) })
+	}
 }

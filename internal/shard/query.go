@@ -50,6 +50,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return ask(v, q.Standing, v.standing)
 	case *pb.Query_Base:
 		return ask(v, q.Base, v.base)
+	case *pb.Query_Needs:
+		return ask(v, q.Needs, v.needs)
 	case *pb.Query_Recall:
 		return ask(v, q.Recall, v.recallIDs)
 	case *pb.Query_Commitments:
@@ -164,6 +166,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		Snapshot: v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64)),
 		Inbox:    v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
 	}
+	image.Forms = v.forms(h.subject)
 	v.noteRestoration(h, image)
 	v.noteTrials(h, image)
 	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)

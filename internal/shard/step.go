@@ -117,6 +117,9 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.heads.keep(h)
 	m.applied.Appended = append(m.applied.Appended, h.subject)
 	m.commitRequest(d)
+	if entry.NewForm {
+		m.noteForms(h.subject, entry)
+	}
 	if onlyRecords(entry) {
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -33,6 +35,8 @@ type emptiness struct {
 	subjects, releases int
 	// drain is the number of the drain in which the pass began.
 	drain uint64
+	// stranded has the subjects that no other host can read, by kind.
+	stranded []*tesselv1.Unreadable
 }
 
 // handOverSubjects gives up every subject while the host drains. Otherwise it
@@ -44,7 +48,11 @@ func (k *Keeper) handOverSubjects(ctx context.Context) {
 		view, pause := k.Roster.View(), followPause
 		if view.Heard[k.Roster.Name()].Draining {
 			pause = drainPause
-			k.emptied.Store(k.drain(ctx, drain, view.Shards()))
+			found := k.drain(ctx, drain, view.Shards())
+			k.emptied.Store(found)
+			if found != nil {
+				k.Roster.AnnounceUnreadable(true, found.stranded)
+			}
 			k.reportIsDue.Ring()
 		} else if k.Replicas != nil && leadersBefore != nil {
 			k.follow(ctx, leadersBefore)
@@ -74,6 +82,9 @@ func (k *Keeper) drain(ctx context.Context, number uint64, shards int) *emptines
 			defer mu.Unlock()
 			total.subjects += found.subjects
 			total.releases += found.releases
+			for _, more := range found.stranded {
+				total.stranded = kind.Tally(total.stranded, more)
+			}
 			return err
 		})
 	}
@@ -94,8 +105,8 @@ func (k *Keeper) follow(ctx context.Context, leadersBefore []roster.Leader) {
 		if !steady(k.Roster.View()) {
 			continue
 		}
-		_, err := k.sweep(ctx, uint32(shard), budget, func(view *roster.View, _, kind string, pinned bool) (string, bool) {
-			return "", !pinned && steady(view) && view.Heard[leader.Link.Name].Runs(kind)
+		_, err := k.sweep(ctx, uint32(shard), budget, func(view *roster.View, _, kindName string, pinned bool) (string, bool) {
+			return "", !pinned && steady(view) && view.Heard[leader.Link.Name].Runs(kindName)
 		})
 		if err != nil {
 			k.Log.Debug("following a shard's leader", "shard", shard, "error", err)
@@ -104,11 +115,11 @@ func (k *Keeper) follow(ctx context.Context, leadersBefore []roster.Leader) {
 }
 
 // target says whether to hand a subject over, and which host to pin it to.
-type target func(view *roster.View, id, kind string, pinned bool) (pin string, move bool)
+type target func(view *roster.View, id, kindName string, pinned bool) (pin string, move bool)
 
 // drainTarget keeps a pinned subject pinned, so that a docked tractor's stays on a server.
-func (k *Keeper) drainTarget(view *roster.View, id, kind string, pinned bool) (string, bool) {
-	heir := view.Choose(id, kind, "")
+func (k *Keeper) drainTarget(view *roster.View, id, kindName string, pinned bool) (string, bool) {
+	heir := view.Choose(id, kindName, "")
 	if !view.Heard[k.Roster.Name()].Draining || heir == "" || view.Heard[heir].Draining {
 		return "", false
 	}
@@ -133,6 +144,13 @@ func (k *Keeper) sweep(ctx context.Context, shard uint32, budget *rate.Limiter, 
 			parsed, _ := subject.Parse(id)
 			_, pinned := slices.BinarySearch(held.Pinned, id)
 			pin, move := where(k.Roster.View(), id, parsed.Kind, pinned)
+			if !move {
+				continue
+			}
+			pin, move, stranded := k.amongReaders(ctx, shard, id, parsed.Kind, pin, func(view *roster.View) (string, bool) { return where(view, id, parsed.Kind, pinned) })
+			if stranded != nil {
+				found.stranded = kind.Tally(found.stranded, stranded)
+			}
 			if !move {
 				continue
 			}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// needsTime bounds the wait for a shard to say what a subject needs.
+const needsTime = 2 * time.Second
+
+// viewFor is the view of the hosts that can read a subject. It is empty if the shard does not answer.
+func (n *lifetime) viewFor(id string) (_ *roster.View, kindName string) {
+	parsed, _ := subject.Parse(id)
+	view, answered := n.roster.View().For(id, parsed.Kind, func(q *pb.Query) *pb.Answer {
+		ctx, cancel := context.WithTimeout(context.Background(), needsTime)
+		defer cancel()
+		answer, _ := n.router.Query(ctx, subject.Shard(id, n.cfg.Shards), q)
+		return answer
+	})
+	if !answered {
+		return new(roster.View), parsed.Kind
+	}
+	return view, parsed.Kind
+}
+
+// codeInUse groups the hosts by what they run.
+func codeInUse(view *roster.View, tractors map[string]*tesselv1.Code) (groups []*tesselv1.CodeInUse) {
+	byCode := map[string]*tesselv1.CodeInUse{}
+	groupOf := func(code *tesselv1.Code) *tesselv1.CodeInUse {
+		key := string(pb.Encode(code))
+		if byCode[key] == nil {
+			byCode[key] = &tesselv1.CodeInUse{Code: code}
+			groups = append(groups, byCode[key])
+		}
+		return byCode[key]
+	}
+	for _, name := range slices.Sorted(maps.Keys(view.Heard)) {
+		switch member := view.Heard[name]; {
+		case member.Class == tesselv1.HostClass_SERVER:
+			group := groupOf(member.Code)
+			group.Servers = append(group.Servers, name)
+		case len(member.Kinds) > 0:
+			group := groupOf(member.Code)
+			group.Workers = append(group.Workers, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(tractors)) {
+		group := groupOf(tractors[name])
+		group.Tractors = append(group.Tractors, name)
+	}
+	return groups
+}
+
+// codeProblems names the subjects that are stopped, or kept from where they belong, by code that cannot read them.
+func codeProblems(view *roster.View, tractors []*tesselv1.TractorStatus) (problems []string) {
+	for _, name := range slices.Sorted(maps.Keys(view.Heard)) {
+		member := view.Heard[name]
+		for _, u := range member.Unreadable {
+			if !u.ByOthers {
+				problems = append(problems, fmt.Sprintf("%s was asked to run %d subjects that it cannot read, such as %s: %s", name, u.Subjects, u.Subject, u.Reason))
+			} else if member.Draining {
+				problems = append(problems, fmt.Sprintf("%s keeps %d subjects that no other host can read, such as %s (%s)", name, u.Subjects, u.Subject, u.Reason))
+			}
+		}
+	}
+	behind := slices.DeleteFunc(slices.Clone(tractors), func(t *tesselv1.TractorStatus) bool { return t.CannotRead == "" })
+	if len(behind) > 0 {
+		first := behind[0]
+		problems = append(problems, fmt.Sprintf("%d tractors cannot run their subjects until they get newer code, such as %s (%s): %s",
+			len(behind), first.Name, cmp.Or(first.Subject, "no subject"), first.CannotRead))
+	}
+	return problems
+}

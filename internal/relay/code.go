@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+const (
+	// codeEvery is how often a tractor's code is reported again, for servers that missed it.
+	codeEvery = 10 * time.Second
+	// reportCodeBytes bounds the code in one report. The rest goes with the next.
+	reportCodeBytes = 1 << 20
+	maxCodeBytes    = limits.DefinitionBytes + 1<<10
+)
+
+// announcedCode is what a link's tractor runs. It is too large to go with every heartbeat and report.
+type announcedCode struct {
+	mu    sync.Mutex
+	code  *tesselv1.Code
+	dueAt time.Duration
+}
+
+// take moves the code out of a heartbeat. It checks all that status will repeat of the tractor's words.
+func (a *announcedCode) take(tractor *pb.TractorLink) *tesselv1.Refusal {
+	code := tractor.Code
+	if tractor.Code, tractor.CannotRead = nil, refusal.Clip(tractor.CannotRead); code == nil {
+		return nil
+	}
+	if encoded, err := proto.Marshal(code); err != nil || len(encoded) > maxCodeBytes {
+		return refusal.New(refusal.Invalid, "the description of the tractor's code is not UTF-8, or has over %d bytes", maxCodeBytes)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.code, a.dueAt = code, 0
+	return nil
+}
+
+// due returns the code if a report should carry it, and takes its size from room.
+func (a *announcedCode) due(now time.Duration, room *int) *tesselv1.Code {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now < a.dueAt || *room <= 0 {
+		return nil
+	}
+	a.dueAt, *room = now+codeEvery, *room-a.code.SizeVT()
+	return a.code
+}

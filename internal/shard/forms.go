@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+func (v *view) forms(subject string) kind.Forms {
+	return read[pb.FormsRow](v, formsTable.key().last(subject)).GetForms()
+}
+
+// noteForms lists the events of an entry that its writer marked, so that plain steps cost no lookup.
+// No kind may define more than the row holds, so only a faulty host reaches the limit.
+func (m *Machine) noteForms(subject string, entry *tesselv1.Entry) {
+	forms := m.forms(subject)
+	news, size := false, (&pb.FormsRow{Forms: forms}).SizeVT()
+	for _, event := range entry.Events {
+		if size <= limits.DefinitionBytes && forms.Add(false, event.Type, event.Version) {
+			news, size = true, size+len(event.Type)+1
+		}
+	}
+	if news {
+		m.write(formsTable.key().last(subject), &pb.FormsRow{Forms: forms})
+	}
+}
+
+func (v *view) needs(h *head, _ *pb.GetNeeds) *pb.Answer {
+	forms := v.forms(h.subject)
+	v.unsettled(h, func(row *pb.CommitmentRow) bool {
+		forms.Add(true, row.Commitment.Promise.GetAction(), row.Commitment.Promise.GetVersion())
+		return true
+	})
+	return &pb.Answer{Answer: &pb.Answer_Needs{Needs: &pb.Needs{Forms: forms}}}
+}
