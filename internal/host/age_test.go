@@ -13,16 +13,17 @@ import (
 func TestARequestThatWaitedOutALongCutDoesNotRun(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")
-		request := func(note string) pending {
-			return a.begin(&tesselv1.SendRequest{Subject: box, Command: "run", Data: script{Note: note}.data(), RequestId: note})
+		request := func(note string, seconds uint32) pending {
+			return a.begin(&tesselv1.SendRequest{Subject: box, Command: "run", Data: script{Note: note}.data(), RequestId: note, QueueSeconds: seconds})
 		}
 		a.queries.shut()
-		old := request("old")
+		old := request("old", 0)
 		pass(10 * time.Minute)
-		recent := request("recent")
-		pass(9 * time.Second)
+		recent, brief := request("recent", 0), request("brief", 5)
+		pass(20 * time.Second)
 		a.queries.open()
 		requireCode(t, refusal.Overloaded, old.wait(t))
+		requireCode(t, refusal.Overloaded, brief.wait(t))
 		require.Equal(t, tesselv1.Status_SAVED, recent.wait(t).Status)
 		require.Equal(t, []string{"recent"}, s.notes(box))
 	})

@@ -151,7 +151,7 @@ func (a *incarnation) stepRequest() bool {
 	case r.known != nil:
 		a.finish(r, r.known)
 	case a.outlived(r):
-		a.refuse(r, refusal.New(refusal.Overloaded, "the request waited on host %s for over %v", a.table.host.self.Name, limits.CommandAge))
+		a.refuse(r, refusal.New(refusal.Overloaded, "the request waited on host %s for over %v", a.table.host.self.Name, r.patience()))
 	case behindInbox:
 		a.refuse(r, refusal.New(refusal.Overloaded, "the inbox of %s waits for room in its outbox", a.id))
 	case !a.join(r):
@@ -163,7 +163,18 @@ func (a *incarnation) stepRequest() bool {
 // outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
 func (a *incarnation) outlived(r *request) bool {
 	now := max(time.Duration(a.table.host.sweptAt.Load()), a.loadedAt)
-	return now-r.since > limits.CommandAge+sweepEvery
+	return now-r.since > r.patience()+sweepEvery && a.refusals[r].count == 0 // One that was tried is refused in the journal.
+}
+
+// longestWait outlasts a handler that hangs ahead of a request.
+const longestWait = time.Minute
+
+// patience is how long a request may wait to be decided.
+func (r *request) patience() time.Duration {
+	if seconds := r.send.QueueSeconds; seconds > 0 {
+		return min(time.Duration(seconds)*time.Second, longestWait)
+	}
+	return longestWait
 }
 
 func (a *incarnation) decideRequest(r *request) {
