@@ -18,6 +18,7 @@ type ActionType[S, A any] struct {
 	settled func(*Decision, S, Outcome[A])
 	overdue func(*Decision, S, Owed[A])
 	onBoard bool
+	repeat  tesselv1.Repeat
 }
 
 // actionHandlers is an ActionType without its payload's type.
@@ -25,6 +26,7 @@ type actionHandlers[S any] interface {
 	Name() string
 	handleSettled(*Decision, *S) error
 	handleOverdue(*Decision, *S) error
+	repeats() tesselv1.Repeat
 }
 
 // Owed is a commitment to carry out an action.
@@ -69,6 +71,26 @@ func (a *ActionType[S, A]) OnOverdue(handle func(d *Decision, state S, owed Owed
 	return a
 }
 
+// Deduplicated declares that the outside system drops repeats of an idempotency key. After an
+// unknown outcome the action is sent again under the same key, until it succeeds.
+func (a *ActionType[S, A]) Deduplicated() *ActionType[S, A] {
+	return a.declare(tesselv1.Repeat_DEDUPLICATED)
+}
+
+// Harmless declares that a repeat does no harm, as with reading a sensor. The action is
+// sent again after an unknown outcome, and also after a restore from a backup.
+func (a *ActionType[S, A]) Harmless() *ActionType[S, A] { return a.declare(tesselv1.Repeat_HARMLESS) }
+
+func (a *ActionType[S, A]) declare(repeat tesselv1.Repeat) *ActionType[S, A] {
+	if a.repeat != tesselv1.Repeat_NEVER || a.kind.inUse.Load() {
+		a.kind.must(fmt.Errorf("%s is declared Deduplicated or Harmless once, before the kind is first used", a.schema))
+	}
+	a.repeat = repeat
+	return a
+}
+
+func (a *ActionType[S, A]) repeats() tesselv1.Repeat { return a.repeat }
+
 // Name is the name under which the action is stored.
 func (a *ActionType[S, A]) Name() string { return a.schema.name() }
 
@@ -87,7 +109,7 @@ func Deadline(by time.Time) OweOption {
 }
 
 // Key claims an idempotency key for the whole site, across all kinds. Of the
-// commitments with one key, only one ever starts. The others are cancelled.
+// commitments with one key, only one ever takes effect. The others are cancelled.
 func Key(key string) OweOption {
 	return func(p *tesselv1.Promise) error {
 		p.Key = key
@@ -96,10 +118,10 @@ func Key(key string) OweOption {
 }
 
 // Owe adds a commitment to a decision, and returns its id. The action starts
-// only after the decision is saved, and at most once.
+// only after the decision is saved. Unless it is declared otherwise, it takes effect at most once.
 func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
 	data, _ := encodeOwn(d, a.schema, payload)
-	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard}}
+	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard, Repeat: a.repeat}}
 	for _, option := range options {
 		d.check(option(open.Promise))
 	}

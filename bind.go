@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 )
 
@@ -81,8 +82,9 @@ func (k *Kind[S]) Hosted() Hosted {
 func (k *Kind[S]) Unbound() Hosted {
 	k.inUse.Store(true)
 	performers := map[string]kind.Performer{}
-	for name := range k.actions {
-		performers[name] = nil
+	repeats := map[string]tesselv1.Repeat{}
+	for name, action := range k.actions {
+		performers[name], repeats[name] = nil, action.repeats()
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Performers: performers}
+	return Hosted{Kind: untypedKind[S]{k}, Performers: performers, Repeats: repeats}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -13,13 +14,15 @@ import (
 // return when ctx ends. An answer is saved with the settlement.
 type Performer[A any] struct {
 	// Do starts the action. A nil error fulfils the commitment, [Failed]
-	// cancels it, and [NotSent] has it tried again. Any other error leaves it
-	// in doubt, and Do is never called for it again.
+	// cancels it, and [NotSent] or [TryLater] has it tried again. Any other error
+	// leaves it in doubt. Do is then called for it again only after proof that
+	// it never ran, or if the action is declared Deduplicated or Harmless.
 	Do func(ctx context.Context, call Call[A]) (answer []byte, err error)
 	// Check asks the outside system about a commitment in doubt. A nil error
-	// fulfils it. [Failed] cancels it, and is right only if the outside system
-	// will refuse the key from now on, since a frozen host may yet send. Any
-	// other error decides nothing. Check may be nil.
+	// fulfils it. [Failed] says that it never ran, and is right only if the outside
+	// system will refuse the key from now on, since a frozen host may yet send. The
+	// commitment then goes on under a fresh key, or is cancelled if it has a [Key].
+	// Any other error decides nothing. Check may be nil.
 	Check func(ctx context.Context, call Call[A]) (answer []byte, err error)
 }
 
@@ -27,7 +30,8 @@ type Performer[A any] struct {
 type Call[A any] struct {
 	Owed[A]
 	Subject string
-	// IdempotencyKey names the action to the outside system, in every site.
+	// IdempotencyKey names the action to the outside system, in every site. Give it
+	// this and not the ID, since a commitment whose key was closed goes on under a fresh one.
 	IdempotencyKey string
 	// Epoch is that of the incarnation which the action was released to. An
 	// outside system can refuse a call below the subject's highest epoch so far.
@@ -35,15 +39,32 @@ type Call[A any] struct {
 }
 
 // Failed marks an error as proof that the action had no effect, and never will.
-func Failed(err error) error { return &classified{kind.Failed, err} }
+func Failed(err error) error { return &classified{ending: kind.Failed, cause: err} }
 
 // NotSent marks an error as proof that nothing left this host, such as a
 // refused connection. A timeout is no such proof.
-func NotSent(err error) error { return &classified{kind.NotSent, err} }
+func NotSent(err error) error { return &classified{ending: kind.NotSent, cause: err} }
+
+// TryLater marks an error as the outside system's word that it did nothing, and
+// may do it later. This host makes no call of the action for wait, which may be 0.
+func TryLater(err error, wait time.Duration) error {
+	return &classified{ending: kind.NotSent, cause: err, wait: wait}
+}
+
+// CheckLease returns nil if this host may still start the action whose Do was given ctx. The
+// host checks that before it calls Do. A Do that first connects or waits should check again
+// just before it sends, and return any error as it is, which has the action tried again.
+func CheckLease(ctx context.Context) error {
+	if err := kind.CheckLease(ctx); err != nil {
+		return NotSent(err)
+	}
+	return nil
+}
 
 type classified struct {
 	ending kind.Ending
 	cause  error
+	wait   time.Duration
 }
 
 func (c *classified) Error() string { return fmt.Sprint(c.cause) }
@@ -58,7 +79,7 @@ func classify(answer []byte, err error) kind.Result {
 	result := kind.Result{Reason: refusal.Clip(err.Error()), Data: answer}
 	for ; err != nil; err = errors.Unwrap(err) {
 		if marked, ok := err.(*classified); ok { //nolint:errorlint // see above
-			result.Ending = marked.ending
+			result.Ending, result.RetryAfter = marked.ending, marked.wait
 			break
 		}
 	}
@@ -83,6 +104,8 @@ func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	}
 	return classify(b.performer.Do(ctx, call))
 }
+
+func (b boundPerformer[A]) CanCheck() bool { return b.performer.Check != nil }
 
 func (b boundPerformer[A]) Check(ctx context.Context, c *Commitment) kind.Result {
 	if b.performer.Check == nil {

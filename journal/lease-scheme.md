@@ -44,3 +44,11 @@ and those reads took 7% of the CPU in `BenchmarkHandle`. Now only a step that re
 
 `TestALapsedLeaseIsConfirmedFirst` fails with the lease check taken out. `TestAQuietTimeThatTheImageMissedStillHolds` fails if the host
 ignores the quiet time in its first step's result.
+
+## When saves are slower than the lease
+
+With every flush 380 ms slower, one of ten actions ran: no `Confirm` came back within the 500 ms that it granted. A longer lease for
+everyone would slow every failover. So a `Confirm` now asks for twice as long as the last answer took, and the shard logs the latest end with the run.
+One slow answer may be a freeze, so a request is at most four times the one before, and 30 s in all.
+
+The lease was also checked before the dial, which can take seconds. The built-in kind now asks again once it has connected, and Go performers can too.

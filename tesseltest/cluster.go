@@ -62,7 +62,7 @@ func (c *cluster) startHost() {
 	c.boots++
 	self := &tesselv1.Host{Name: "host", Class: tesselv1.HostClass_SERVER, Boot: c.boots, LeaseMs: uint32(time.Minute.Milliseconds())}
 	c.link = &link{cluster: c, stirred: wait.NewBell(), cut: make(chan struct{})}
-	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log})
+	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log, WithoutBreakers: true})
 	c.link.running.Go(c.link.run)
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // Commitment lets a test play the outside system, or the operator, for one commitment.
@@ -79,10 +80,14 @@ func (c *Commitment) Fail(reason string) {
 	c.end(kind.Result{Ending: kind.Failed, Reason: reason})
 }
 
-// LoseReply ends the action under way with no word of how it went.
+// LoseReply ends the action under way with no word of how it went. One that is declared Deduplicated or Harmless then starts again.
 func (c *Commitment) LoseReply() {
 	c.site.t.Helper()
+	starts, repeats := c.Starts(), shard.MayRepeat(c.Saved())
 	c.end(kind.Result{Reason: "the reply was lost"})
+	if repeats {
+		c.site.await("the action to be repeated", func() bool { return c.Starts() > starts || c.State().Settled() })
+	}
 }
 
 func (c *Commitment) end(result kind.Result) {
@@ -93,7 +98,8 @@ func (c *Commitment) end(result kind.Result) {
 	c.site.settle()
 }
 
-// CheckFinds settles a commitment in doubt by the outside system's answer to a check.
+// CheckFinds gives the outside system's answer to a check on a commitment in doubt. Cancelled closes
+// its key. Unless it has a chosen key or is no longer wanted, it then starts again under a fresh one.
 func (c *Commitment) CheckFinds(state tessel.CommitmentState) {
 	c.site.t.Helper()
 	c.mustBeSettleable(state)
@@ -101,8 +107,9 @@ func (c *Commitment) CheckFinds(state tessel.CommitmentState) {
 	if state == tessel.Fulfilled {
 		ending = kind.Done
 	}
-	c.site.outside.setEvidence(c.id, ending)
-	c.site.await("the host to check the action", func() bool { return c.State().Settled() })
+	key := c.Saved().IdempotencyKey
+	c.site.outside.setEvidence(key, ending)
+	c.site.await("the host to check the action", func() bool { return c.State().Settled() || c.Saved().IdempotencyKey != key })
 }
 
 // Rule settles a commitment in doubt as an operator would.

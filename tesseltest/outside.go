@@ -10,7 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/kind"
 )
 
-// outside performs every action, as the test directs. Its maps are keyed by commitment id.
+// outside performs every action, as the test directs. Its evidence is by idempotency key, and the rest by commitment id.
 type outside struct {
 	mu       sync.Mutex
 	down     bool
@@ -49,7 +49,7 @@ func (o *outside) start(c *tesselv1.Commitment) <-chan kind.Result {
 func (o *outside) Check(_ context.Context, c *tesselv1.Commitment) kind.Result {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return kind.Result{Ending: o.evidence[c.Id]}
+	return kind.Result{Ending: o.evidence[c.IdempotencyKey]}
 }
 
 // end reports whether the action was under way.
@@ -93,8 +93,8 @@ func (o *outside) takeUnsent() []*tesselv1.Commitment {
 	return slices.Collect(maps.Values(o.unsent))
 }
 
-func (o *outside) setEvidence(id string, ending kind.Ending) {
+func (o *outside) setEvidence(key string, ending kind.Ending) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.evidence[id] = ending
+	o.evidence[key] = ending
 }

@@ -52,9 +52,13 @@ func TestEveryWayForAnActionToEnd(t *testing.T) {
 		`x: true REPORT "ok"`: func(_ *tesseltest.Site, c *tesseltest.Commitment) { c.Complete([]byte("ok")) },
 		`x: false REPORT ""`:  func(_ *tesseltest.Site, c *tesseltest.Commitment) { c.Fail("no") },
 		`x: true LOOKUP ""`:   func(_ *tesseltest.Site, c *tesseltest.Commitment) { c.LoseReply(); c.CheckFinds(tessel.Fulfilled) },
-		`x: false LOOKUP ""`:  func(s *tesseltest.Site, c *tesseltest.Commitment) { s.Crash(); c.CheckFinds(tessel.Cancelled) },
-		`x: true RULING ""`:   func(s *tesseltest.Site, c *tesseltest.Commitment) { s.Crash(); c.Rule(tessel.Fulfilled, "seen") },
-		`x: false RULING ""`:  func(_ *tesseltest.Site, c *tesseltest.Commitment) { c.LoseReply(); c.Rule(tessel.Cancelled, "asked") },
+		`x: false LOOKUP ""`: func(s *tesseltest.Site, c *tesseltest.Commitment) {
+			s.Crash()
+			tesseltest.Send(s, cancel, diary, c.Saved().Id)
+			c.CheckFinds(tessel.Cancelled)
+		},
+		`x: true RULING ""`:  func(s *tesseltest.Site, c *tesseltest.Commitment) { s.Crash(); c.Rule(tessel.Fulfilled, "seen") },
+		`x: false RULING ""`: func(_ *tesseltest.Site, c *tesseltest.Commitment) { c.LoseReply(); c.Rule(tessel.Cancelled, "asked") },
 	} {
 		tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
 			tesseltest.Send(site, owe, diary, "x")

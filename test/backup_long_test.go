@@ -4,6 +4,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,9 +73,11 @@ func TestABackupUnderLoadRestoresWholeAndRepeatsNothing(t *testing.T) {
 	s.startServers()
 	found := map[string]int{}
 	for subject, head := range saved {
-		await(t, subject+" has only reopened commitments left", func() bool {
+		await(t, subject+" has only commitments left that no check can settle", func() bool {
 			now := s.describe(subject)
-			return now.InboxCount == 0 && (now.OwesCount == 0 || now.Owes[0].Reopened && inDoubt(now.Owes[0].State))
+			return now.InboxCount == 0 && !slices.ContainsFunc(now.Owes, func(c *tesselv1.Commitment) bool {
+				return !inDoubt(c.State) || !c.Reopened && before[c.IdempotencyKey] > 0
+			})
 		})
 		entries, err := s.reader.VerifiedJournal(t.Context(), subject)
 		require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 func notFound(err error) bool { return status.Code(err) == codes.NotFound }
@@ -96,12 +97,11 @@ func (s *site) judgeCommitments(opened map[string]bool) {
 		require.LessOrEqual(s.t, record.Calls, 1, "the action ran twice: %v", c)
 		require.True(s.t, c.State.Settled(), "%v", c)
 		require.Equal(s.t, record.Moved, c.State == tesselv1.CommitmentState_FULFILLED, "the crane has %+v for %v", record, c)
-		if c.Settlement.Basis == tesselv1.Basis_UNSTARTED {
-			// A woken run reported that it never started the action.
-			require.Zero(s.t, record.Calls, "said to be unstarted: %v", c)
-			require.NotEmpty(s.t, c.Doubt, "cancelled though its run never ended: %v", c)
-		} else {
-			require.True(s.t, record.Moved || record.Closed, "cancelled without evidence: %v", c)
+		require.True(s.t, record.Moved || record.Closed && c.Promise.Key != "", "given up: %v", c)
+		for n := range c.FreshKeys {
+			key := subject.FreshKey(c.Subject, c.Id, n)
+			require.False(s.t, records[key].Moved || records[key].Calls > 1, "the crane has %+v for the earlier key %s", records[key], key)
+			delete(records, key)
 		}
 	}
 	require.Empty(s.t, opened, "these commitments vanished")

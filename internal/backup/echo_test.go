@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -95,10 +96,11 @@ func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
 func TestARulingThatNothingWasDoneLetsTheSubjectTryAgain(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().crane.setAway(true)
-		y.send(named("a"), order{Job: "try 1", Else: &order{Job: "try 2", Else: &order{Job: "try 3"}}})
+		y.send(named("a"), order{Job: "try 1", Key: "k", Else: &order{Job: "try 2", Else: &order{Job: "try 3"}}})
+		y.await("it has its key", func() bool { return !y.commitments()["try 1"][0].AwaitingKey })
 		y.Restore(y.Backup())
 		y.crane.setAway(false)
-		y.awaitState("try 1", cancelled)
+		require.Equal(t, tesselv1.Basis_KEY_CLOSED, y.awaitState("try 1", cancelled).Settlement.Basis)
 		y.rule(y.awaitState("try 2", inDoubt), cancelled)
 		y.awaitState("try 3", fulfilled)
 		require.Equal(t, map[string]int{"try 3": 1}, y.crane.started())
@@ -294,5 +296,36 @@ func TestTheEarlierSitesProcessesAreShutOut(t *testing.T) {
 		})
 		y.send(named("worker"), order{Note: "newer"})
 		require.Equal(t, []string{"kept", "pinned", "new", "newer"}, y.notes(named("worker")))
+	})
+}
+
+func TestAClosedKeyThatTheRuntimeMadeLeavesARestoredCommitmentInDoubt(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().crane.setAway(true)
+		y.send(named("a"), order{Job: "job"})
+		y.Restore(y.Backup())
+		y.crane.setAway(false)
+		time.Sleep(time.Minute)
+		require.Zero(t, y.awaitState("job", inDoubt).FreshKeys)
+		require.Empty(t, y.crane.started())
+	})
+}
+
+func TestHarmlessWorkStartsAgainAtOnceAfterARestore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		clerks := defineClerk("clerk")
+		clerks.lift.Harmless()
+		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
+		y.found().crane.setAway(true)
+		y.send(named("a"), order{Job: "pending", Then: &order{After: time.Second, Then: &order{Job: "next tick"}}})
+		file := y.Backup()
+		time.Sleep(10 * time.Minute)
+		y.Restore(file)
+		y.crane.setAway(false)
+		began := time.Now()
+		require.True(t, y.awaitState("next tick", fulfilled).Reopened)
+		require.Less(t, time.Since(began), 10*time.Second)
+		require.Equal(t, map[string]int{"pending": 1, "next tick": 1}, y.crane.started())
 	})
 }

@@ -145,7 +145,11 @@ func inYard(t *testing.T, test func(*testing.T, *yard)) {
 }
 
 func newYard(site *nodetest.Site) *yard {
-	y := &yard{Site: site, clerk: defineClerk("clerk"), crane: &crane{starts: map[string]int{}, done: map[string]bool{}}, hosted: true}
+	return newYardOf(site, defineClerk("clerk"))
+}
+
+func newYardOf(site *nodetest.Site, clerks *clerk) *yard {
+	y := &yard{Site: site, clerk: clerks, crane: &crane{starts: map[string]int{}, done: map[string]bool{}}, hosted: true}
 	bound, err := y.Bind(y.lift.With(tessel.Performer[order]{Do: y.crane.do, Check: y.crane.check}))
 	require.NoError(y.T, err)
 	y.Adjust = func(cfg *node.Config) {

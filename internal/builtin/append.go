@@ -52,7 +52,7 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
 	out.Events = request.Events
 	for _, call := range request.Commitments {
-		promise := &tesselv1.Promise{Action: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
+		promise := &tesselv1.Promise{Action: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target]}
 		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
 	}
 	count := s.events + uint64(len(request.Events))

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -26,6 +27,10 @@ type Target struct {
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
 	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
 	QuoteKey bool
+	// TryLater lists more statuses that the target gives only if it did nothing, and may do it later.
+	TryLater []int
+	// Repeat says whether a call may be sent again after an unknown outcome.
+	Repeat tesselv1.Repeat
 }
 
 // caller performs the commitments to one target.
@@ -47,19 +52,28 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 	case err != nil:
 		return kind.Result{Reason: refusal.Clip(err.Error())}
 	}
-	return kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
+	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
+	if slices.Contains(c.target.TryLater, answer.status) {
+		result.Ending = kind.NotSent
+	}
+	if result.Ending == kind.NotSent || answer.status == http.StatusServiceUnavailable {
+		result.RetryAfter = answer.retryAfter
+	}
+	return result
 }
 
 // ending lists the refusals one by one, since other 4xx codes (408, 409, 423,
 // a proxy's 499) are also given while the action is under way.
 func ending(status int) kind.Ending {
 	switch status {
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden,
-		http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotAcceptable, http.StatusProxyAuthRequired,
+	case http.StatusTooManyRequests, http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
+		return kind.NotSent // A limit or a credential is at fault, and not the call.
+	case http.StatusBadRequest, http.StatusPaymentRequired,
+		http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotAcceptable,
 		http.StatusGone, http.StatusLengthRequired, http.StatusPreconditionFailed, http.StatusRequestEntityTooLarge,
 		http.StatusRequestURITooLong, http.StatusUnsupportedMediaType, http.StatusExpectationFailed,
 		http.StatusMisdirectedRequest, http.StatusUnprocessableEntity, http.StatusUpgradeRequired,
-		http.StatusPreconditionRequired, http.StatusTooManyRequests, http.StatusRequestHeaderFieldsTooLarge,
+		http.StatusPreconditionRequired, http.StatusRequestHeaderFieldsTooLarge,
 		http.StatusUnavailableForLegalReasons:
 		return kind.Failed
 	}
@@ -68,6 +82,8 @@ func ending(status int) kind.Ending {
 	}
 	return kind.Unknown
 }
+
+func (c *caller) CanCheck() bool { return c.target.CheckURL != "" }
 
 func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
 	if c.target.CheckURL == "" {

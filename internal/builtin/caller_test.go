@@ -1,8 +1,11 @@
 package builtin
 
 import (
+	"context"
+	"errors"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -92,7 +95,8 @@ func TestAnyTextSurvivesAHeader(t *testing.T) {
 func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 	for want, statuses := range map[kind.Ending][]int{
 		kind.Done:    {200, 201, 202, 204},
-		kind.Failed:  {400, 401, 403, 404, 412, 422, 429},
+		kind.Failed:  {400, 404, 412, 422},
+		kind.NotSent: {401, 403, 407, 429},
 		kind.Unknown: {301, 302, 303, 307, 308, 408, 409, 423, 499, 500, 502, 503, 504},
 	} {
 		for _, status := range statuses {
@@ -211,4 +215,52 @@ func TestCheckDecidesOnlyOnAClearOutcome(t *testing.T) {
 		require.Equal(t, kind.Unknown, caller.Check(t.Context(), commitment("x")).Ending)
 	}
 	require.Equal(t, kind.Unknown, newCaller(Target{}).Check(t.Context(), commitment("x")).Ending)
+}
+
+func TestATargetSaysWhenToTryAgain(t *testing.T) {
+	const date = "Wed, 06 Jan 2027 10:00:00 GMT"
+	for _, c := range []struct {
+		status   int
+		header   string
+		tryLater []int
+		ending   kind.Ending
+		wait     time.Duration
+	}{
+		{429, "7", nil, kind.NotSent, 7 * time.Second},
+		{429, "Wed, 06 Jan 2027 10:01:00 GMT", nil, kind.NotSent, time.Minute},
+		{429, "Wed, 06 Jan 2027 09:00:00 GMT", nil, kind.NotSent, 0},
+		{429, "-1", nil, kind.NotSent, 0},
+		{503, "7", nil, kind.Unknown, 7 * time.Second},
+		{503, "7", []int{503}, kind.NotSent, 7 * time.Second},
+		{400, "7", []int{503}, kind.Failed, 0},
+	} {
+		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", date)
+			w.Header().Set("Retry-After", c.header)
+			w.WriteHeader(c.status)
+		})
+		result := newCaller(Target{URL: server.URL, TryLater: c.tryLater}).Do(t.Context(), commitment("x"))
+		require.Equal(t, c.ending, result.Ending, c)
+		require.Equal(t, c.wait, result.RetryAfter, c)
+	}
+}
+
+func TestNoByteLeavesIfTheLeaseLapsesWhileConnecting(t *testing.T) {
+	server, calls := serve(t, func(http.ResponseWriter, *http.Request) {})
+	c := newCaller(Target{URL: server.URL})
+	var lapsed atomic.Bool
+	dial := c.transport.DialContext
+	c.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		defer lapsed.Store(true)
+		return dial(ctx, network, address)
+	}
+	ctx := kind.WithLease(t.Context(), func(context.Context) error {
+		if lapsed.Load() {
+			return errors.New("lapsed")
+		}
+		return nil
+	})
+	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "lapsed"}, c.Do(ctx, commitment("x")))
+	server.Close()
+	require.Zero(t, calls.Load())
 }

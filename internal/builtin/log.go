@@ -21,16 +21,21 @@ const (
 
 // Log returns the kind "log". Each target is an action, under the target's name.
 func Log(targets map[string]Target) tessel.Hostable {
-	l := &logKind{targets: map[string]kind.Performer{}}
+	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}}
 	for name, target := range targets {
-		l.targets[name] = newCaller(target)
+		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
 	}
 	return l
 }
 
-type logKind struct{ targets map[string]kind.Performer }
+type logKind struct {
+	targets map[string]kind.Performer
+	repeats map[string]tesselv1.Repeat
+}
 
-func (l *logKind) Hosted() kind.Hosted { return kind.Hosted{Kind: l, Performers: l.targets} }
+func (l *logKind) Hosted() kind.Hosted {
+	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats}
+}
 
 func (*logKind) Name() string { return "log" }
 

@@ -13,9 +13,11 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/kind"
 )
 
 // replyBytes bounds a reply's headers, and the body that the journal keeps.
@@ -36,9 +38,10 @@ func newTransport() *http.Transport {
 }
 
 type reply struct {
-	status   int
-	body     []byte
-	oversize bool
+	status     int
+	body       []byte
+	oversize   bool
+	retryAfter time.Duration
 }
 
 func (r reply) String() string {
@@ -69,12 +72,20 @@ func (c *caller) post(ctx context.Context, address string, commitment *tesselv1.
 		return reply{}, false, err
 	}
 	defer conn.Close()
+	// Connecting may have taken longer than the lease lasts.
+	if err := kind.CheckLease(ctx); err != nil {
+		return reply{}, false, err
+	}
+	if err := cmp.Or(ctx.Err(), conn.Err()); err != nil {
+		return reply{}, false, err
+	}
 	response, err := conn.RoundTrip(request)
 	if err != nil {
 		return reply{}, true, fmt.Errorf("no reply: %w", err)
 	}
 	defer response.Body.Close()
 	answer, err = readReply(response)
+	answer.retryAfter = retryAfter(response.Header)
 	return answer, true, err
 }
 
@@ -122,4 +133,21 @@ func readReply(response *http.Response) (reply, error) {
 		return reply{status: response.StatusCode, oversize: true}, nil
 	}
 	return reply{status: response.StatusCode, body: body}, nil
+}
+
+// retryAfter returns 0 for a header that is missing or makes no sense. A date counts from the target's own.
+func retryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	until, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	now, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return max(until.Sub(now), 0)
 }

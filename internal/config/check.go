@@ -156,6 +156,12 @@ func (t Target) check(name string) error {
 	if t.Timeout < 0 {
 		mistakes = append(mistakes, fmt.Errorf("the timeout of target %q is negative", name))
 	}
+	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 400 || status > 599 }) {
+		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 400 to 599", name))
+	}
+	if _, known := Repeats[t.Repeat]; !known {
+		mistakes = append(mistakes, fmt.Errorf("the repeat of target %q must be never, deduplicated or harmless, not %q", name, t.Repeat))
+	}
 	return errors.Join(mistakes...)
 }
 

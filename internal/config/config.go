@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"os"
 	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
 // Process holds the settings that servers and workers share.
@@ -91,6 +93,15 @@ type Target struct {
 	Timeout time.Duration `yaml:"timeout,omitempty"`
 	// QuoteKey sends Idempotency-Key as a quoted string.
 	QuoteKey bool `yaml:"quote_key,omitempty"`
+	// TryLater lists statuses, such as 503, that the target gives only if it did nothing.
+	TryLater []int `yaml:"try_later,omitempty"`
+	// Repeat is a key of Repeats.
+	Repeat string `yaml:"repeat,omitempty"`
+}
+
+// Repeats has the values of a target's repeat.
+var Repeats = map[string]tesselv1.Repeat{
+	"": tesselv1.Repeat_NEVER, "never": tesselv1.Repeat_NEVER, "deduplicated": tesselv1.Repeat_DEDUPLICATED, "harmless": tesselv1.Repeat_HARMLESS,
 }
 
 // Defaults.

@@ -95,10 +95,11 @@ func TestAReleasedActionStartsOfflineButOnlyWithinTheLease(t *testing.T) {
 		tr.awaitState(tr.call("ashore", &tesselv1.Call{Target: "crane", Data: []byte("ashore")}).Commitments[0], fulfilled)
 		require.Equal(t, tesselv1.HostClass_SERVER, tr.describe().Holder.Class)
 
+		require.Zero(t, y.crane.started("too late"))
 		tr.heal()
 		require.Equal(t, tesselv1.Basis_REPORT, tr.awaitState(inTime, fulfilled).Settlement.Basis)
-		require.Equal(t, tesselv1.Basis_UNSTARTED, tr.awaitState(tooLate, cancelled).Settlement.Basis)
-		require.Zero(t, y.crane.started("too late"))
+		require.Greater(t, tr.awaitState(tooLate, fulfilled).Release.Epoch, tr.commitment(inTime).Release.Epoch, "it runs only under a new release")
+		require.Equal(t, 1, y.crane.started("too late"))
 		tr.awaitHolding()
 		require.Len(t, tr.rejectedEvents(), 10)
 		tr.record(saved, "given back")

@@ -107,7 +107,7 @@ func (c *crane) Do(ctx context.Context, commitment *tesselv1.Commitment) (result
 		switch {
 		case c.early[job]:
 			result.Ending = kind.NotSent
-		case c.closed[job]:
+		case c.closed[commitment.IdempotencyKey]:
 			result.Ending = kind.Failed
 		default:
 			c.starts[job]++
@@ -130,7 +130,7 @@ func (c *crane) Check(_ context.Context, commitment *tesselv1.Commitment) (resul
 		if c.answers && c.starts[job] > 0 {
 			result.Ending = kind.Done
 		} else if c.answers {
-			c.closed[job], result.Ending = true, kind.Failed
+			c.closed[commitment.IdempotencyKey], result.Ending = true, kind.Failed
 		}
 	})
 	return result

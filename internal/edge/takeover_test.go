@@ -54,15 +54,17 @@ func workThroughATakeover(t *testing.T, y *yard, reboots bool) {
 	require.Equal(t, tesselv1.Basis_REPORT, tr.awaitState(done, fulfilled).Settlement.Basis)
 	require.Equal(t, tesselv1.Basis_UNSTARTED, tr.awaitState(opened, cancelled).Settlement.Basis)
 	tr.awaitState(ashore, fulfilled)
+	started := map[string]int{"done offline": 1, "ashore": 1}
 	if reboots {
 		require.Equal(t, inDoubt, tr.commitment(unstarted).State, "a missing record is no evidence")
 	} else {
-		require.Equal(t, tesselv1.Basis_UNSTARTED, tr.awaitState(unstarted, cancelled).Settlement.Basis)
+		tr.finishOnceHandedBack(t, unstarted, "unstarted")
+		started["unstarted"] = 1
 	}
 	tr.awaitAshore()
 	require.Equal(t, []string{"done offline", "unstarted", "ashore"}, tr.events())
 	require.Equal(t, slices.Concat(lost, []string{"opened offline", "last"}), tr.rejectedEvents())
-	require.Equal(t, map[string]int{"done offline": 1, "ashore": 1}, y.crane.starts)
+	require.Equal(t, started, y.crane.starts)
 	listed, err := y.client.API().ListCommitments(y.ctx, &tesselv1.ListCommitmentsRequest{Subject: tr.subject})
 	require.NoError(t, err)
 	require.Len(t, listed.Commitments, 4)
@@ -81,7 +83,7 @@ func TestAnIdleTractorLearnsOfItsTakeover(t *testing.T) {
 		job := tr.released("job")
 		tr.takeOver()
 		tr.awaitAshore()
-		require.Equal(t, tesselv1.Basis_UNSTARTED, tr.awaitState(job, cancelled).Settlement.Basis)
+		tr.finishOnceHandedBack(t, job, "job")
 		tr.awaitState(tr.promise(saved, "next"), fulfilled)
 		require.Empty(t, tr.rejectedEvents())
 	})

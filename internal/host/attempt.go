@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -21,69 +20,45 @@ type attempt struct {
 	action     *action
 	// claimed decides between starting the action and withdrawing it: the first to set it wins.
 	claimed atomic.Bool
-	// leaseFrom is when the host asked for the release.
-	leaseFrom time.Duration
+	ticket  ticket
+	lease
+	// lapsed means that the performer was told that it had no lease, so its result says nothing of its target.
+	lapsed atomic.Bool
 
 	// With a provisional cluster, wanted ends when the attempt is withdrawn, even while it is being tried.
 	wanted context.Context
 	unwant context.CancelFunc
-	tries  int
 
 	// These belong to the subject's turn.
-	saved  bool
-	report *tesselv1.Report
+	tries int
+	// pause comes before the next try of a release that is kept.
+	pause time.Duration
+	// observed means that its breaker has heard how the call ended.
+	saved, observed bool
+	report          *tesselv1.Report
 }
 
 // perform starts the action, if the lease holds and it is not withdrawn first.
-func (a *incarnation) perform(at *attempt) {
+func (a *incarnation) perform(at *attempt, pause time.Duration) {
 	h := a.table.host
-	if !a.awaitLease(at) || at.claimed.Swap(true) {
+	ctx := cmp.Or(at.wanted, h.ctx)
+	if pause > 0 {
+		await(ctx, time.After(pause))
+	}
+	// A tractor keeps its release, since it could not get another offline.
+	if holds, denied := a.awaitLease(ctx, at); !holds || h.provisional == nil && !at.action.starts.honours(at.ticket) {
+		a.tell(func() { a.leaseDenied(at, denied) })
+		return
+	}
+	if at.claimed.Swap(true) {
 		return
 	}
 	h.actions.Add(1)
-	guard(h.ctx, at.action.Do, at.commitment, func(result kind.Result) {
+	leased := kind.WithLease(h.ctx, func(ctx context.Context) error { return a.checkLease(ctx, at) })
+	guard(leased, at.action.Do, at.commitment, func(result kind.Result) {
 		h.actions.Add(-1)
 		a.tell(func() { a.end(at, result) })
 	})
-}
-
-// awaitLease returns true while the run's lease on the subject holds.
-func (a *incarnation) awaitLease(at *attempt) bool {
-	h, release := a.table.host, at.commitment.Release
-	if h.provisional != nil {
-		return a.awaitStart(at)
-	}
-	lease := time.Duration(h.self.LeaseMs) * time.Millisecond
-	for from, tries := at.leaseFrom, 0; h.ctx.Err() == nil && !at.claimed.Load(); tries++ {
-		if a.table.run.Load() != release.Run {
-			a.tell(nil) // Its turn notices, and withdraws the attempt.
-			return false
-		}
-		if a.uptime() < from+lease {
-			return true
-		}
-		if tries > 0 {
-			// Answers take longer than the lease lasts.
-			await(h.ctx, time.After(reloadBackoff.After(tries)))
-		}
-		from = a.uptime()
-		results := make(chan *pb.Result, 1)
-		confirm := &pb.Confirm{Run: release.Run, Subject: a.id}
-		a.table.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: confirm}}, func(r *pb.Result) { results <- r })
-		if result := await(h.ctx, results); result.GetVerdict() != pb.Verdict_ACCEPTED {
-			a.tell(func() { a.leaseDenied(at, result) })
-			return false
-		}
-	}
-	return false
-}
-
-func (a *incarnation) leaseDenied(at *attempt, result *pb.Result) {
-	release := at.commitment.Release
-	if release.Epoch == a.epoch && !a.heedFence(release.Run, result) {
-		a.delay(at.commitment.Id)
-	}
-	a.withdraw(at)
 }
 
 // await returns the zero value if ctx ends first.

@@ -34,7 +34,9 @@ const (
 	maxShardReads  = 32
 	actionSlots    = 1024 // For each action of each kind.
 	subjectActions = 256
-	checkSlots     = 64 // For each action of each kind.
+	// longestStreak is how many calls in a row a subject with a backlog may make in one slot while others wait.
+	longestStreak = 16
+	checkSlots    = 64 // For each action of each kind.
 )
 
 // Spans.
@@ -65,6 +67,6 @@ const maxFailures = 8
 
 var (
 	reloadBackoff = wait.Backoff{First: 2 * time.Millisecond, Last: time.Second}
-	// actionBackoff spaces the releases of an action that was not sent, and the checks of one in doubt.
+	// actionBackoff spaces a breaker's probes, the releases of an action that was not sent, and the checks or repeats of one in doubt.
 	actionBackoff = wait.Backoff{First: 250 * time.Millisecond, Last: 30 * time.Second}
 )

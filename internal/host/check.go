@@ -2,19 +2,25 @@ package host
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// finding is what the outside system proved about a commitment in doubt.
+// repeatsBeforeCheck is how many repeats may end unknown before each is followed by a check.
+const repeatsBeforeCheck = 8
+
+// finding is what the outside system proved about one key of a commitment in doubt.
 type finding struct {
-	commitment string
-	evidence   *tesselv1.Settlement
+	commitment, key string
+	evidence        *tesselv1.Settlement
 }
 
-// startChecks asks the outside system about each commitment in doubt whose time has come.
+// startChecks asks the outside system about each commitment in doubt whose time has come, unless that is to be repeated.
 func (a *incarnation) startChecks() {
 	if a.epoch == 0 {
 		return
@@ -22,42 +28,101 @@ func (a *incarnation) startChecks() {
 	for _, c := range a.view.Owed(decide.InDoubt) {
 		action := a.kind.actions[c.Promise.Action]
 		// One that lost its key after a restore must not ask about, or close, the key of another.
-		if action == nil || c.AwaitingKey || a.checking[c.Id] || a.quiet() {
+		if action == nil || c.AwaitingKey || a.checking[c.Id] {
 			continue
 		}
-		if _, seen := a.retries[c.Id]; !seen {
+		repeats := a.repeats(c, action)
+		if !repeats && !action.canCheck || a.quiet() {
+			continue
+		}
+		if r := a.retries[c.Id]; !r.inDoubt {
+			r.inDoubt, r.failures = true, int(c.Repeats+c.FreshKeys)
+			a.setRetry(c.Id, r)
 			a.delay(c.Id) // A late report may save the question.
 			a.firstCheckAt = a.retries[c.Id].at
 		}
-		if a.delayed(c.Id) || !a.takeSlot(&action.checks) {
+		if repeats || a.delayed(c.Id) {
+			continue
+		}
+		if _, taken := a.takeSlot(&action.checks.untried); !taken {
 			continue
 		}
 		if a.checking == nil {
 			a.checking = map[string]bool{}
 		}
 		a.checking[c.Id] = true
-		a.table.host.goroutines.Go(func() { a.check(action, c) })
+		ownEpoch := c.Release.GetEpoch() == a.epoch
+		a.table.host.goroutines.Go(func() { a.check(action, c, ownEpoch) })
 	}
 }
 
-func (a *incarnation) check(action *action, c *tesselv1.Commitment) {
+// repeats reports whether a commitment that may have run is to be sent again. Both its promise and this host's code must allow that.
+func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
+	r := a.retries[c.Id]
+	checkDue := action.canCheck && r.unasked && c.Repeats >= repeatsBeforeCheck
+	return shard.MayRepeat(c) && action.repeat == c.Promise.Repeat && !r.refused && !checkDue
+}
+
+// MayHaveClosedKey implements decide.Host.
+func (a *incarnation) MayHaveClosedKey(c *tesselv1.Commitment) bool {
+	action := a.kind.actions[c.Promise.Action]
+	return action == nil || action.canCheck && (!a.retries[c.Id].unasked || a.checking[c.Id])
+}
+
+func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch bool) {
 	h := a.table.host
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
 	defer cancel()
+	if !ownEpoch && a.stillAtWork(ctx, c) {
+		action.checks.give(1)
+		a.tell(func() { a.checked(c, false, nil) })
+		return
+	}
 	guard(ctx, action.Check, c, func(result kind.Result) {
 		action.checks.give(1)
-		a.tell(func() { a.checked(c.Id, h.settlement(result, tesselv1.Basis_LOOKUP)) })
+		a.tell(func() { a.checked(c, true, h.settlement(result, tesselv1.Basis_LOOKUP)) })
 	})
 }
 
-func (a *incarnation) checked(id string, evidence *tesselv1.Settlement) {
-	delete(a.checking, id)
+// stillAtWork reports whether the host that had a release is heard, and has not ended its call. A check could then close a key that is in use.
+func (a *incarnation) stillAtWork(ctx context.Context, c *tesselv1.Commitment) bool {
+	h := a.table.host
+	here := make(chan bool, 1)
+	if h.AtWork(a.id, c.Id, func(atWork bool) { here <- atWork }); await(ctx, here) {
+		return true
+	}
+	if h.inquire == nil || c.Release == nil {
+		return false
+	}
+	answer, err := h.cluster.Query(ctx, a.table.shard, &pb.Query{Relaxed: true, Query: &pb.Query_Run{Run: c.Release.Run}})
+	other := answer.GetRun().GetHost()
+	return err != nil || other != nil && other.Name != h.self.Name && h.inquire(ctx, other.Name, a.id, c.Id)
+}
+
+// AtWork says whether this host has a call of a commitment under way, or is about to. done must not block.
+func (h *Host) AtWork(subject, commitment string, done func(bool)) {
+	refused := h.table(subject).visit(subject, func(a *incarnation) {
+		done(slices.ContainsFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == commitment }))
+	})
+	if refused != nil {
+		done(false)
+	}
+}
+
+func (a *incarnation) checked(c *tesselv1.Commitment, asked bool, evidence *tesselv1.Settlement) {
+	delete(a.checking, c.Id)
 	if a.epoch == 0 {
 		return // The next holder asks again.
 	}
-	a.delay(id)
+	if r := a.retries[c.Id]; r.inDoubt {
+		r.unasked = r.unasked && !asked
+		a.setRetry(c.Id, r)
+		a.delay(c.Id)
+	} else {
+		a.choresDue = true // It has left doubt, and its release may have waited for this.
+	}
 	if evidence != nil {
-		a.findings = append(a.findings, &finding{id, evidence})
+		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, evidence})
 	}
 }
 
@@ -68,7 +133,7 @@ func (a *incarnation) stepFinding() bool {
 		return false
 	}
 	a.findings = a.findings[1:]
-	if !decide.InDoubt(c) && !c.GetState().Settled() {
+	if !decide.InDoubt(c) && !c.GetState().Settled() || c.IdempotencyKey != found.key {
 		return true
 	}
 	f := a.draftStep(found)

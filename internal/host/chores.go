@@ -21,8 +21,11 @@ type commitments struct {
 	// Until firstCheckAt the subject stays in memory, since the wait for a first check begins anew with each load.
 	firstCheckAt time.Duration
 
-	awaitedSlots, offeredSlots []*slots
-	slotsHeld                  int
+	awaitedSlots, offeredSlots []*line
+	// streak counts the slots that it has kept since it last waited for one.
+	slotsHeld, streak int
+	// tickets are for the releases of the step that is being drafted.
+	tickets []ticket
 	// throttled means that a commitment waits for one of this subject's attempts to end.
 	throttled bool
 	// choresDue means that some commitment may be ready to release, cancel or check.
@@ -32,6 +35,12 @@ type commitments struct {
 type retry struct {
 	failures int
 	at       time.Duration
+	// inDoubt means that at is the time of a check or a repeat.
+	inDoubt bool
+	// unasked means that no check can have been made since the commitment fell in doubt.
+	unasked bool
+	// refused means that a repeat was refused for good, so that another is of no use.
+	refused bool
 }
 
 // choreCause is the cause of the steps that stepChores takes.
@@ -68,15 +77,20 @@ func (a *incarnation) quiet() bool {
 	return true
 }
 
-// delay puts off a commitment's next release or check, and returns how often that has happened.
-func (a *incarnation) delay(id string) int {
+// delay puts off a commitment's next release or check.
+func (a *incarnation) delay(id string) {
+	r := a.retries[id]
+	r.failures++
+	r.at = a.uptime() + actionBackoff.After(r.failures)
+	a.setRetry(id, r)
+	a.delayed(id)
+}
+
+func (a *incarnation) setRetry(id string, r retry) {
 	if a.retries == nil {
 		a.retries = map[string]retry{}
 	}
-	failures := a.retries[id].failures + 1
-	a.retries[id] = retry{failures, a.uptime() + actionBackoff.After(failures)}
-	a.delayed(id)
-	return failures
+	a.retries[id] = r
 }
 
 // delayed reports whether a commitment is put off, and if so arranges to look again.

@@ -73,11 +73,11 @@ func TestALapsedLeaseIsConfirmedFirst(t *testing.T) {
 				a.answers.open()
 				id := p.wait(t).Commitments[0]
 				pass(2 * time.Second)
-				if oust == nil {
-					requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1)
-				} else {
-					requireSettled(t, s, id, cancelled, tesselv1.Basis_UNSTARTED, 0)
+				caller := "a"
+				if oust != nil {
+					caller = "b"
 				}
+				require.Equal(t, caller, requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, 1).Settlement.By)
 			})
 		})
 	}
@@ -118,13 +118,13 @@ func TestAnUnknownOutcomeIsOnlyEverChecked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				spoil(s.crane)
-				id := s.start("a").owe()
+				id := s.start("a").save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Key: "job-88"}}}).Commitments[0]
 				pass(5 * time.Minute)
 				require.Equal(t, inDoubt, s.commitment(box, id).State)
 				require.InDelta(t, 15, s.crane.checks.Load(), 2)
 				s.crane.finds(kind.Failed)
 				pass(time.Minute)
-				requireSettled(t, s, id, cancelled, tesselv1.Basis_LOOKUP, 1)
+				requireSettled(t, s, id, cancelled, tesselv1.Basis_KEY_CLOSED, 1)
 				require.Equal(t, []string{"CANCELLED"}, s.notes(box))
 			})
 		})

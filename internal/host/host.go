@@ -47,6 +47,11 @@ type Config struct {
 	Memory  Memory
 	// Build names the program, so that a subject which killed one is tried on another.
 	Build string
+	// Inquire asks another host whether it is AtWork on a commitment. It returns false if that host is not heard, and may be nil.
+	Inquire func(ctx context.Context, host, subject, commitment string) bool
+	// WithoutBreakers is for rigs in which a test ends each call by hand, and expects the next at once.
+	// A real host needs them; see journal/breakers.md.
+	WithoutBreakers bool
 }
 
 // Memory says when idle subjects leave memory. A zero field takes its default.
@@ -80,6 +85,9 @@ type Host struct {
 	memory      Memory
 	kinds       map[string]*hostedKind
 	tables      []*table
+
+	inquire         func(ctx context.Context, host, subject, commitment string) bool
+	withoutBreakers bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -119,6 +127,7 @@ func New(config Config) *Host {
 	}
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.soleTrial, h.startedAt, h.build = make(chan struct{}, 1), h.clock.Uptime(), config.Build
+	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.drafts.New = func() any { return new(decide.Draft) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -19,6 +20,8 @@ type Provisional interface {
 	// AwaitStart returns true once the shard has saved a release and the run's
 	// lease holds. It returns false only when ctx ends.
 	AwaitStart(ctx context.Context, release *tesselv1.Release) bool
+	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
+	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
 }
 
 // keptReleaseBackoff spaces the tries of an action whose release is kept.
@@ -42,21 +45,30 @@ func (h *Host) EndRun(subject string) (next uint64) {
 }
 
 // awaitStart is awaitLease for a provisional cluster.
-func (a *incarnation) awaitStart(at *attempt) bool {
-	if at.tries > 0 {
-		await(at.wanted, time.After(keptReleaseBackoff.After(at.tries)))
+func (a *incarnation) awaitStart(ctx context.Context, at *attempt) (holds bool, denied *pb.Result) {
+	p := a.table.host.provisional
+	for p.AwaitStart(ctx, at.commitment.Release) {
+		if !at.unconfirmed {
+			return true, nil
+		}
+		if result := p.Confirm(ctx, a.confirmation(at)); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+			return false, result
+		}
+		at.unconfirmed = false
 	}
-	return a.table.host.provisional.AwaitStart(at.wanted, at.commitment.Release)
+	return false, nil
 }
 
 // keepRelease tries an action that was not sent again under the same release,
 // since a host that is offline could not get another. So a performer can put an
 // action off until its time has come.
-func (a *incarnation) keepRelease(at *attempt) bool {
+func (a *incarnation) keepRelease(at *attempt, retryAfter time.Duration) bool {
 	if at.wanted == nil || at.wanted.Err() != nil {
 		return false
 	}
 	at.tries++
+	at.pause = max(keptReleaseBackoff.After(at.tries), min(retryAfter, longestRetryAfter))
+	at.lapsed.Store(false)
 	at.claimed.Store(false)
 	a.ready = append(a.ready, at)
 	return true

@@ -18,8 +18,12 @@ import (
 // nothing queues up released, where a crash would put it in doubt.
 func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	action := a.kind.actions[c.Promise.Action]
-	if action == nil || a.quiet() || a.delayed(c.Id) {
+	mayHaveRun := decide.InDoubt(c) || c.EchoMs > 0
+	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.delayed(c.Id) {
 		return false
+	}
+	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
+		return false // The check could close the key under the call.
 	}
 	if p := a.table.host.provisional; p == nil && c.Promise.OnBoard || p != nil && !p.MayRelease() {
 		return false
@@ -28,40 +32,64 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 		a.throttled = true
 		return false
 	}
-	if !a.takeSlot(&action.starts) {
-		return false
+	line := &action.starts.untried
+	if c.Doubt != "" || a.retries[c.Id].failures > 0 {
+		line = &action.starts.retried
 	}
-	a.slotsHeld++
-	return true
+	ticket, taken := a.takeSlot(line)
+	if taken {
+		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
+	}
+	return taken
 }
 
 func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
-	for _, c := range released {
-		at := &attempt{commitment: c, action: a.kind.actions[c.Promise.Action], unwant: func() {}}
+	if len(released) == 0 {
+		return
+	}
+	for i, c := range released {
+		at := &attempt{commitment: c, action: a.kind.actions[c.Promise.Action], ticket: a.tickets[i], unwant: func() {}}
+		at.unconfirmed = c.Doubt != ""
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
 		}
 		f.releases = append(f.releases, at)
 	}
-	a.attempts = append(a.attempts, f.releases...)
+	a.attempts, a.tickets = append(a.attempts, f.releases...), nil
 }
 
 // noteChanges acts on what a step that is about to be submitted does to commitments.
 func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 	for _, change := range changes {
 		switch change.Change.(type) {
-		case *tesselv1.CommitmentChange_Doubt, *tesselv1.CommitmentChange_CancelRequested:
+		case *tesselv1.CommitmentChange_Doubt:
+			a.setRetry(change.Id, retry{unasked: true, refused: a.retries[change.Id].refused})
+			a.choresDue = true
+			a.withdrawFrom(change.Id)
+		case *tesselv1.CommitmentChange_CancelRequested:
 			delete(a.retries, change.Id)
 			a.choresDue = true
-			for _, at := range slices.Clone(a.attempts) {
-				if at.commitment.Id == change.Id {
-					a.withdraw(at)
-				}
+			a.withdrawFrom(change.Id)
+		case *tesselv1.CommitmentChange_HandBack, *tesselv1.CommitmentChange_FreshKey:
+			if a.retries[change.Id].inDoubt {
+				delete(a.retries, change.Id)
 			}
-		case *tesselv1.CommitmentChange_HandBack:
 			a.choresDue = true
 		case *tesselv1.CommitmentChange_Settle:
 			delete(a.retries, change.Id)
+			if change.GetSettle().Basis != tesselv1.Basis_UNSTARTED && len(a.attempts) > 0 {
+				a.withdrawFrom(change.Id) // A ruling, or the success of an earlier call, can overtake a release.
+			}
+		}
+	}
+}
+
+func (a *incarnation) withdrawFrom(commitment string) {
+	if i := slices.IndexFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == commitment }); i >= 0 {
+		for _, at := range slices.Clone(a.attempts[i:]) {
+			if at.commitment.Id == commitment {
+				a.withdraw(at)
+			}
 		}
 	}
 }
@@ -72,7 +100,7 @@ func (a *incarnation) releasesSaved(f *flight) {
 		a.table.host.releases.Add(int64(change))
 	}
 	for _, at := range f.releases {
-		at.saved, at.leaseFrom = true, f.asked
+		at.saved, at.asked, at.length, at.saveTook = true, f.asked, a.table.host.lease(), a.uptime()-f.asked
 		if at.claimed.Load() {
 			a.record(at, kind.Result{Ending: kind.NotSent})
 		} else {
@@ -104,7 +132,8 @@ func (a *incarnation) launch() {
 			// Only the result of the epoch's first step told of the quiet time.
 			a.withdraw(at)
 		} else {
-			a.table.host.goroutines.Go(func() { a.perform(at) })
+			pause := at.pause
+			a.table.host.goroutines.Go(func() { a.perform(at, pause) })
 		}
 	}
 }
@@ -126,13 +155,20 @@ func (a *incarnation) withdrawAll() {
 
 // end takes the result of an action that was started.
 func (a *incarnation) end(at *attempt, result kind.Result) {
-	if result.Ending == kind.NotSent && a.keepRelease(at) {
+	c, unsent := at.commitment, result.Ending == kind.NotSent
+	if unsent && a.keepRelease(at, result.RetryAfter) {
 		return
 	}
-	if c := at.commitment; result.Ending == kind.NotSent && c.Release.Epoch == a.epoch {
-		if a.delay(c.Id) == 1 {
-			a.table.host.log.Warn("an action was not sent, and will be tried again", "subject", a.id, "commitment", c.Id, "reason", result.Reason)
-		}
+	at.observed = !unsent || !at.lapsed.Load()
+	heldBack := at.observed && a.observe(at, result)
+	switch {
+	case c.Release.Epoch != a.epoch:
+	case unsent && heldBack:
+		a.setRetry(c.Id, retry{failures: 1}) // The breaker spaces its tries.
+	case unsent:
+		a.delay(c.Id)
+	case result.Ending == kind.Failed && c.Repeats > 0:
+		a.setRetry(c.Id, retry{refused: true})
 	}
 	a.record(at, result)
 }
@@ -153,7 +189,13 @@ func (a *incarnation) drop(at *attempt) {
 	at.unwant()
 	a.attempts = without(a.attempts, at)
 	a.slotsHeld--
-	at.action.starts.give(1)
+	starts := at.action.starts
+	if at.ticket.probe && !at.observed {
+		starts.forgo(at.ticket)
+	}
+	if !at.observed || !a.keepSlot(starts) {
+		starts.give(1)
+	}
 	if a.throttled {
 		a.throttled, a.choresDue = false, true
 	}
@@ -180,6 +222,9 @@ func (a *incarnation) stepOutcome() bool {
 	f := a.draftStep(at)
 	f.outcomes = []*attempt{at}
 	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
+	if len(a.offeredSlots) > 0 {
+		a.draft.ReleaseWaiting()
+	}
 	a.takeOffOwn(f)
 	return true
 }

@@ -3,7 +3,9 @@ package host
 import (
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/kind"
 )
@@ -17,7 +19,9 @@ type hostedKind struct {
 
 type action struct {
 	kind.Performer
-	starts, checks slots
+	repeat         tesselv1.Repeat
+	canCheck       bool
+	starts, checks *slots
 }
 
 func newHostedKind(hosted kind.Hosted) *hostedKind {
@@ -28,49 +32,102 @@ func newHostedKind(hosted kind.Hosted) *hostedKind {
 		starts = max(most-checks, 1)
 	}
 	for name, performer := range hosted.Performers {
-		k.actions[name] = &action{Performer: performer, starts: slots{free: starts}, checks: slots{free: checks}}
+		k.actions[name] = &action{
+			Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer),
+			starts: newSlots(starts), checks: newSlots(checks),
+		}
 	}
 	return k
 }
 
-// slots is a semaphore whose waiters are subjects, which cannot block.
+// slots is a semaphore whose waiters are subjects, which cannot block. Its breaker says how many there are.
 type slots struct {
-	mu      sync.Mutex
-	free    int
+	mu   sync.Mutex
+	used int
+	// Commitments that have failed before wait apart, so that a few which always fail cannot take every probe.
+	untried, retried line
+	breaker          breaker
+	probeTimer       *time.Timer
+}
+
+// line is a queue for slots.
+type line struct {
+	*slots
 	waiters fifo.Queue[*incarnation]
 }
 
-// takeSlot takes a slot, or else arranges for the subject's chores to run when one is free.
-func (a *incarnation) takeSlot(s *slots) bool {
-	if slices.Contains(a.awaitedSlots, s) {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// Only a subject that was called may pass those that wait.
-	if s.free > 0 && (s.waiters.Len() == 0 || slices.Contains(a.offeredSlots, s)) {
-		s.free--
-		return true
-	}
-	s.waiters.Push(a)
-	a.awaitedSlots = append(a.awaitedSlots, s)
-	return false
+func newSlots(most int) *slots {
+	s := &slots{breaker: newBreaker(most)}
+	s.untried.slots, s.retried.slots = s, s
+	return s
 }
 
-// give frees n slots, and calls the next waiter if any slot is free.
+func (s *slots) waiting() int { return s.untried.waiters.Len() + s.retried.waiters.Len() }
+
+// takeSlot takes a slot, or else arranges for the subject's chores to run when one is free.
+func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
+	called, queued := slices.Contains(a.offeredSlots, l), slices.Contains(a.awaitedSlots, l)
+	if queued && !called {
+		return ticket{}, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// Only a subject that was called may pass those that wait before it.
+	first := called || l.waiting() == 0 || l == &l.untried && l.waiters.Len() == 0 && l.breaker.wary()
+	switch {
+	case first && l.breaker.hasRoom(l.used, l == &l.retried):
+		l.used++
+		t := l.breaker.issue(l == &l.retried)
+		if t.probe {
+			l.probeAfter(actionBackoff.Last) // In case it never ends.
+		}
+		return t, true
+	case queued:
+	case l.waiting() >= actionSlots && a.table.host.overBudget():
+		// A waiter stays in memory. This one may leave it, and its shard's leader will wake it again.
+		a.setAlarm(a.uptime() + actionBackoff.Last)
+	default:
+		l.waiters.Push(a)
+		a.awaitedSlots = append(a.awaitedSlots, l)
+	}
+	return ticket{}, false
+}
+
+// give frees n slots, and calls the next waiter if there is room.
 func (s *slots) give(n int) {
 	var next *incarnation
 	s.mu.Lock()
-	if s.free += n; s.free > 0 && s.waiters.Len() > 0 {
-		next = s.waiters.Pop()
+	s.used -= n
+	l := &s.retried
+	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() {
+		l = &s.untried
+	}
+	if s.breaker.hasRoom(s.used, l == &s.retried) && l.waiters.Len() > 0 {
+		next = l.waiters.Pop()
 	}
 	s.mu.Unlock()
 	if next != nil {
 		next.tell(func() {
-			next.awaitedSlots = without(next.awaitedSlots, s)
-			next.offeredSlots, next.choresDue = append(next.offeredSlots, s), true
+			next.awaitedSlots, next.streak = without(next.awaitedSlots, l), 0
+			next.offeredSlots, next.choresDue = append(next.offeredSlots, l), true
 		})
 	}
+}
+
+// keepSlot frees a slot for the subject's own next commitment, if that waits after an outage. The
+// step that settles the one can then release the other, and the backlog costs few extra entries.
+func (a *incarnation) keepSlot(s *slots) bool {
+	if a.streak >= longestStreak || !slices.Contains(a.awaitedSlots, &s.untried) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.breaker.backlog {
+		return false
+	}
+	s.used--
+	a.offeredSlots, a.streak = append(a.offeredSlots, &s.untried), a.streak+1
+	return true
 }
 
 // passOnSlots offers what the subject left of the slots that it was called to.

@@ -90,6 +90,8 @@ type Result struct {
 	Ending Ending
 	Reason string
 	Data   []byte
+	// RetryAfter is how long the outside system asks to be left alone, or 0.
+	RetryAfter time.Duration
 }
 
 // Ending classifies a Result. Its zero value is the safe one.
@@ -102,7 +104,8 @@ const (
 	Done
 	// Failed means that the action definitely had no effect.
 	Failed
-	// NotSent means that nothing left the host, so the action may be tried again.
+	// NotSent means that nothing left the host, or that the outside system did nothing and asks for a later try. So
+	// the action may be tried again.
 	NotSent
 )
 
@@ -113,4 +116,6 @@ type Hosted struct {
 	Performers map[string]Performer
 	// CallsAtOnce bounds the calls and checks under way for each action. Zero leaves that to the host.
 	CallsAtOnce int
+	// Repeats has the actions that may be sent again after an unknown outcome.
+	Repeats map[string]tesselv1.Repeat
 }

@@ -58,6 +58,9 @@ const (
 // Trials is how many processes in a row may die while they run a subject's handlers on trial, before it is set aside.
 const Trials = 4
 
+// MaxExtendedLease is the longest lease that a server or worker can ask for when saves are slow.
+const MaxExtendedLease = 30 * time.Second
+
 // Tractors.
 const (
 	// TractorLease and SpoolBytes are defaults.

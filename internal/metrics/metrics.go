@@ -57,6 +57,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
 	s.shards(out, status)
 	s.hosts(out, status)
+	s.breakers(out, status)
 }
 
 func (s Server) shards(out sink, status *tesselv1.SiteStatus) {

@@ -125,6 +125,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
 	}
+	presence.Actions = actionNames(cfg.Kinds)
 	n.mesh = mesh.New(mesh.Config{
 		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
 		Name:    cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
@@ -150,10 +151,13 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	awake, _ := cfg.cacheShares()
+	inquiries := &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
-		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
+		Inquire: inquiries.ask,
+		Self:    &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
+		Shards:  cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
+	inquiries.listen()
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: n.clock,
 	})

@@ -24,6 +24,9 @@ const (
 	// These two carry a question for the wall clock, there and back.
 	TimeAskChannel
 	TimeChannel
+	// These two carry an Inquiry, there and back.
+	InquiryChannel
+	InquiryAnswerChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.
@@ -32,6 +35,7 @@ func OpenChannels() map[mesh.Channel]mesh.Rank {
 		AskChannel: mesh.Worker, ForwardChannel: mesh.Worker, ReturnChannel: mesh.Worker,
 		WakeChannel: mesh.Worker, TractorWakeChannel: mesh.Worker, RollCallChannel: mesh.Worker, PresentChannel: mesh.Worker,
 		TimeAskChannel: mesh.Worker,
+		InquiryChannel: mesh.Worker, InquiryAnswerChannel: mesh.Worker,
 		// A guest passes on the calls of its own site's operators.
 		RescueChannel: mesh.Guest,
 	}

@@ -150,6 +150,12 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	case c.Subject != "" && !m.holds(m.head(c.Subject), c.Run):
 		return m.deny(m.head(c.Subject), c.Run, "run %x does not hold %s", c.Run, c.Subject)
 	}
+	if refused := m.confirmRelease(c); refused != nil {
+		return refuse(refused)
+	}
+	if refused := m.extendLease(c); refused != nil {
+		return refuse(refused)
+	}
 	m.renew(c.Run)
 	return nil
 }

@@ -20,8 +20,8 @@ func (d *draft) forbids(row *pb.CommitmentRow, change *tesselv1.CommitmentChange
 		return unless(RetryIsDue(c, d.taken.GetHandlerRetry()), "only the step that takes the call to run its handler again may record that")
 	case c.State.Settled():
 		return "it is settled, which is final"
-	case c.EchoMs > 0 && forbidsOfEcho(c, change) != "":
-		return forbidsOfEcho(c, change)
+	case c.EchoMs > 0 && d.forbidsOfEcho(c, change) != "":
+		return d.forbidsOfEcho(c, change)
 	}
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
@@ -31,6 +31,8 @@ func (d *draft) forbids(row *pb.CommitmentRow, change *tesselv1.CommitmentChange
 		return d.forbidsRelease(c)
 	case *tesselv1.CommitmentChange_HandBack:
 		return d.forbidsHandBack(row)
+	case *tesselv1.CommitmentChange_FreshKey:
+		return d.forbidsFreshKey(c, change.FreshKey)
 	case *tesselv1.CommitmentChange_Doubt:
 		return d.forbidsDoubt(row)
 	case *tesselv1.CommitmentChange_Settle:
@@ -51,7 +53,7 @@ func unless(allowed bool, reason string) string {
 
 func (d *draft) forbidsRelease(c *tesselv1.Commitment) string {
 	switch {
-	case c.Release != nil:
+	case c.Release != nil && (c.State != tesselv1.CommitmentState_IN_DOUBT || !MayRepeat(c)):
 		return "it is released already"
 	case c.AwaitingKey:
 		return "its key is not granted"
@@ -64,6 +66,10 @@ func (d *draft) forbidsHandBack(row *pb.CommitmentRow) string {
 	switch c := row.Commitment; {
 	case c.Release == nil:
 		return "it is not released"
+	case c.Repeats > 0:
+		return "an earlier call may have been carried out"
+	case c.State == tesselv1.CommitmentState_IN_DOUBT && c.EchoMs == 0 && !d.firstRules:
+		return unless(d.reportOn(c).GetUnstarted(), "it is in doubt, and the run that has the release has not said that it never started")
 	case c.State == tesselv1.CommitmentState_IN_DOUBT || d.orphaned(row):
 		return "it is in doubt, and may never be sent again"
 	default:
@@ -92,8 +98,13 @@ func (d *draft) forbidsSettlement(c *tesselv1.Commitment, s *tesselv1.Settlement
 		return ""
 	case s.Basis == tesselv1.Basis_LOOKUP:
 		return unless(inDoubt, "only a commitment in doubt is settled by a lookup")
+	case s.Basis == tesselv1.Basis_KEY_CLOSED:
+		return unless(inDoubt && c.Promise.GetKey() != "" && s.State == tesselv1.CommitmentState_CANCELLED, "only a commitment in doubt with a chosen key is cancelled by its closing")
 	case s.Basis == tesselv1.Basis_RULING:
-		return unless(inDoubt && follows(s, d.taken.GetRuling(), c.Id), "only the step that takes a ruling on a commitment in doubt may apply it, as it was given")
+		// The ruling was accepted while it was in doubt, and comes before any new release.
+		return unless((inDoubt || c.Doubt != "") && follows(s, d.taken.GetRuling(), c.Id), "only the step that takes a ruling on a commitment in doubt may apply it, as it was given")
+	case s.State == tesselv1.CommitmentState_CANCELLED && c.Repeats > 0 && (s.Basis == tesselv1.Basis_UNSTARTED || !refusalSettles(c)):
+		return "an earlier call may have been carried out"
 	default:
 		return unless(d.vouches(c, s), "the run that has the release did not say so")
 	}

@@ -70,6 +70,9 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 			Orphaned:    e.after.GetOrphaned(),
 			RetryUnixMs: e.after.GetRetryUnixMs(),
 		}
+		if change.GetRelease() || e.after.Commitment.Release == nil {
+			e.after.Orphaned = ""
+		}
 		m.draftRetry(d, change, e.after)
 		if change.GetOpen() != nil {
 			opened++

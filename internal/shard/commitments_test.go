@@ -98,7 +98,7 @@ func TestEveryChangeInEverySituation(t *testing.T) {
 		"in doubt":                {doubted, false, []string{"nothing", "look up"}},
 		"in doubt here":           {func(r *rig) { released(r); r.ok(r.change(job, st.Doubt("c"))) }, false, []string{"nothing", "look up", "fulfil", "fail", "unstart"}},
 		"late report":             {told(doubted, cancelled), true, []string{"nothing", "look up", "fail"}},
-		"late report, unstarted":  {told(doubted, open), true, []string{"nothing", "look up", "unstart"}},
+		"late report, unstarted":  {told(doubted, open), true, []string{"nothing", "look up", "unstart", "hand back", "again"}},
 		"ruling":                  {ruled, true, []string{"nothing", "look up", "rule yes"}},
 		"ruling not taken":        {ruled, false, []string{"nothing", "look up"}},
 		"fulfilled":               {done, false, []string{"nothing"}},

@@ -6,7 +6,7 @@ import (
 
 // After a backup its site runs on, and does the work that is pending in the backup. The
 // restored site does that work again, which is an echo, and so is all that follows from it:
-// messages, timers and what handlers make of settlements. An echo starts no action.
+// messages, timers and what handlers make of settlements. An echo starts only harmless actions.
 // Each carries for how long the earlier site may have run on after it, so a chain of timers ends.
 
 // SetBy returns a timer as an entry sets it. The earlier site cannot have fired one that waits for longer than it ran on.
@@ -32,10 +32,11 @@ func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) uint64 {
 }
 
 // Concerns reports whether a report is on a commitment's present release, or says how an
-// action ended whose release was made after a backup. c may be nil.
+// action ended whose release was made after a backup, or that one of its repeated calls succeeded. c may be nil.
 func Concerns(report *tesselv1.Report, c *tesselv1.Commitment) bool {
-	return SameRelease(report.Release, c.GetRelease()) ||
-		c.GetEchoMs() > 0 && report.Release != nil && report.GetSettled().GetBasis() == tesselv1.Basis_REPORT
+	settled := report.GetSettled()
+	return SameRelease(report.Release, c.GetRelease()) || report.Release != nil && settled.GetBasis() == tesselv1.Basis_REPORT &&
+		(c.GetEchoMs() > 0 || c.GetRepeats() > 0 && settled.State == tesselv1.CommitmentState_FULFILLED)
 }
 
 // provesUnstarted holds for one release only. After a backup there may have been another.
@@ -44,16 +45,20 @@ func provesUnstarted(report *tesselv1.Report) bool {
 }
 
 // forbidsOfEcho says why a step may not make a change to an unsettled commitment that may have run before a restore.
-func forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {
+func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {
 	settled := change.GetSettle()
-	// No other release can have followed one that was lost before the backup.
-	neverStarted := c.Release != nil && c.State == tesselv1.CommitmentState_IN_DOUBT
+	basis, cancels := settled.GetBasis(), settled.GetState() == tesselv1.CommitmentState_CANCELLED
+	asked := basis == tesselv1.Basis_LOOKUP || basis == tesselv1.Basis_KEY_CLOSED
+	// The first release took one release and one key to be a commitment's last. A tractor may still run it.
+	lenient := d.firstRules || d.byTractor
+	neverStarted := lenient && c.Release != nil && c.State == tesselv1.CommitmentState_IN_DOUBT
 	switch {
-	case change.GetRelease(), settled.GetBasis() == tesselv1.Basis_UNSTARTED && !neverStarted:
+	case change.GetRelease() && !MayRepeat(c), change.GetFreshKey() != nil, basis == tesselv1.Basis_UNSTARTED && !neverStarted,
+		cancels && basis == tesselv1.Basis_REPORT && !lenient && !refusalSettles(c):
 		return "it may have run between a backup and its restore"
-	case c.AwaitingKey && settled.GetBasis() == tesselv1.Basis_LOOKUP:
+	case c.AwaitingKey && asked:
 		return "its key is not granted"
-	case c.Reopened && settled.GetBasis() == tesselv1.Basis_LOOKUP && settled.State == tesselv1.CommitmentState_CANCELLED:
+	case cancels && asked && (c.Reopened || !lenient && c.Promise.GetKey() == ""):
 		return "it may have run under another key"
 	default:
 		return ""

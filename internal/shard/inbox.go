@@ -14,6 +14,7 @@ func inboxKey(subject string, sequence uint64) rowKey { return inboxTable.of(sub
 type topic = rowKey
 
 func aboutRequest(id *tesselv1.RequestID) topic { return topic{'q'}.number(id.Sequence).last(id.Name) }
+func aboutCancel(commitment string) topic       { return topic{'c'}.last(commitment) }
 func aboutRuling(commitment string) topic       { return topic{'r'}.last(commitment) }
 
 func aboutMove() topic { return topic{'m'} }
@@ -32,7 +33,7 @@ func about(item *tesselv1.InboxItem) topic {
 	case *tesselv1.InboxItem_Ruling:
 		return aboutRuling(item.Ruling.Commitment)
 	case *tesselv1.InboxItem_Cancel:
-		return topic{'c'}.last(item.Cancel.Commitment)
+		return aboutCancel(item.Cancel.Commitment)
 	case *tesselv1.InboxItem_Move:
 		return aboutMove()
 	case *tesselv1.InboxItem_RunEnded:

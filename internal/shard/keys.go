@@ -8,13 +8,15 @@ import (
 )
 
 // draftClaim asks for a chosen key when its commitment opens, and gives it up
-// if the commitment is cancelled without ever having started.
+// if the commitment is cancelled without ever having started, or because its one call was refused.
 func (d *draft) draftClaim(index int, change *tesselv1.CommitmentChange, c *tesselv1.Commitment) {
+	basis := change.GetSettle().GetBasis()
+	refused := basis == tesselv1.Basis_REPORT && c.State == tesselv1.CommitmentState_CANCELLED && c.Repeats == 0 && c.EchoMs == 0
 	switch key := c.Promise.GetKey(); {
 	case key == "":
 	case change.GetOpen() != nil:
 		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Claim{Claim: c.Id}})
-	case change.GetSettle().GetBasis() == tesselv1.Basis_UNSTARTED:
+	case basis == tesselv1.Basis_UNSTARTED, refused && !d.firstRules:
 		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Unclaim{Unclaim: c.Id}})
 	}
 }

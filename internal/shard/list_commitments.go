@@ -17,7 +17,7 @@ import (
 // indexForLists keeps the indexes that only listings read.
 func (m *Machine) indexForLists(e *edit[pb.CommitmentRow]) {
 	id := []byte(e.name)
-	if c := e.after.Commitment; e.before == nil {
+	if c := e.after.Commitment; c.IdempotencyKey != e.before.GetCommitment().GetIdempotencyKey() {
 		m.put(keyedTable.of(c.IdempotencyKey).text(c.Subject).number(e.after.Ordinal), id)
 	}
 	m.reindex(doubtKey(e.before), doubtKey(e.after), id)
@@ -116,7 +116,7 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 		if effort.fits(c.SizeVT()) {
 			wanted := passes(c, q) && (q.GetOpenedBefore() == nil || v.openedAt(headOf(subject), c, &effort).Before(q.OpenedBefore.AsTime()))
 			if wanted && !c.State.Settled() {
-				c = v.withRuling(headOf(subject), c)
+				c = v.explained(headOf(subject), c)
 			}
 			if !wanted || gather(&room, &list.Commitments, c) {
 				return true

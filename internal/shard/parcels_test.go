@@ -102,9 +102,13 @@ func TestAKeyHasOneHolderAtATime(t *testing.T) {
 	r.ok(r.take(other, st.Settle("d", cancelled, unstarted)))
 	r.ok(r.take(job, st.Grant("e"), st.Release("e"), st.Settle("e", cancelled, byReport)))
 	r.carry()
-	r.ok(r.change(other, keyed("f", "k")))
+	r.ok(r.change(job, keyed("f", "k")))
 	r.carry()
-	require.Equal(t, "e", r.inbox(other)[0].GetVerdict().HolderCommitment, "a key whose action started is spent")
+	r.ok(r.take(job, st.Grant("f"), st.Release("f"), st.Settle("f", fulfilled, byReport))) // A call that was refused has not used the key up.
+	r.carry()
+	r.ok(r.change(other, keyed("g", "k")))
+	r.carry()
+	require.Equal(t, "f", r.inbox(other)[0].GetVerdict().HolderCommitment, "a key whose action took effect is spent")
 }
 
 func TestAClaimLeavesOnlyWithItsVerdict(t *testing.T) {

@@ -32,6 +32,9 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	var news bool
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
+		if !m.firstRules {
+			item.Report = Weigh(row.Commitment, item.Report)
+		}
 		news, refused = judgeReport(row.Commitment, item.Report)
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING

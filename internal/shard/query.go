@@ -60,6 +60,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return v.listSubjects(q.Subjects)
 	case *pb.Query_Parked:
 		return v.listParked(q.Parked)
+	case *pb.Query_Run:
+		return v.describeRun(q.Run)
 	case *pb.Query_Held:
 		return v.listHeld(q.Held)
 	default:
@@ -95,7 +97,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
 	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
 	owes, timers := share, share
-	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, v.withRuling(h, shown(row))) })
+	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, v.explained(h, shown(row))) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
 	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
 }
@@ -157,7 +159,7 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}
-	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: v.withRuling(h, shown(row))}}
+	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: v.explained(h, shown(row))}}
 }
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {

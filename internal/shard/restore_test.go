@@ -60,15 +60,16 @@ func TestNoHostCanStartAnEchoOrCallItUnstarted(t *testing.T) {
 		"doubt":   {st.Doubt("c")},
 		"done":    {st.Doubt("c"), st.Settle("c", fulfilled, byLookup)},
 		"closed":  {st.Doubt("c"), st.Settle("c", cancelled, byLookup)},
+		"fresh":   {st.Doubt("c"), freshKey("c", 1)},
 		"again":   {st.HandBack("c"), st.Release("c")},
 	}
 	for name, c := range map[string]struct {
 		situation func(*rig)
 		allowed   []string
 	}{
-		"waiting":    {restored(waiting), []string{"doubt", "done", "closed"}},
-		"released":   {restored(released), []string{"doubt", "done", "closed"}},
-		"given back": {restored(told(released, open)), []string{"doubt", "done", "closed"}},
+		"waiting":    {restored(waiting), []string{"doubt", "done"}},
+		"released":   {restored(released), []string{"doubt", "done"}},
+		"given back": {restored(told(released, open)), []string{"doubt", "done"}},
 		"claiming":   {restored(claiming), []string{"doubt"}},
 		"reopened":   {reopened, []string{"doubt", "done"}},
 	} {

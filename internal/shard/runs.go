@@ -75,7 +75,7 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 // endRun leaves the rows of the run's subjects alone: a subject whose run has
 // ended reads as vacant, so the cost does not depend on how many it held.
 func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
-	run.RenewedMs = m.live[id].GetRenewedMs()
+	run.RenewedMs, run.ExtendedUntilMs = m.live[id].GetRenewedMs(), m.live[id].GetExtendedUntilMs()
 	m.write(endedRunTable.key().number(id), run)
 	if m.live[id] == nil {
 		return
@@ -125,7 +125,7 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 	m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
 	// A restore has set a barrier already, which an operator can lift.
 	if !stopped && !slices.ContainsFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
-		barrier := &pb.Barrier{Run: id, UntilMs: LeaseEnd(run.Host, m.leaseStart(run))}
+		barrier := &pb.Barrier{Run: id, UntilMs: m.lastLeaseEnd(run)}
 		if run.Host.IsTractor() && !m.firstRules {
 			barrier.Epoch = h.Epoch
 		}

@@ -18,6 +18,8 @@ type draft struct {
 	entry *tesselv1.Entry
 	// A tractor cannot know what reached the shard while it was away.
 	byTractor bool
+	// firstRules is as in Machine.
+	firstRules bool
 	// mayWait says that its writer keeps the step if there is no room for it yet.
 	mayWait bool
 	// live has the runs that had not ended before this step.
@@ -55,7 +57,7 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	if link.Position != h.position+1 || previous != h.hash {
 		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
 	}
-	d := draft{head: h, entry: entry, mayWait: mayWait, live: m.live, byTractor: m.live[entry.Run].GetHost().IsTractor()}
+	d := draft{head: h, entry: entry, mayWait: mayWait, live: m.live, firstRules: m.firstRules, byTractor: m.live[entry.Run].GetHost().IsTractor()}
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
 		if m.live[h.Run] != nil {

@@ -122,7 +122,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 	}
 	report := &tesselv1.Report{Commitment: change.Id, Release: release}
 	switch settled := change.GetSettle(); {
-	case change.GetHandBack():
+	case change.GetHandBack() && (m.firstRules || entry.Position > release.Position):
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
 	case settled.GetBasis() == tesselv1.Basis_REPORT:
 		report.Outcome = &tesselv1.Report_Settled{Settled: settled}

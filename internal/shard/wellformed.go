@@ -136,6 +136,9 @@ func checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
 		return checkSettlement(c.Settle)
 	case *tesselv1.CommitmentChange_Contradict:
 		return checkSettlement(c.Contradict)
+	case *tesselv1.CommitmentChange_FreshKey:
+		keys := c.FreshKey
+		return cmp.Or(checkReason(keys.GetOldKey()), checkReason(keys.GetNewKey()), checkReason(keys.GetReason()))
 	}
 	if change.GetKeyGranted() || change.GetRelease() || change.GetHandBack() || change.GetCancelRequested() || change.GetOverdue() || change.GetHandlerRetried() {
 		return nil

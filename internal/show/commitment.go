@@ -38,6 +38,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if key := c.Promise.GetLooksUp(); key != "" {
 		flags = append(flags, "looks up the key "+Text(key))
 	}
+	if !c.AwaitingKey && c.Wait != nil {
+		flags = append(flags, "waits: "+word(c.Wait.Cause))
+	}
 	if c.Overdue {
 		flags = append(flags, "overdue")
 	}
@@ -70,6 +73,10 @@ func Commitment(c *tesselv1.Commitment) string {
 	s.add("opened", fmt.Sprintf("at position %d", c.OpenedAt))
 	if c.Release != nil {
 		s.add("released", fmt.Sprintf("at position %d, in epoch %d, to run %016x", c.Release.Position, c.Release.Epoch, c.Release.Run))
+	}
+	s.add("waiting", Text(c.Wait.GetReason()))
+	if c.Repeats > 0 {
+		s.add("repeats", fmt.Sprint(c.Repeats))
 	}
 	s.add("doubt", Text(c.Doubt))
 	if c.Reopened {
@@ -118,6 +125,8 @@ func change(c *tesselv1.CommitmentChange) string {
 		return "released to this host"
 	case *tesselv1.CommitmentChange_HandBack:
 		return "handed back unstarted"
+	case *tesselv1.CommitmentChange_FreshKey:
+		return because(fmt.Sprintf("never ran under %s, and goes on under %s", Text(what.FreshKey.GetOldKey()), Text(what.FreshKey.GetNewKey())), what.FreshKey.GetReason())
 	case *tesselv1.CommitmentChange_Doubt:
 		return because("in doubt", what.Doubt)
 	case *tesselv1.CommitmentChange_Settle:

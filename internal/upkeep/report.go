@@ -86,7 +86,7 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 }
 
 func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
-	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites}
+	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Breakers: k.Host.Breakers()}
 	groups := map[uint32]*pb.GroupReport{}
 	draining, self := k.leaving.Load(), m.ID(k.Roster.Name())
 	recovered := self != 0

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -54,16 +55,20 @@ func (c *crane) offer(w http.ResponseWriter, r *http.Request) {
 	epoch, _ := strconv.ParseUint(r.Header.Get("Tessel-Epoch"), 10, 64)
 	got := call{At: c.now(), Key: r.Header.Get("Idempotency-Key"), Subject: r.Header.Get("Tessel-Subject"),
 		ID: r.Header.Get("Tessel-Commitment"), Body: string(body), Epoch: epoch}
+	if order.Conduct == crash && strings.Contains(got.Key, "/c/"+got.ID+".") {
+		order.Conduct = prompt // It fails once, and then takes the call under a fresh key.
+	}
 	got.Acted = order.Conduct != decline && order.Conduct != crash && c.act(got.Key, order.Conduct == jam)
+	got.Refused = !got.Acted && order.Conduct != crash
 	note(c.recorder, &c.Calls, got)
-	if order.Conduct == slow {
+	if order.Conduct == slow && got.Acted {
 		c.look(got.Subject, got.ID, true)
 		time.Sleep(700 * time.Millisecond)
 	}
 	switch {
 	case order.Conduct == crash:
 		w.WriteHeader(http.StatusInternalServerError)
-	case !got.Acted:
+	case got.Refused:
 		w.WriteHeader(http.StatusUnprocessableEntity)
 	case !order.Conduct.answers():
 		panic(http.ErrAbortHandler)

@@ -79,13 +79,19 @@ func (s *system) unfinished() error {
 			if settled(c.State) {
 				continue
 			}
-			needsRuling := s.crane.isJammed(c.IdempotencyKey) || s.Restored != nil && (c.Reopened || c.AwaitingKey)
+			needsRuling := s.crane.isJammed(c.IdempotencyKey) || s.Restored != nil && (c.Reopened || c.AwaitingKey || c.EchoMs > 0 && c.Promise.Key == "" && !s.crane.hasActed(c.IdempotencyKey))
 			if c.State == pb.CommitmentState_OPEN || !needsRuling || c.Promise.Deadline != nil && !c.Overdue {
 				return fmt.Errorf("unsettled: %v", c)
 			}
 		}
 	}
 	return nil
+}
+
+func (c *crane) hasActed(key string) bool {
+	c.keys.Lock()
+	defer c.keys.Unlock()
+	return c.acted[key]
 }
 
 func (c *crane) isJammed(key string) bool {

@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,13 +21,16 @@ type history struct {
 	// release is the entry of its newest release, unless that was handed back.
 	release          *pb.Entry
 	doubted, overdue bool
+	freshKey         string
+	// spent has the epoch of each release that ended with its key.
+	spent map[string]uint64
 }
 
 func (h *history) key(id string) string {
 	if h.promise.Key != "" {
 		return siteOf(h.subject) + "/k/" + h.promise.Key
 	}
-	return siteOf(h.subject) + "/c/" + id
+	return cmp.Or(h.freshKey, siteOf(h.subject)+"/c/"+id)
 }
 
 // apply reports whether the change was allowed.
@@ -41,11 +45,17 @@ func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, r *record) boo
 	case *pb.CommitmentChange_HandBack:
 		ok = ok && h.release != nil
 		h.state, h.release = pb.CommitmentState_OPEN, nil
+	case *pb.CommitmentChange_FreshKey:
+		old, restored := h.key(change.Id), r.inherited(h) && e.Epoch > r.Restored.Earlier[h.subject].Description.Epoch
+		_, used := h.spent[c.FreshKey.NewKey]
+		ok = h.state == pb.CommitmentState_IN_DOUBT && h.promise.Key == "" && !restored && c.FreshKey.OldKey == old && c.FreshKey.NewKey != old && !used
+		h.spent[old] = h.release.GetEpoch()
+		h.state, h.release, h.freshKey = pb.CommitmentState_OPEN, nil, c.FreshKey.NewKey
 	case *pb.CommitmentChange_Doubt:
 		ok = ok && (h.release != nil || r.inherited(h))
 		h.state, h.doubted = pb.CommitmentState_IN_DOUBT, true
 	case *pb.CommitmentChange_Settle:
-		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.state == pb.CommitmentState_IN_DOUBT)
+		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.doubted)
 		h.state, h.settlement = c.Settle.State, c.Settle
 	case *pb.CommitmentChange_Overdue:
 		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Add(r.ClockSkew).Before(h.promise.Deadline.AsTime())
@@ -63,7 +73,7 @@ func (j *judgement) histories() map[string]*history {
 			for _, change := range link.Entry.Commitments {
 				h := all[change.Id]
 				if h == nil && change.GetOpen() != nil {
-					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN}
+					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN, spent: map[string]uint64{}}
 					continue
 				}
 				j.holds(h != nil && h.apply(link.Entry, change, j.record), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
@@ -95,11 +105,15 @@ func (j *judgement) actions(histories map[string]*history) {
 	calls, byKey := map[string]call{}, map[string]call{}
 	for _, c := range j.Calls {
 		first, again := byKey[c.Key]
-		j.holds(!again, "an action runs at most once for each key", "%+v and %+v", first, c)
-		calls[c.ID], byKey[c.Key] = c, c
+		// A call that was refused leaves its key to another commitment.
+		j.holds(!again || first.Refused && first.ID != c.ID, "an action runs at most once for each key", "%+v and %+v", first, c)
+		j.holds(!c.Acted || !calls[c.ID].Acted, "an action runs at most once for each key", "%+v and %+v", calls[c.ID], c)
 		h := histories[c.ID]
-		allowed := h != nil && h.release != nil && h.release.Epoch == c.Epoch && h.subject == c.Subject &&
-			h.key(c.ID) == c.Key && string(h.promise.Data) == c.Body
+		current := h != nil && h.release != nil && h.release.Epoch == c.Epoch && h.key(c.ID) == c.Key
+		if byKey[c.Key] = c; current || c.Acted {
+			calls[c.ID] = c
+		}
+		allowed := h != nil && (current || !c.Acted && h.spent[c.Key] == c.Epoch) && h.subject == c.Subject && string(h.promise.Data) == c.Body
 		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
 	}
 	claims := claimsOf(histories)
@@ -128,9 +142,13 @@ func claimsOf(histories map[string]*history) map[string]int {
 func (j *judgement) givenUp(id string, h *history, claims map[string]int) {
 	basis := h.settlement.GetBasis()
 	wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
-	if basis == pb.Basis_UNSTARTED {
-		// One that was in doubt is never released again, even if its run then says that it did not start it.
-		wanted = h.doubted || slices.Contains(j.Cancels, id) || claims[h.key(id)] > 1
+	switch {
+	case basis == pb.Basis_UNSTARTED:
+		wanted = slices.Contains(j.Cancels, id) || claims[h.key(id)] > 1
+	case basis == pb.Basis_LOOKUP && h.state == pb.CommitmentState_CANCELLED:
+		wanted = slices.Contains(j.Cancels, id)
+	case basis == pb.Basis_KEY_CLOSED:
+		wanted = h.promise.Key != ""
 	}
 	j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
 }

@@ -79,8 +79,8 @@ func (j *judgement) restoredActions(histories map[string]*history) {
 	}
 	for _, c := range j.Calls {
 		j.holds(c.At < j.Restored.At || isNew[c.Body], "a restored site starts only new work", "%+v", c)
-		isNew[c.Body] = false
 		if c.Acted {
+			isNew[c.Body] = false
 			actedOn[c.Body], actedOn[c.Key], actedOn[c.ID] = true, true, true
 		}
 	}

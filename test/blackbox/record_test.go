@@ -87,6 +87,8 @@ type call struct {
 	Key, Subject, ID, Body string
 	Epoch                  uint64
 	Acted                  bool
+	// Refused means that the crane said that it did nothing.
+	Refused bool
 }
 
 // fault is something done to a process or a subject.

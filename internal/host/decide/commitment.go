@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // maxCancels bounds the settlements of one step, since each handler may cancel more.
@@ -20,10 +21,12 @@ func Released(c *tesselv1.Commitment) bool {
 // InDoubt reports whether a commitment is in doubt.
 func InDoubt(c *tesselv1.Commitment) bool { return c.GetState() == tesselv1.CommitmentState_IN_DOUBT }
 
-// Tidy sees to the waiting commitments: it releases those that can start, and
-// cancels those that are no longer wanted.
+// releasable reports whether a commitment waits, or is in doubt and may be repeated.
+func releasable(c *tesselv1.Commitment) bool { return Waiting(c) || InDoubt(c) && shard.MayRepeat(c) }
+
+// Tidy releases the commitments that can start, and cancels the waiting ones that are no longer wanted.
 func (d *Draft) Tidy() {
-	for _, c := range d.view.Owed(Waiting) {
+	for _, c := range d.view.Owed(releasable) {
 		if !c.CancelRequested || c.EchoMs > 0 {
 			d.release(c)
 		} else if len(d.cancels) < maxCancels {
@@ -32,22 +35,36 @@ func (d *Draft) Tidy() {
 	}
 }
 
-// HandBack takes back a release that the writing run has not started and never will.
+// ReleaseWaiting has the step also release the waiting commitments that can start.
+func (d *Draft) ReleaseWaiting() {
+	waiting := d.view.Owed(func(c *tesselv1.Commitment) bool { return Waiting(c) && c.EchoMs == 0 })
+	ids := make([]string, len(waiting))
+	for i, c := range waiting {
+		ids[i] = c.Id
+	}
+	d.releasable = append(ids, d.releasable...)
+}
+
+// HandBack takes back a release that its run has not started and never will. A repeat goes back in doubt.
 func (d *Draft) HandBack(id string) {
+	if d.view.owed[id].Repeats > 0 {
+		d.doubt(id, "its last repeat was not sent, but an earlier call may have been carried out")
+		return
+	}
 	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_HandBack{HandBack: true}})
 }
 
 // echo marks the step as one that may have been taken before a restore, unless ms is 0.
 func (d *Draft) echo(ms uint64) { d.step.Entry.EchoMs = max(d.step.Entry.EchoMs, ms) }
 
-// release releases c if it can start at once, or puts it in doubt if it may have run before a restore. c may be nil.
+// release releases c if it can start at once, or puts it in doubt if it may have run before a restore, and is not harmless. c may be nil.
 func (d *Draft) release(c *tesselv1.Commitment) {
-	if Waiting(c) && !c.AwaitingKey && c.EchoMs > 0 {
+	if Waiting(c) && !c.AwaitingKey && c.EchoMs > 0 && !shard.MayRepeat(c) {
 		d.doubt(c.Id, "it may have run between a backup and its restore")
 		return
 	}
 	// A notice about this very run would put the new release in doubt with the old ones.
-	if !Waiting(c) || c.AwaitingKey || c.CancelRequested || d.host.RunEnding(d.view.run) || !d.host.MayRelease(c) {
+	if !releasable(c) || c.AwaitingKey || c.CancelRequested || d.host.RunEnding(d.view.run) || !d.host.MayRelease(c) {
 		return
 	}
 	c = d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Release{Release: true}})

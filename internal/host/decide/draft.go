@@ -23,6 +23,8 @@ type Host interface {
 	// MayRelease reports whether a waiting commitment's action can start at
 	// once. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
+	// MayHaveClosedKey reports whether any host may have checked a commitment in doubt.
+	MayHaveClosedKey(c *tesselv1.Commitment) bool
 	// RunEnding reports whether a notice that the run ended is yet to be taken.
 	RunEnding(run uint64) bool
 	// InboxTime is the time by which queued requests expire.

@@ -41,7 +41,8 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 			d.notify(needed, &tesselv1.CommitmentChange{Id: needed.Id, Change: &tesselv1.CommitmentChange_HandlerRetried{HandlerRetried: true}})
 		}
 	case *tesselv1.InboxItem_Ruling:
-		if InDoubt(d.view.owed[item.Ruling.Commitment]) {
+		// It may have left doubt since the ruling was accepted, but cannot have started again.
+		if c := d.view.owed[item.Ruling.Commitment]; InDoubt(c) || c.GetDoubt() != "" {
 			d.settle(item.Ruling.Commitment, item.Ruling.Settlement)
 		}
 	case *tesselv1.InboxItem_Cancel:

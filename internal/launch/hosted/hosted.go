@@ -12,7 +12,10 @@ import (
 func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.Hostable {
 	targets := map[string]builtin.Target{}
 	for name, target := range listed {
-		targets[name] = builtin.Target(target)
+		targets[name] = builtin.Target{
+			URL: target.URL, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey,
+			TryLater: target.TryLater, Repeat: config.Repeats[target.Repeat],
+		}
 	}
 	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
 }

@@ -1,0 +1,94 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// This file gives each action's breaker its results, its timer and its voice.
+
+// observe tells an attempt's breaker how the call ended, and reports whether that is open.
+func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
+	h, s, now := a.table.host, at.action.starts, a.uptime()
+	if h.withoutBreakers {
+		return false
+	}
+	s.mu.Lock()
+	b, before := &s.breaker, s.breaker
+	if result.Ending == kind.Done || result.Ending == kind.Failed {
+		b.answered(at.ticket, at.saveTook, now)
+		b.backlog = b.backlog && (b.open || b.window < b.most || s.waiting() > 0)
+	} else if gap := b.failed(at.ticket, result, now); gap > 0 {
+		s.probeAfter(gap)
+	}
+	if b.open && !before.open {
+		b.since = h.clock.Now()
+	}
+	after := *b
+	s.mu.Unlock()
+
+	// A target that limits its rate opens the breaker every second, so only a probe that fails is worth a line.
+	name := at.commitment.Promise.Action
+	if after.open && before.open && after.failedProbes == 1 && before.failedProbes == 0 {
+		h.log.Warn("an action's calls fail, so this host holds them back and probes with one at a time", "kind", a.kind.Name(), "action", name, "reason", after.reason)
+	} else if before.open && !after.open && before.failedProbes > 0 {
+		h.log.Info("an action's calls succeed again", "kind", a.kind.Name(), "action", name, "failed_probes", before.failedProbes)
+	}
+	return after.open
+}
+
+// probeAfter sets the time of the next probe. The caller holds the lock.
+func (s *slots) probeAfter(gap time.Duration) {
+	if s.probeTimer != nil {
+		s.probeTimer.Stop()
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(gap, func() {
+		s.mu.Lock()
+		s.breaker.probeDue = s.breaker.probeDue || s.probeTimer == timer
+		s.mu.Unlock()
+		s.give(0)
+	})
+	s.probeTimer = timer
+}
+
+// honours reports whether a call may start, though the breaker may have opened since its release.
+func (s *slots) honours(t ticket) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.breaker.open || t.era == s.breaker.era
+}
+
+// forgo lets another probe take the place of one that made no call.
+func (s *slots) forgo(t ticket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.breaker.probeDue = s.breaker.probeDue || t.era == s.breaker.era
+}
+
+// Breakers lists the actions that are held back. A breaker whose probe nothing wants holds nothing back.
+func (h *Host) Breakers() (open []*tesselv1.Breaker) {
+	for kindName, k := range h.kinds {
+		for name, action := range k.actions {
+			s := action.starts
+			s.mu.Lock()
+			if b := &s.breaker; b.open && (!b.probeDue || s.waiting() > 0) {
+				open = append(open, &tesselv1.Breaker{
+					Kind: kindName, Action: name, Reason: refusal.Clip(b.reason), FailedProbes: uint32(b.failedProbes), Since: timestamppb.New(b.since),
+				})
+			}
+			s.mu.Unlock()
+		}
+	}
+	slices.SortFunc(open, func(a, b *tesselv1.Breaker) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Action, b.Action))
+	})
+	return open
+}

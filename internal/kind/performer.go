@@ -1,0 +1,24 @@
+package kind
+
+import "context"
+
+// CanCheck reports whether a performer's Check may ever ask anything. One that cannot says so by a method of this name.
+func CanCheck(p Performer) bool {
+	told, ok := p.(interface{ CanCheck() bool })
+	return !ok || told.CanCheck()
+}
+
+type leaseKey struct{}
+
+// WithLease returns the context for a Do, in which CheckLease calls check.
+func WithLease(ctx context.Context, check func(context.Context) error) context.Context {
+	return context.WithValue(ctx, leaseKey{}, check)
+}
+
+// CheckLease returns nil if the action that was given ctx may still start, or if no host gave it.
+func CheckLease(ctx context.Context) error {
+	if check, ok := ctx.Value(leaseKey{}).(func(context.Context) error); ok {
+		return check(ctx)
+	}
+	return nil
+}

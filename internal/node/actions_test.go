@@ -1,0 +1,92 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+const porch = "yard/porch/a"
+
+// withBell founds a site whose subject porch owes a ring, and returns a way to read that commitment.
+func withBell(t *testing.T, performer tessel.Performer[int]) (*nodetest.Site, func() *tesselv1.Commitment) {
+	porches := tessel.Define[int]("porch")
+	ring := tessel.Action[int, int](porches, "ring", nil)
+	tessel.Command(porches, "visit", func(d *tessel.Decision, _, _ int) error {
+		ring.Owe(d, 1)
+		return nil
+	})
+	bound, err := porches.Bind(ring.With(performer))
+	require.NoError(t, err)
+	site := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3)
+	site.Adjust = func(cfg *node.Config) { cfg.Kinds = []kind.Hosted{bound.Hosted()} }
+	c := site.Found().Client()
+	receipt, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: porch, Command: "visit", Data: []byte("1")})
+	require.NoError(t, err)
+	return site, func() *tesselv1.Commitment {
+		owed, err := c.API().GetCommitment(t.Context(), &tesselv1.GetCommitmentRequest{Subject: porch, Id: receipt.Commitments[0]})
+		require.NoError(t, err)
+		return owed
+	}
+}
+
+func TestAFailingTargetShowsInStatusAndInWhatWaitsForIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var mended atomic.Bool
+		site, owed := withBell(t, tessel.Performer[int]{Do: func(context.Context, tessel.Call[int]) ([]byte, error) {
+			if mended.Load() {
+				return nil, nil
+			}
+			return nil, tessel.TryLater(errors.New("the bell is stuck"), 20*time.Second)
+		}})
+		site.Await("the breaker to show", func(status *tesselv1.SiteStatus) bool {
+			return slices.ContainsFunc(status.Problems, func(p string) bool { return strings.Contains(p, "porch/ring") && strings.Contains(p, "stuck") })
+		})
+		time.Sleep(time.Second)
+		require.Equal(t, tesselv1.Wait_BREAKER, owed().Wait.GetCause())
+		require.Contains(t, owed().Wait.Reason, "the bell is stuck")
+		mended.Store(true)
+		time.Sleep(21 * time.Second)
+		require.Equal(t, tesselv1.CommitmentState_FULFILLED, owed().State)
+		require.Nil(t, owed().Wait)
+		site.AwaitHealth()
+	})
+}
+
+func TestASuccessorMakesNoCheckWhileItHearsTheHostThatIsAtWork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var checks atomic.Int32
+		site, owed := withBell(t, tessel.Performer[int]{
+			Do: func(context.Context, tessel.Call[int]) ([]byte, error) {
+				time.Sleep(20 * time.Second)
+				return nil, errors.New("no reply")
+			},
+			Check: func(context.Context, tessel.Call[int]) ([]byte, error) {
+				checks.Add(1)
+				return nil, nil
+			},
+		})
+		_, err := site.Client().Admin().TakeOverSubject(t.Context(), &tesselv1.TakeOverSubjectRequest{Subject: porch, Reason: "a drill"})
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second)
+		require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, owed().State)
+		require.Zero(t, checks.Load())
+		time.Sleep(time.Minute)
+		require.Equal(t, tesselv1.Basis_LOOKUP, owed().Settlement.GetBasis())
+	})
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+func actionName(kindName, action string) string { return kindName + "/" + action }
+
+// actionNames is for pb.Presence.Actions.
+func actionNames(kinds []kind.Hosted) (names []string) {
+	for _, hosted := range kinds {
+		for _, action := range slices.Sorted(maps.Keys(hosted.Performers)) {
+			names = append(names, actionName(hosted.Kind.Name(), action))
+		}
+	}
+	return names
+}
+
+// breakerProblems has one line for each action, however many hosts hold it back.
+func breakerProblems(hosts []*tesselv1.HostStatus) (problems []string) {
+	holders, reasons := map[string][]string{}, map[string]string{}
+	for _, host := range hosts {
+		for _, b := range host.Breakers {
+			name := actionName(b.Kind, b.Action)
+			holders[name], reasons[name] = append(holders[name], host.Name), b.Reason
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(holders)) {
+		problems = append(problems, fmt.Sprintf("calls of %s fail, and are held back on %s: %s", name, strings.Join(holders[name], ", "), reasons[name]))
+	}
+	return problems
+}
+
+// Query adds to a shard's answer what hosts have announced of why its commitments wait.
+func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
+	answer, err := b.Router.Query(ctx, shard, q)
+	b.node.explain(answer.GetCommitment())
+	b.node.explain(answer.GetCommitments().GetCommitments()...)
+	b.node.explain(answer.GetDescription().GetOwes()...)
+	return answer, err
+}
+
+func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
+	for _, c := range commitments {
+		wait := c.GetWait()
+		if wait.GetCause() != tesselv1.Wait_TURN {
+			continue
+		}
+		holder, heard := n.roster.View().Heard[wait.Host]
+		id, _ := subject.Parse(c.Subject)
+		action := c.Promise.GetAction()
+		if !heard {
+			wait.Cause, wait.Reason = tesselv1.Wait_HOST, wait.Host+" runs its subject, and is silent"
+			continue
+		}
+		if !slices.Contains(holder.Actions, actionName(id.Kind, action)) {
+			wait.Cause, wait.Reason = tesselv1.Wait_PERFORMER, fmt.Sprintf("%s has no target or performer for %q", wait.Host, action)
+		}
+		for _, b := range holder.Status.GetBreakers() {
+			if b.Kind == id.Kind && b.Action == action {
+				wait.Cause, wait.Reason = tesselv1.Wait_BREAKER, fmt.Sprintf("calls of %q fail, so %s holds it back: %s", action, wait.Host, b.Reason)
+			}
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// explained adds to a commitment what is in no journal: a ruling that waits, and why it has not
+// started as far as the shard knows. Its host knows the rest.
+func (v *view) explained(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
+	c = v.withRuling(h, c)
+	if c.State != tesselv1.CommitmentState_OPEN || c.Release != nil {
+		return c
+	}
+	holder := v.authority(h.SubjectRow).Holder.GetHost()
+	wait := &tesselv1.Wait{Host: holder.GetName()}
+	switch quiet := time.Duration(v.quiet(h)) * time.Millisecond; {
+	case holder == nil:
+		wait.Cause, wait.Reason = tesselv1.Wait_HOST, "no host runs its subject"
+	case c.Promise.GetOnBoard() && !holder.IsTractor():
+		wait.Cause, wait.Reason = tesselv1.Wait_ON_BOARD, "only a tractor may start it, and "+holder.Name+" runs its subject"
+	case c.AwaitingKey:
+		wait.Cause, wait.Reason = tesselv1.Wait_KEY, "its key is not granted yet"
+	case quiet > 0:
+		wait.Cause, wait.Reason = tesselv1.Wait_LEASE, fmt.Sprintf("an earlier host of its subject may start an action for up to %v more", quiet)
+	case holder.IsTractor():
+		wait.Cause, wait.Reason = tesselv1.Wait_TRACTOR, holder.Name+" has not released it, and can only while it is linked and synced"
+	default:
+		wait.Cause, wait.Reason = tesselv1.Wait_TURN, "it waits on "+holder.Name+" behind other calls, or for its next try"
+	}
+	told := shallowCopy(c)
+	told.Wait, told.PendingRuling = wait, c.PendingRuling
+	return told
+}

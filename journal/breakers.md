@@ -1,0 +1,31 @@
+# Breakers
+
+## Problem
+
+Each commitment had its own back-off, and nothing stopped new releases into a target that was down. At 2,000 commitments a second, a minute of refused
+connections wrote 1,319,000 entries where 300,000 were due, and 118,000 log lines. A minute of 503s put every commitment in doubt. A 429 cancelled at once.
+
+## Choices
+
+| Question | Chosen | Otherwise |
+| --- | --- | --- |
+| Where | On each host, as the number of an action's slots. A release already takes its slot first, so an open breaker writes nothing. | One for the site would save probes, but needs agreement, and a target may be out of one host's reach only. |
+| When it opens | After three failures in a row, or at once on `Retry-After` | After one, a target that times out once in a hundred calls would be throttled for ever. |
+| Coming back | A window that grows with each success, as in TCP | A fixed rate suits either a crane or a web service, and not both. |
+| Callers meanwhile | The window shrinks while releases take half as long again to save as they did | The target's own delay is too noisy a signal: a crane takes from one second to sixty. |
+| Entries | The step that settles one commitment releases the subject's next, up to 16 in a row | A commitment that waited needs a third entry for its release, which is 1.5 times a calm run. That still holds for a subject that owes only one. |
+
+## Commitments that always fail
+
+One action may serve many cranes, of which one is down. Its commitments would then open the breaker and take every probe. So those that have failed
+wait in a line of their own, their failures do not count just after a success, and a new commitment may probe at once if only they have failed.
+
+The first version lacked the last of these. `TestCommitmentsThatAlwaysFailDoNotHoldUpTheRest` then made a new commitment wait for a probe whenever the
+last success was 10 s old. It still does not cover many commitments that will fail and have not been tried: each of those takes a probe.
+
+## Evidence
+
+In `TestAnOutageCostsAFewProbesAndLosesNothing`, on fake time, five minutes of outage with 1,500 commitments over 30 subjects cost under 21 failed calls, and
+the journals stayed under 1.1 times those of a calm run. On real processes, a target that allows 10 calls a second got all of 40 keyed commitments once, with no help from the caller.
+
+`tesseltest` turns breakers off. A test there ends each call by hand, so a probe would last until the test chose, and hold up the calls that it expects next.
