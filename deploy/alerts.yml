@@ -43,6 +43,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Commitments in {{ $labels.site }} need a ruling"}
+      - alert: TesselTargetFailing
+        expr: max by (site, kind, action) (tessel_breaker_open) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Calls of {{ $labels.kind }}/{{ $labels.action }} fail in {{ $labels.site }}, and are held back"}
       - alert: TesselOverdue
         expr: sum by (site) (tessel_commitments_overdue) > 0
         for: 5m

@@ -82,6 +82,8 @@ var limitSources = map[string]string{
 	"Handlers that are slow at once":                              "host.maxHelpers",
 	"Actions under way, for each action of a kind":                "host.actionSlots",
 	"Checks under way, for each action of a kind":                 "host.checkSlots",
+	"A target's `Retry-After`":                                    "host.longestRetryAfter",
+	"A lease that is extended because saves are slow":             "limits.MaxExtendedLease",
 	"Requests that a server works on":                             "gateway.crowdRequests",
 	"Requests in flight on a stream":                              "gateway.maxStreamRequests gateway.maxStreamRequestBytes",
 	"Requests in flight on a server":                              "gateway.maxRequests gateway.maxRequestBytes",
