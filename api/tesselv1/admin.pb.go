@@ -923,6 +923,10 @@ type HostStatus struct {
 	Trouble string `protobuf:"bytes,13,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Folders on the server that hold damaged data, which only an operator deletes.
 	SetAside []string `protobuf:"bytes,20,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// When it last started, by its own clock. Absent unless it is heard.
+	StartedAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// When the server that answers last heard it. Absent if it is heard, or has not been since that server started.
+	SilentSince *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
 	// The actions that it holds back because their targets fail.
 	Breakers []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
 	// Of the shards that it leads and the handlers that it runs. Absent if nothing is stalled.
@@ -1055,6 +1059,20 @@ func (x *HostStatus) GetTrouble() string {
 func (x *HostStatus) GetSetAside() []string {
 	if x != nil {
 		return x.SetAside
+	}
+	return nil
+}
+
+func (x *HostStatus) GetStartedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartedAt
+	}
+	return nil
+}
+
+func (x *HostStatus) GetSilentSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SilentSince
 	}
 	return nil
 }
@@ -1315,7 +1333,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\btractors\x18\n" +
 	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12(\n" +
-	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\x8e\x04\n" +
+	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\x88\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1335,7 +1353,10 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"handedOver\x12#\n" +
 	"\rfenced_writes\x18\f \x01(\x04R\ffencedWrites\x12\x18\n" +
 	"\atrouble\x18\r \x01(\tR\atrouble\x12\x1b\n" +
-	"\tset_aside\x18\x14 \x03(\tR\bsetAside\x12.\n" +
+	"\tset_aside\x18\x14 \x03(\tR\bsetAside\x129\n" +
+	"\n" +
+	"started_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12=\n" +
+	"\fsilent_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12.\n" +
 	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xa4\x01\n" +
 	"\aBreaker\x12\x12\n" +
@@ -1421,32 +1442,34 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	18, // 6: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
 	19, // 7: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	0,  // 8: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	14, // 9: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	17, // 10: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	20, // 11: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	1,  // 12: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 13: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 14: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 15: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 16: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 17: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 18: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 19: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 20: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	12, // 21: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	12, // 22: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 23: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 24: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 25: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 26: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	21, // 27: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	21, // 28: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	11, // 29: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 9: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	20, // 10: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	14, // 11: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	17, // 12: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	20, // 13: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	1,  // 14: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 15: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 16: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 17: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 18: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 19: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 20: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 21: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 22: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	12, // 23: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	12, // 24: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 25: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 26: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 27: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 28: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	21, // 29: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	21, // 30: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	11, // 31: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }

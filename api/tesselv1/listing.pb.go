@@ -34,8 +34,10 @@ type ListSubjectsRequest struct {
 	// Only those that have rejected steps.
 	Rejected bool `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// The most subjects in a page, up to 1,000, which 0 means too.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Limit     uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Part of the name, in any case. No index helps with this, so a page may be empty.
+	NameContains  string `protobuf:"bytes,8,opt,name=name_contains,json=nameContains,proto3" json:"name_contains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +117,13 @@ func (x *ListSubjectsRequest) GetLimit() uint32 {
 func (x *ListSubjectsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListSubjectsRequest) GetNameContains() string {
+	if x != nil {
+		return x.NameContains
 	}
 	return ""
 }
@@ -270,7 +279,7 @@ var File_tessel_v1_listing_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/listing.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\"\xc3\x01\n" +
+	"\x17tessel/v1/listing.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\"\xe8\x01\n" +
 	"\x13ListSubjectsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1f\n" +
@@ -280,7 +289,8 @@ const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\a \x01(\tR\tpageToken\"l\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
+	"\rname_contains\x18\b \x01(\tR\fnameContains\"l\n" +
 	"\vSubjectPage\x125\n" +
 	"\bsubjects\x18\x01 \x03(\v2\x19.tessel.v1.SubjectSummaryR\bsubjects\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xec\x01\n" +

@@ -49,6 +49,8 @@ type Presence struct {
 	Status *tesselv1.HostStatus `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
 	// It belongs to another site, and runs only the subjects that are pinned to it.
 	Guest bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
+	// When this lifetime began, by its own wall clock.
+	StartedUnixMs int64 `protobuf:"varint,95,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// Each of its replicas runs, and holds all that it may have acknowledged before a restart.
 	Recovered bool `protobuf:"varint,15,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Its disk is down to the reserve, so it takes no more entries.
@@ -207,6 +209,13 @@ func (x *Presence) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Presence) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
 }
 
 func (x *Presence) GetRecovered() bool {
@@ -837,7 +846,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xae\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xd6\n" +
 	"\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
@@ -856,7 +865,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"mapVersion\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
-	"\x05guest\x18\x0e \x01(\bR\x05guest\x12\x1c\n" +
+	"\x05guest\x18\x0e \x01(\bR\x05guest\x12&\n" +
+	"\x0fstarted_unix_ms\x18_ \x01(\x03R\rstartedUnixMs\x12\x1c\n" +
 	"\trecovered\x18\x0f \x01(\bR\trecovered\x12\x1b\n" +
 	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12 \n" +
 	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +

@@ -35,6 +35,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.SiteId = m.SiteId
 	r.MapVersion = m.MapVersion
 	r.Guest = m.Guest
+	r.StartedUnixMs = m.StartedUnixMs
 	r.Recovered = m.Recovered
 	r.DiskFull = m.DiskFull
 	r.FlushLagMs = m.FlushLagMs
@@ -359,6 +360,13 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedUnixMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ClockSkewMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockSkewMs)<<1)^uint64((m.ClockSkewMs>>63))))
@@ -1399,6 +1407,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.ClockSkewMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ClockSkewMs))
+	}
+	if m.StartedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2794,6 +2805,25 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.ClockSkewMs = int64(v)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedUnixMs", wireType)
+			}
+			m.StartedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5287,6 +5317,25 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.ClockSkewMs = int64(v)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedUnixMs", wireType)
+			}
+			m.StartedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
