@@ -86,5 +86,5 @@ func (k *Kind[S]) Unbound() Hosted {
 	for name, action := range k.actions {
 		performers[name], repeats[name] = nil, action.repeats()
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Performers: performers, Repeats: repeats}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Repeats: repeats}
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 )
 
-// Code is what a host of the kind tells its site, so that it is given only subjects that it can read.
-func (k untypedKind[S]) Code() *tesselv1.KindCode {
+// code is what a host of the kind tells its site, so that it is given only subjects that it can read.
+func (k *Kind[S]) code() *tesselv1.KindCode {
 	return &tesselv1.KindCode{Name: k.name, Reads: k.reads, Writes: k.writes}
 }
 
@@ -19,7 +19,7 @@ func declare[S, T any](k *Kind[S], s *schema[T]) {
 	for _, name := range s.names {
 		k.reads.Add(action, name, s.newest())
 	}
-	if (untypedKind[S]{k}).Code().SizeVT() > limits.DefinitionBytes {
+	if k.code().SizeVT() > limits.DefinitionBytes {
 		k.must(fmt.Errorf("with %s, the names of its events and actions take over %d bytes", s, limits.DefinitionBytes))
 	}
 }

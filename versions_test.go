@@ -34,7 +34,7 @@ func TestAReleaseReadsAVersionBeforeItWritesIt(t *testing.T) {
 	require.Nil(t, state.Decide(&kind.Input{Command: "weigh"}, out))
 	require.EqualValues(t, 1, out.Events[0].Version)
 
-	code := k.Hosted().Code()
+	code := k.Hosted().Code
 	require.Empty(t, kind.CannotRead(code, kind.Forms{{Name: "put", Version: 1}, {Name: "weighed", Version: 2}}))
 	require.Equal(t, `its code reads event "weighed" up to version 2, and not version 3`, kind.CannotRead(code, kind.Forms{{Name: "weighed", Version: 3}}))
 	require.Equal(t, `its code has no action "weighed"`, kind.CannotRead(code, kind.Forms{{Name: "weighed", Version: 1, Action: true}}))

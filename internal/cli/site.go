@@ -104,5 +104,19 @@ func hostCommand() *cobra.Command {
 			return err
 		}
 		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Hosts: status.Hosts, Tractors: status.Tractors}, show.Hosts)
-	}))
+	}), hostVersionsCommand())
+}
+
+func hostVersionsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "versions", Short: "Show which hosts run which code, and the versions that it reads and writes", Args: cobra.NoArgs}
+	var site string
+	siteFlag(cmd, &site, "the site")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		status, err := r.site(ctx, site)
+		if err != nil {
+			return err
+		}
+		behind := slices.DeleteFunc(status.Tractors, func(t *tesselv1.TractorStatus) bool { return t.CannotRead == "" })
+		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Code: status.Code, Tractors: behind}, show.Code)
+	})
 }

@@ -85,6 +85,7 @@ type Tractor struct {
 	data   *folder.Folder
 	ledger *ledger
 	host   *host.Host
+	code   *ownCode
 	uplink *uplink.Client
 	lanes  lane.Pool
 	tasks  *wait.Group
@@ -132,13 +133,15 @@ func (t *Tractor) start(site string) (err error) {
 		return err
 	}
 	t.parts.Add(t.ledger.close)
+	t.code = newOwnCode(cfg)
 	t.uplink = uplink.Start(uplink.Config{
-		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log,
+		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring,
 	})
 	t.host = host.New(host.Config{
 		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: localShard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
+	t.code.watch(t.host)
 	t.parts.AddStop(func() {
 		t.tasks.Stop()
 		t.uplink.Close()
@@ -227,7 +230,7 @@ func (t *Tractor) standing() *pb.TractorLink {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return &pb.TractorLink{
-		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs,
+		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
 	}
 }

@@ -181,7 +181,14 @@ func (s *steward) seek(ctx context.Context, now glance) (time.Duration, error) {
 	}
 	authority := standing.Authority
 	holder := authority.GetHolder().GetHost()
+	if !holder.IsTractor() && authority.GetEpoch() > 0 {
+		if err := s.checkNeeds(ctx); err != nil {
+			return 0, err
+		}
+	}
 	switch {
+	case holder == nil && s.code.cannotRead() != "":
+		return s.cfg.Lease / renewals, nil
 	case holder == nil && (authority.GetPinnedTo() == s.cfg.Name || authority.GetEpoch() == 0 && authority.GetPinnedTo() == ""):
 	case !holder.IsTractor() || holder.Name != s.cfg.Name || now.ousted:
 		s.twinSince = time.Time{}

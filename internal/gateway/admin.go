@@ -107,6 +107,9 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 		if tractor.Server == "" {
 			return nil, refusal.New(refusal.Offline, "the tractor %s is offline", to)
 		}
+		if tractor.CannotRead != "" {
+			return nil, refusal.New(refusal.NoHost, "the tractor %s cannot run %s: %s", to, req.Subject, tractor.CannotRead)
+		}
 	} else if err := checkHost(at, to, req.Subject, req.ToAnyServer); err != nil {
 		return nil, err
 	}

@@ -85,6 +85,7 @@ type Host struct {
 	memory      Memory
 	kinds       map[string]*hostedKind
 	tables      []*table
+	unreadable  unreadable
 
 	inquire         func(ctx context.Context, host, subject, commitment string) bool
 	withoutBreakers bool

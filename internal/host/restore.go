@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -27,6 +29,12 @@ func (l *load) fetch() error {
 		}
 		if setAside := a.table.checkTrials(l.image); setAside != nil {
 			return setAside
+		}
+		if err := a.checkReadable(l.image.Forms); err != nil {
+			return err
+		}
+		if a.kind.code != nil {
+			l.view.MarkNewForms(l.image.Forms)
 		}
 		snapshot := l.image.Snapshot
 		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
@@ -68,7 +76,10 @@ func (l *load) replay() error {
 		}
 		entry := page[0].Entry
 		if err := l.view.Apply(entry.Position, entry.Events); err != nil {
-			return refusal.New(refusal.Stopped, "entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
+			// The image does not list the events that the first release recorded, and a tractor's lists none.
+			var needs kind.Forms
+			needs.AddEvents(entry.Events)
+			return cmp.Or[error](l.a.checkReadable(needs), refusal.New(refusal.Stopped, "entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err))
 		}
 		l.tail.add(entry, entry.SizeVT())
 	}

@@ -14,6 +14,7 @@ import (
 // outside system holds up no other.
 type hostedKind struct {
 	kind.Kind
+	code    *tesselv1.KindCode
 	actions map[string]*action
 }
 
@@ -25,7 +26,7 @@ type action struct {
 }
 
 func newHostedKind(hosted kind.Hosted) *hostedKind {
-	k := &hostedKind{Kind: hosted.Kind, actions: map[string]*action{}}
+	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, actions: map[string]*action{}}
 	starts, checks := actionSlots, checkSlots
 	if most := hosted.CallsAtOnce; most > 0 && most < starts+checks {
 		checks = max(most*checks/(starts+checks), 1)

@@ -15,19 +15,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/version"
 )
 
-// Code says what the kind reads and writes. A Kind with no Code method of its own takes any event.
-func (h Hosted) Code() *tesselv1.KindCode {
-	if typed, ok := h.Kind.(interface{ Code() *tesselv1.KindCode }); ok {
-		return typed.Code()
-	}
-	return &tesselv1.KindCode{Name: h.Kind.Name(), ReadsAll: true}
-}
-
 // Describe says what a process with these kinds runs.
 func Describe(kinds []Hosted) *tesselv1.Code {
 	code := &tesselv1.Code{Build: build(), Version: version.Current}
 	for _, hosted := range kinds {
-		code.Kinds = append(code.Kinds, hosted.Code())
+		code.Kinds = append(code.Kinds, cmp.Or(hosted.Code, &tesselv1.KindCode{Name: hosted.Kind.Name(), ReadsAll: true}))
 	}
 	slices.SortFunc(code.Kinds, func(a, b *tesselv1.KindCode) int { return cmp.Compare(a.Name, b.Name) })
 	return code

@@ -114,6 +114,8 @@ type Hosted struct {
 	Kind Kind
 	// Performers is keyed by action name.
 	Performers map[string]Performer
+	// Code says what the kind reads and writes. It is nil if it takes any event.
+	Code *tesselv1.KindCode
 	// CallsAtOnce bounds the calls and checks under way for each action. Zero leaves that to the host.
 	CallsAtOnce int
 	// Repeats has the actions that may be sent again after an unknown outcome.

@@ -12,10 +12,20 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
-// needsTime bounds the wait for a shard to say what a subject needs.
-const needsTime = 2 * time.Second
+const (
+	// needsTime bounds the wait for a shard to say what a subject needs.
+	needsTime       = 2 * time.Second
+	unreadableEvery = time.Second
+)
+
+func (n *lifetime) announceUnreadable(ctx context.Context) {
+	for wait.Sleep(ctx, unreadableEvery) {
+		n.roster.AnnounceUnreadable(false, n.host.Unreadable())
+	}
+}
 
 // viewFor is the view of the hosts that can read a subject. It is empty if the shard does not answer.
 func (n *lifetime) viewFor(id string) (_ *roster.View, kindName string) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/folder"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
@@ -25,6 +26,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sitemap"
 	"github.com/tessel-freight/tessel/internal/sitetime"
 	"github.com/tessel-freight/tessel/internal/upkeep"
+	"github.com/tessel-freight/tessel/internal/version"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -115,6 +117,7 @@ func (n *lifetime) run(replicas upkeep.Replicas) {
 	})
 	n.parts.AddStop(n.upkeep.Close)
 	n.spawn(n.followRoom)
+	n.spawn(n.announceUnreadable)
 	n.spawn(n.clock.Run)
 	n.mesh.Start()
 }
@@ -126,6 +129,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
 	}
 	presence.Actions = actionNames(cfg.Kinds)
+	presence.Code = kind.Describe(cfg.Kinds)
 	n.mesh = mesh.New(mesh.Config{
 		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
 		Name:    cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
@@ -154,7 +158,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	inquiries := &inquiries{node: n}
 	n.host = host.New(host.Config{
 		Inquire: inquiries.ask,
-		Self:    &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds())},
+		Self:    &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards:  cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
 	inquiries.listen()

@@ -120,6 +120,9 @@ func (d *Draft) Seal() *tesselv1.Refusal {
 	for _, id := range d.releasable {
 		d.release(view.owed[id])
 	}
+	if view.marksForms {
+		step.Entry.NewForm = view.forms.AddEvents(step.Entry.Events)
+	}
 	d.encode()
 	view.position, view.hash, view.begins = step.Entry.Position, chain.Next(view.hash, step.Raw), nil
 	return nil

@@ -28,6 +28,9 @@ type View struct {
 	begins *tesselv1.Begin
 	// spoiled means that the view holds changes that no entry records.
 	spoiled bool
+	// forms has the events that the shard is known to list, if marksForms is set.
+	marksForms bool
+	forms      kind.Forms
 
 	state      kind.State
 	owed       map[string]*tesselv1.Commitment
@@ -68,6 +71,9 @@ func (v *View) Restore(k kind.Kind, snapshot *tesselv1.Snapshot) (err error) {
 	v.state, err = k.Restore(snapshot.Version, snapshot.Data)
 	return err
 }
+
+// MarkNewForms has each step say whether it records an event, or a version of one, that is not among those listed.
+func (v *View) MarkNewForms(listed kind.Forms) { v.marksForms, v.forms = true, listed }
 
 // Apply folds the events of the entry at position into the state.
 func (v *View) Apply(position uint64, events []*tesselv1.Event) (err error) {

@@ -1,0 +1,78 @@
+package edge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/subject"
+)
+
+// ownCode is what a tractor runs, and whether that can read its subject.
+type ownCode struct {
+	// described has only the subject's kind.
+	described *tesselv1.Code
+
+	mu   sync.Mutex
+	host *host.Host
+	// lacks is from the last look at what the subject needs. stopped is from the host, and stands
+	// until the process ends, since the shard may not list the event that stopped it.
+	lacks, stopped string
+}
+
+func newOwnCode(cfg *Config) *ownCode {
+	id, _ := subject.Parse(cfg.Subject)
+	own := slices.DeleteFunc(slices.Clone(cfg.Kinds), func(hosted kind.Hosted) bool { return hosted.Kind.Name() != id.Kind })
+	return &ownCode{described: kind.Describe(own)}
+}
+
+func (c *ownCode) watch(h *host.Host) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.host = h
+}
+
+// cannotRead is empty if the tractor can run its subject, as far as it knows.
+func (c *ownCode) cannotRead() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.host != nil {
+		for _, refused := range c.host.Unreadable() {
+			c.stopped = refused.Reason
+		}
+	}
+	return cmp.Or(c.stopped, c.lacks)
+}
+
+// compare reports whether the verdict has changed.
+func (c *ownCode) compare(needs kind.Forms) (changed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := c.lacks
+	c.lacks = kind.CannotRead(c.described.Kinds[0], needs)
+	return c.lacks != before
+}
+
+// checkNeeds finds out whether the tractor can read a subject that it does not hold.
+func (s *steward) checkNeeds(ctx context.Context) error {
+	if s.code.described.Kinds[0].ReadsAll {
+		return nil
+	}
+	answer, err := s.session.Query(ctx, pb.AskNeeds(s.cfg.Subject))
+	if err != nil {
+		return err
+	}
+	if changed := s.code.compare(answer.GetNeeds().GetForms()); !changed {
+		return nil
+	}
+	s.session.Announce()
+	if why := s.code.cannotRead(); why != "" {
+		s.cfg.Log.Warn("this tractor cannot run its subject until it gets newer code", "reason", why)
+	}
+	return nil
+}
