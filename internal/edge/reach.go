@@ -27,8 +27,6 @@ type confinedKind struct {
 	keys *trust.Keys
 }
 
-func (k confinedKind) Code() *tesselv1.KindCode { return kind.Hosted{Kind: k.Kind}.Code() }
-
 func (k confinedKind) New() kind.State { return confinedState{k.Kind.New(), k.keys} }
 
 func (k confinedKind) Restore(version uint32, data []byte) (kind.State, error) {
