@@ -22,10 +22,11 @@ const (
 var kinds = []tesseltest.Kind{freight.Jobs, freight.Tractors, freight.Containers}
 
 // dispatch has T-17 move K-4471 to crane 14 by 10:42.
-func dispatch(site *tesseltest.Site, job string) {
+func dispatch(site *tesseltest.Site, job string, spares ...string) {
 	tesseltest.Send(site, freight.Dispatch, job, freight.Order{
 		Move:       freight.Move{Container: "K-4471", Crane: "14", By: site.Now().Add(42 * time.Minute)},
 		Assignment: freight.Assignment{Tractor: "T-17"},
+		Spares:     spares,
 	})
 }
 
@@ -131,4 +132,67 @@ func TestKindsNeedADriver(t *testing.T) {
 		names = append(names, hostable.Hosted().Kind.Name())
 	}
 	require.ElementsMatch(t, []string{"job", "tractor", "container"}, names)
+}
+
+// overdueAndSilent has T-17 fall silent with a move, and returns the job's question to the crane.
+func overdueAndSilent(t *testing.T, site *tesseltest.Site) *tesseltest.Commitment {
+	dispatch(site, job, "T-18", "T-19")
+	site.Silence(t17)
+	site.Advance(41 * time.Minute)
+	require.Empty(t, site.Commitments(job), "nothing is overdue")
+	site.Advance(time.Minute)
+	return site.LastCommitment(job)
+}
+
+func TestTheMoveOfASilentTractorGoesToASpareOnceTheCraneHasClosedItsKey(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		const t19 = "test/tractor/T-19"
+		site.Silence(t18)
+		lookup := overdueAndSilent(t, site)
+		site.LastCommitment(t17).Fail("the crane has closed the key")
+		site.Advance(time.Minute)
+		require.Empty(t, site.Commitments(t19), "the crane has yet to answer the job")
+
+		lookup.FindsKeyClosed()
+		site.Advance(2 * time.Second)
+		require.Equal(t, "test/k/"+job+"#2", site.LastCommitment(t19).Saved().IdempotencyKey)
+		site.Silence(t19)
+		site.Advance(10 * time.Minute)
+		require.Len(t, site.Commitments(job), 1, "the spare has time to pass through a lane")
+		site.LastCommitment(t19).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+		require.Empty(t, site.Commitments(t18))
+	})
+}
+
+func TestAMoveThatASilentTractorFinishedIsNotDoneAgain(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		overdueAndSilent(t, site).FindsKeyUsed(nil)
+		require.Equal(t, freight.Done, status(site, job))
+		site.LastCommitment(t17).Complete(nil)
+		site.Advance(time.Hour)
+		require.Empty(t, site.Commitments(t18))
+		require.Len(t, tesseltest.Events(site, freight.Placed, container), 1)
+	})
+}
+
+func TestAnOperatorsRulingOnTheQuestionClosesNoKey(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		lookup := overdueAndSilent(t, site)
+		lookup.LoseReply()
+		lookup.Rule(tessel.Cancelled, "the crane is off")
+		site.Advance(time.Hour)
+		require.Zero(t, tesseltest.State(site, freight.Jobs, job).ClosedKeys)
+		require.Empty(t, site.Commitments(t18))
+	})
+}
+
+func TestATractorThatWasTakenOverTakesNoWork(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		site.TakeOver(t17)
+		dispatch(site, job, "T-18")
+		site.Advance(time.Second)
+		require.Empty(t, site.Commitments(t17))
+		require.Equal(t, 1, site.LastCommitment(t18).Starts())
+	})
 }

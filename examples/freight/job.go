@@ -1,6 +1,8 @@
 package freight
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel"
@@ -10,14 +12,46 @@ import (
 type Job struct {
 	Order
 	Progress
+	Schedule
 	Late bool `json:"late"`
+	// ClosedKeys counts the keys under which the crane has promised never to do the move.
+	ClosedKeys int `json:"closed_keys"`
+	// Takers are the tractors that have taken the move on under the present key. At most one of them is granted that key.
+	Takers []string `json:"takers"`
+	// Lookup is the id of a question to the crane that is not yet answered.
+	Lookup string `json:"lookup"`
+}
+
+// key changes only once the crane has closed the last one, so the move cannot run twice.
+func (j Job) key(job string) string {
+	if j.ClosedKeys == 0 {
+		return job
+	}
+	return fmt.Sprintf("%s#%d", job, j.ClosedKeys+1)
 }
 
 // Order gives a move to a tractor.
 type Order struct {
 	Move
 	Assignment
+	// Spares are offered the move if that tractor does not do it. With none, a person must reassign it.
+	Spares []string `json:"spares"`
 }
+
+// Schedule says when a silent tractor is given up.
+type Schedule struct {
+	// CheckAt is the deadline. A tractor that gets the move after that has as long as the first had, since it too will pass through lanes.
+	CheckAt time.Time     `json:"check_at,omitzero"`
+	Allowed time.Duration `json:"allowed"`
+}
+
+type offering struct {
+	Order
+	Schedule
+}
+
+// MaxSpares is how many spare tractors an order may name.
+const MaxSpares = 8
 
 // Assignment names a tractor of the job's site.
 type Assignment struct {
@@ -53,10 +87,11 @@ const answerTimer = "answer"
 var Jobs = tessel.Define[Job]("job")
 
 var (
-	offered = tessel.Event(Jobs, "offered", func(j *Job, order Order) {
-		j.Order, j.Progress = order, Progress{Status: Offered}
+	offered = tessel.Event(Jobs, "offered", func(j *Job, o offering) {
+		j.Order, j.Schedule, j.Progress = o.Order, o.Schedule, Progress{Status: Offered}
 	})
-	ranLate = tessel.Event(Jobs, "ran-late", func(j *Job, _ struct{}) { j.Late = true })
+	ranLate       = tessel.Event(Jobs, "ran-late", func(j *Job, _ struct{}) { j.Late = true })
+	takersChanged = tessel.Event(Jobs, "takers-changed", func(j *Job, takers []string) { j.Takers = takers })
 
 	// Progressed is the event of a job's status changing after an offer.
 	Progressed = tessel.Event(Jobs, "progressed", func(j *Job, now Progress) { j.Progress = now })
@@ -69,8 +104,11 @@ var Dispatch = tessel.Command(Jobs, "dispatch", func(d *tessel.Decision, j Job, 
 		return tessel.Refuse("dispatched", "the job is already %s", j.Status)
 	case order.Container == "" || order.Crane == "" || order.Tractor == "":
 		return tessel.Refuse("invalid", "an order needs a container, a crane and a tractor")
+	case len(order.Spares) > MaxSpares || slices.Contains(order.Spares, ""):
+		return tessel.Refuse("invalid", "an order names at most %d spare tractors", MaxSpares)
 	}
-	makeOffer(d, order)
+	j.Order, j.Schedule = order, Schedule{CheckAt: order.By, Allowed: max(order.By.Sub(d.Now()), AnswerTime)}
+	makeOffer(d, j, order.Tractor)
 	return nil
 })
 
@@ -82,40 +120,111 @@ var Reassign = tessel.Command(Jobs, "reassign", func(d *tessel.Decision, j Job, 
 		return tessel.Refuse("not_under_way", "the job's status is %q", j.Status)
 	case to.Tractor == "":
 		return tessel.Refuse("invalid", "the tractor is missing")
-	case to != j.Assignment:
+	}
+	makeOffer(d, j, to.Tractor)
+	return nil
+})
+
+func makeOffer(d *tessel.Decision, j Job, tractor string) {
+	if tractor != j.Tractor {
 		recall.Tell(d, Tractors.Subject(d.Site(), j.Tractor), struct{}{})
 	}
-	makeOffer(d, Order{j.Move, to})
-	return nil
-})
-
-func makeOffer(d *tessel.Decision, order Order) {
-	offered.Record(d, order)
-	offer.Tell(d, Tractors.Subject(d.Site(), order.Tractor), order.Move)
+	stopSeeking(d, j)
+	// A spare changes places with the last tractor, which is tried again after the others.
+	if slices.Contains(j.Spares, tractor) {
+		j.Spares = append(without(j.Spares, tractor), j.Tractor)
+	}
+	j.Tractor, j.Status = tractor, Offered
+	if !j.By.IsZero() && d.Now().After(j.By) && len(j.Takers) == 0 {
+		j.CheckAt = d.Now().Add(j.Allowed)
+	}
+	offered.Record(d, offering{j.Order, j.Schedule})
+	offer.Tell(d, Tractors.Subject(d.Site(), tractor), Offer{j.Move, j.key(d.Subject())})
 	giveUpWaiting.Schedule(d, answerTimer, d.Now().Add(AnswerTime), struct{}{})
+	watch(d, j)
 }
 
-var giveUpWaiting = tessel.Command(Jobs, "give-up-waiting", func(d *tessel.Decision, j Job, _ struct{}) error {
+func without(tractors []string, tractor string) []string {
+	return slices.DeleteFunc(slices.Clone(tractors), func(other string) bool { return other == tractor })
+}
+
+func onNoAnswer(d *tessel.Decision, j Job, _ struct{}) error {
 	if j.Status == Offered {
-		Progressed.Record(d, Progress{Status: Unassigned, Reason: j.Tractor + " did not answer"})
+		j.Progress = Progress{Status: Unassigned, Reason: j.Tractor + " did not answer"}
+		Progressed.Record(d, j.Progress)
+		goOn(d, j)
 	}
 	return nil
-})
+}
 
-// report is a tractor's message. An earlier tractor counts only if it was the one that drove.
-var report = tessel.Command(Jobs, "report", func(d *tessel.Decision, j Job, news Progress) error {
-	if d.From() == "" {
+// News is a tractor's report on the move that it was offered under a key.
+type News struct {
+	Progress
+	Tractor string `json:"tractor"`
+	Key     string `json:"key"`
+	// KeyClosed says that the tractor has had the crane close the key.
+	KeyClosed bool `json:"key_closed,omitempty"`
+}
+
+func onReport(d *tessel.Decision, j Job, news News) error {
+	switch {
+	case d.From() != Tractors.Subject(d.Site(), news.Tractor):
 		return tessel.Refuse("invalid", "only a tractor can report")
+	case j.Status.final():
+	case news.Status == Done:
+		finish(d, j, news.Progress)
+	case news.Key != j.key(d.Subject()) || j.Lookup != "":
+		// The crane turns a tractor away once the job has asked, which is no failure of the move.
+	case news.KeyClosed:
+		nextKey(d, j, news.Reason)
+	case news.Status == Failed:
+		finish(d, j, news.Progress)
+	default:
+		noteAnswer(d, j, news)
 	}
-	current := d.From() == Tractors.Subject(d.Site(), j.Tractor)
-	if !j.Status.final() && (current || news.Status.final()) {
-		Progressed.Record(d, news)
+	return nil
+}
+
+func noteAnswer(d *tessel.Decision, j Job, news News) {
+	if news.Status != Accepted {
+		j.Takers = without(j.Takers, news.Tractor)
+	} else if !slices.Contains(j.Takers, news.Tractor) {
+		j.Takers = append(slices.Clone(j.Takers), news.Tractor)
+	}
+	takersChanged.Record(d, j.Takers)
+	if news.Tractor == j.Tractor {
+		j.Progress = news.Progress
+		Progressed.Record(d, j.Progress)
 		d.CancelTimer(answerTimer)
 	}
-	return nil
-})
+	goOn(d, j)
+}
+
+func finish(d *tessel.Decision, j Job, end Progress) {
+	Progressed.Record(d, end)
+	if end.Status == Done {
+		Place.Tell(d, Containers.Subject(d.Site(), j.Container), Location{Place: "crane " + j.Crane})
+	}
+	if j.Lookup != "" {
+		d.Cancel(j.Lookup)
+	}
+	d.CancelTimer(answerTimer)
+	d.CancelTimer(silenceTimer)
+	stopSeeking(d, j)
+}
 
 var reportLate = tessel.Command(Jobs, "report-late", func(d *tessel.Decision, _ Job, _ struct{}) error {
 	ranLate.Record(d, struct{}{})
 	return nil
 })
+
+// These lead back to themselves, so Go needs them assigned in init.
+var (
+	giveUpWaiting *tessel.CommandType[struct{}, tessel.None]
+	report        *tessel.CommandType[News, tessel.None]
+)
+
+func init() {
+	giveUpWaiting = tessel.Command(Jobs, "give-up-waiting", onNoAnswer)
+	report = tessel.Command(Jobs, "report", onReport)
+}

@@ -6,7 +6,14 @@ import "github.com/tessel-freight/tessel"
 type Tractor struct {
 	// Job is the id of the job that it is working on.
 	Job        string `json:"job"`
+	Key        string `json:"key"`
 	Commitment string `json:"commitment"`
+}
+
+// Offer is a job's move, and the key under which it may run.
+type Offer struct {
+	Move
+	Key string `json:"key"`
 }
 
 // Tractors is the kind "tractor".
@@ -19,26 +26,26 @@ var (
 
 // Haul is the action of driving a container to a crane. While one is in doubt
 // the tractor stays busy, since it may still have the container.
-var Haul = tessel.Action(Tractors, "haul", onHaulEnded).OnOverdue(onHaulOverdue)
+var Haul = tessel.Action(Tractors, "haul", onHaulEnded).OnBoard().OnOverdue(onHaulOverdue)
 
 // offer is a job's message. Nobody hears a message being refused, so a busy
 // tractor answers with a message of its own.
-var offer = tessel.Command(Tractors, "offer", func(d *tessel.Decision, t Tractor, move Move) error {
-	job := d.From()
-	if job == "" {
+var offer = tessel.Command(Tractors, "offer", func(d *tessel.Decision, t Tractor, o Offer) error {
+	job, news := d.From(), News{Progress: Progress{Status: Accepted}, Tractor: d.Name(), Key: o.Key}
+	switch {
+	case job == "":
 		return tessel.Refuse("invalid", "only a job can offer a move")
-	}
-	switch t.Job {
-	case "":
-		// The job's id is the key, so the move cannot run twice, however many tractors take it on.
-		commitment := Haul.Owe(d, move, tessel.Key(job), tessel.Deadline(move.By))
-		assigned.Record(d, Tractor{Job: job, Commitment: commitment})
-		report.Tell(d, job, Progress{Status: Accepted})
-	case job:
-		report.Tell(d, job, Progress{Status: Accepted})
+	case t.Job == job && t.Key == o.Key:
+	case t.Job != "":
+		news.Progress = Progress{Status: Unassigned, Reason: d.Name() + " is busy with " + t.Job}
+	case !d.OnBoard():
+		news.Progress = Progress{Status: Unassigned, Reason: d.Name() + " is docked or out of service"}
 	default:
-		report.Tell(d, job, Progress{Status: Unassigned, Reason: d.Name() + " is busy with " + t.Job})
+		// However many tractors take the move on under this key, only one starts it.
+		commitment := Haul.Owe(d, o.Move, tessel.Key(o.Key), tessel.Deadline(o.By))
+		assigned.Record(d, Tractor{Job: job, Key: o.Key, Commitment: commitment})
 	}
+	report.Tell(d, job, news)
 	return nil
 })
 
@@ -52,17 +59,22 @@ var recall = tessel.Command(Tractors, "recall", func(d *tessel.Decision, t Tract
 
 func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 	freed.Record(d, struct{}{})
+	news := News{Progress: Progress{Status: Unassigned, Reason: haul.Reason}, Tractor: d.Name(), Key: haul.Key}
 	switch {
 	case haul.Fulfilled:
-		Place.Tell(d, Containers.Subject(d.Site(), haul.Payload.Container), Location{Place: "crane " + haul.Payload.Crane})
-		report.Tell(d, t.Job, Progress{Status: Done})
-	case haul.Basis == tessel.Unstarted:
-		report.Tell(d, t.Job, Progress{Status: Unassigned, Reason: haul.Reason})
-	default:
-		report.Tell(d, t.Job, Progress{Status: Failed, Reason: haul.Reason})
+		news.Progress = Progress{Status: Done}
+	case haul.Basis == tessel.KeyClosed:
+		news.KeyClosed = true
+	case haul.Basis != tessel.Unstarted:
+		news.Status = Failed
 	}
+	report.Tell(d, t.Job, news)
 }
 
-func onHaulOverdue(d *tessel.Decision, t Tractor, _ tessel.Owed[Move]) {
+func onHaulOverdue(d *tessel.Decision, t Tractor, haul tessel.Owed[Move]) {
 	reportLate.Tell(d, t.Job, struct{}{})
+	if !d.OnBoard() {
+		// No server will start it, so another tractor should.
+		d.Cancel(haul.ID)
+	}
 }

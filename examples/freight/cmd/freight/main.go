@@ -1,7 +1,8 @@
-// Command freight hosts the freight kinds, as a server or as a worker.
+// Command freight hosts the freight kinds, as a server, a worker or a tractor.
 //
-//	freight server CONFIG
-//	freight worker CONFIG
+//	freight server|worker|tractor CONFIG [CRANE_URL]
+//
+// Without a crane, a tractor only logs its moves.
 package main
 
 import (
@@ -14,10 +15,13 @@ import (
 	"syscall"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/edge"
 	"github.com/tessel-freight/tessel/examples/freight"
 	"github.com/tessel-freight/tessel/server"
 	"github.com/tessel-freight/tessel/worker"
 )
+
+var errUsage = errors.New("usage: freight server|worker|tractor CONFIG [CRANE_URL]")
 
 func main() {
 	if err := run(os.Args[1:]); err != nil {
@@ -27,27 +31,37 @@ func main() {
 }
 
 func run(args []string) error {
-	if len(args) != 2 || (args[0] != "server" && args[0] != "worker") {
-		return errors.New("usage: freight server|worker CONFIG")
+	if len(args) < 2 || len(args) > 3 {
+		return errUsage
 	}
-	kinds, err := freight.Kinds(tessel.Performer[freight.Move]{Do: drive})
+	performer := tessel.Performer[freight.Move]{Do: drive}
+	if len(args) == 3 {
+		performer = freight.Crane(args[2])
+	}
+	kinds, err := freight.Kinds(performer)
 	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if args[0] == "worker" {
-		cfg, err := worker.LoadConfig(args[1])
-		if err != nil {
-			return err
-		}
-		return worker.Run(ctx, cfg, kinds...)
+	switch args[0] {
+	case "server":
+		return host(ctx, args[1], kinds, server.LoadConfig, server.Run)
+	case "worker":
+		return host(ctx, args[1], kinds, worker.LoadConfig, worker.Run)
+	case "tractor":
+		return host(ctx, args[1], kinds, edge.LoadConfig, edge.Run)
+	default:
+		return errUsage
 	}
-	cfg, err := server.LoadConfig(args[1])
+}
+
+func host[C any](ctx context.Context, path string, kinds []tessel.Hostable, load func(string) (C, error), run func(context.Context, C, ...tessel.Hostable) error) error {
+	cfg, err := load(path)
 	if err != nil {
 		return err
 	}
-	return server.Run(ctx, cfg, kinds...)
+	return run(ctx, cfg, kinds...)
 }
 
 // drive only logs the move. A real terminal would command the vehicle here.
