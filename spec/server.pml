@@ -88,7 +88,8 @@ end:	do
 	:: d_step { mayDecide(r) && notice -> decide(r, (state == RELEASED -> (BUG_RESEND_ORPHAN -> HAND_BACK : DOUBT) : 0), NOTICE, 0) }
 	:: d_step { mayDecide(r) && report && !settled ->
 		decide(r, (report == UNKNOWN && state == IN_DOUBT -> 0 : changeFor(report)), REPORT, 0) }
-	:: d_step { mayDecide(r) && held && state == IN_DOUBT && !quiet[r] ->
+	/* One that is overdue is checked in the quiet time too. */
+	:: d_step { mayDecide(r) && held && state == IN_DOUBT ->
 		keyClosed = !BUG_LOOKUP_LEAVES_KEY;
 		decide(r, (carriedOut -> FULFIL : CANCEL), LOOKUP, 0) }
 

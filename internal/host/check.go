@@ -32,7 +32,8 @@ func (a *incarnation) startChecks() {
 			continue
 		}
 		repeats := a.repeats(c, action)
-		if !repeats && !action.canCheck || a.quiet() {
+		// A closed key makes a check safe at any time. The quiet time only spares an earlier run, and not past the deadline.
+		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) {
 			continue
 		}
 		if r := a.retries[c.Id]; !r.inDoubt {

@@ -70,6 +70,8 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 			delete(a.retries, change.Id)
 			a.choresDue = true
 			a.withdrawFrom(change.Id)
+		case *tesselv1.CommitmentChange_Overdue:
+			a.choresDue = a.choresDue || a.quiet()
 		case *tesselv1.CommitmentChange_HandBack, *tesselv1.CommitmentChange_FreshKey:
 			if a.retries[change.Id].inDoubt {
 				delete(a.retries, change.Id)
