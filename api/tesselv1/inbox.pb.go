@@ -748,11 +748,13 @@ func (*Report_Unstarted) isReport_Outcome() {}
 
 // Ruling is an operator's decision on a commitment in doubt.
 type Ruling struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commitment    string                 `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	Settlement    *Settlement            `protobuf:"bytes,2,opt,name=settlement,proto3" json:"settlement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Commitment string                 `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Settlement *Settlement            `protobuf:"bytes,2,opt,name=settlement,proto3" json:"settlement,omitempty"`
+	// If set, the commitment had this key when the ruling was accepted.
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ruling) Reset() {
@@ -797,6 +799,13 @@ func (x *Ruling) GetSettlement() *Settlement {
 		return x.Settlement
 	}
 	return nil
+}
+
+func (x *Ruling) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 // CancelWish asks for a commitment to be cancelled, if it has not started.
@@ -1096,14 +1105,15 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x01(\v2\x15.tessel.v1.SettlementH\x00R\asettled\x12\x1a\n" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x1e\n" +
 	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstartedB\t\n" +
-	"\aoutcome\"_\n" +
+	"\aoutcome\"\x88\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
 	"commitment\x125\n" +
 	"\n" +
 	"settlement\x18\x02 \x01(\v2\x15.tessel.v1.SettlementR\n" +
-	"settlement\"T\n" +
+	"settlement\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"T\n" +
 	"\n" +
 	"CancelWish\x12\x1e\n" +
 	"\n" +

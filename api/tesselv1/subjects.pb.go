@@ -1298,11 +1298,13 @@ type ResolveCommitmentRequest struct {
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// FULFILLED or CANCELLED.
-	State         CommitmentState `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
-	By            string          `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
-	Reason        string          `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State  CommitmentState `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
+	By     string          `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string          `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The key whose fate was looked into. If it is set, the ruling is refused once the commitment has gone on under a fresh one.
+	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResolveCommitmentRequest) Reset() {
@@ -1366,6 +1368,13 @@ func (x *ResolveCommitmentRequest) GetBy() string {
 func (x *ResolveCommitmentRequest) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *ResolveCommitmentRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
 	}
 	return ""
 }
@@ -1540,13 +1549,14 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x9e\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xc7\x01\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"Z\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12'\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +

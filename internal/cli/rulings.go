@@ -224,6 +224,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 				return
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
+			request.IdempotencyKey = next.commitment.IdempotencyKey
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				if next.fail(err); next.why.Retryable() {

@@ -67,6 +67,9 @@ func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
 	if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
 		return refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
 	}
+	if len(req.IdempotencyKey) > limits.ReasonBytes {
+		return refusal.New(refusal.Invalid, "idempotency_key has %d bytes, which is more than any key", len(req.IdempotencyKey))
+	}
 	return cmp.Or(checkName("by", req.By), checkReason(req.Reason))
 }
 

@@ -51,7 +51,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		return nil, refused
 	}
 	ruling := &tesselv1.Ruling{
-		Commitment: req.Id,
+		Commitment: req.Id, IdempotencyKey: req.IdempotencyKey,
 		Settlement: &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason},
 	}
 	return s.decide(ctx, decision{

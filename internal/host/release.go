@@ -225,7 +225,7 @@ func (a *incarnation) stepOutcome() bool {
 	f.outcomes = []*attempt{at}
 	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
 	if len(a.offeredSlots) > 0 {
-		a.draft.ReleaseWaiting()
+		a.draft.ReleaseWaiting(at.commitment.Promise.Action)
 	}
 	a.takeOffOwn(f)
 	return true

@@ -129,3 +129,14 @@ func TestASuccessorWaitsForTheLatestLeaseEverGranted(t *testing.T) {
 	r.ok(st.Fence(runA, false))
 	require.InDelta(t, 10_100, r.image(job).QuietMs, 50)
 }
+
+func TestARulingOnAnEarlierKeyIsRefused(t *testing.T) {
+	r := newRig(t)
+	doubted(r)
+	ruling := st.Rule(job, "c", cancelled)
+	ruling.GetPost().Item.GetRuling().IdempotencyKey = r.commitment("c").IdempotencyKey
+	r.ok(r.change(job, freshKey("c", 1), st.Release("c"), st.Doubt("c")))
+	r.refused(refusal.WrongState, ruling)
+	ruling.GetPost().Item.GetRuling().IdempotencyKey = r.commitment("c").IdempotencyKey
+	r.ok(ruling)
+}

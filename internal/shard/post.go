@@ -38,7 +38,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		news, refused = judgeReport(row.Commitment, item.Report)
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
-		news, refused = m.judgeRuling(h, row, item.Ruling.Settlement)
+		news, refused = m.judgeRuling(h, row, item.Ruling)
 	default:
 		news, refused = judgeWish(row.Commitment)
 	}

@@ -30,8 +30,8 @@ func CheckFirstRuling(c *tesselv1.Commitment, ruling *tesselv1.Settlement) *tess
 }
 
 // judgeRuling says whether a ruling is new.
-func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, ruling *tesselv1.Settlement) (bool, *tesselv1.Refusal) {
-	c := m.withRuling(h, shown(row))
+func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
+	c, ruling := m.withRuling(h, shown(row)), posted.Settlement
 	second := CheckFirstRuling(c, ruling)
 	switch {
 	case !m.firstRules && (second != nil || c.PendingRuling != nil):
@@ -40,6 +40,8 @@ func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, ruling *tesselv1.S
 		return false, nil
 	case c.State != tesselv1.CommitmentState_IN_DOUBT:
 		return false, wrongState("commitment %s is %s, and only one in doubt can be ruled on", c.Id, c.State)
+	case posted.IdempotencyKey != "" && posted.IdempotencyKey != c.IdempotencyKey:
+		return false, wrongState("commitment %s is in doubt under the key %q, and the ruling is on another", c.Id, c.IdempotencyKey)
 	case c.PendingRuling != nil && c.PendingRuling.State != ruling.State:
 		return false, second
 	default:

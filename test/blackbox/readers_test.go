@@ -115,7 +115,7 @@ func (s *system) decideOn(via *node, c *pb.Commitment) (*pb.Decided, error) {
 		state = pb.CommitmentState_FULFILLED
 	}
 	note(s.recorder, &s.Rulings, c.Id)
-	decided, err := ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{Subject: c.Subject, Id: c.Id, State: state, By: claimedName, Reason: "looked"})
+	decided, err := ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{Subject: c.Subject, Id: c.Id, State: state, By: claimedName, Reason: "looked", IdempotencyKey: c.IdempotencyKey})
 	if err == nil {
 		note(s.recorder, &s.Ruled, c.Id)
 	}

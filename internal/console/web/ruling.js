@@ -34,7 +34,7 @@ function confirmationForm(c, finding, back, close) {
   async function rule() {
     confirm.disabled = true;
     try {
-      const { pending } = await post('/v1/commitments/resolve', { subject: c.subject, id: c.id, ...finding });
+      const { pending } = await post('/v1/commitments/resolve', { subject: c.subject, id: c.id, idempotency_key: c.idempotency_key, ...finding });
       announce(pending ? 'The ruling is saved, and waits for the subject’s host to apply it.' : `The commitment is ${word(finding.state)}.`);
       close();
     } catch (error) {

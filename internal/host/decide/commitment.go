@@ -8,6 +8,9 @@ import (
 // maxCancels bounds the settlements of one step, since each handler may cancel more.
 const maxCancels = 1000
 
+// releasedAlong bounds the work that ReleaseWaiting adds to a step.
+const releasedAlong = 64
+
 // Waiting reports whether a commitment is open and released to no run.
 func Waiting(c *tesselv1.Commitment) bool {
 	return c.GetState() == tesselv1.CommitmentState_OPEN && c.Release == nil
@@ -35,9 +38,11 @@ func (d *Draft) Tidy() {
 	}
 }
 
-// ReleaseWaiting has the step also release the waiting commitments that can start.
-func (d *Draft) ReleaseWaiting() {
-	waiting := d.view.Owed(func(c *tesselv1.Commitment) bool { return Waiting(c) && c.EchoMs == 0 })
+// ReleaseWaiting has the step also release an action's oldest waiting commitments, if they can start.
+func (d *Draft) ReleaseWaiting(action string) {
+	waiting := d.view.oldest(releasedAlong, func(c *tesselv1.Commitment) bool {
+		return Waiting(c) && c.Promise.Action == action && !c.AwaitingKey && c.EchoMs == 0
+	})
 	ids := make([]string, len(waiting))
 	for i, c := range waiting {
 		ids[i] = c.Id

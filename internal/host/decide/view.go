@@ -4,7 +4,6 @@
 package decide
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,8 +31,10 @@ type View struct {
 	marksForms bool
 	forms      kind.Forms
 
-	state      kind.State
-	owed       map[string]*tesselv1.Commitment
+	state kind.State
+	owed  map[string]*tesselv1.Commitment
+	// opened has their ids in order of opening, and some of settled ones.
+	opened     []string
 	timers     map[string]*tesselv1.SetTimer
 	owedBytes  int
 	timerBytes int
@@ -128,16 +129,18 @@ func (v *View) Commitment(id string) *tesselv1.Commitment { return v.owed[id] }
 
 // Owed returns the unsettled commitments that match, oldest first.
 func (v *View) Owed(match func(*tesselv1.Commitment) bool) []*tesselv1.Commitment {
-	var found []*tesselv1.Commitment
-	for _, c := range v.owed {
-		if match(c) {
-			found = append(found, c)
+	return v.oldest(len(v.owed), match)
+}
+
+// oldest is Owed, up to a number.
+func (v *View) oldest(most int, match func(*tesselv1.Commitment) bool) (found []*tesselv1.Commitment) {
+	for _, id := range v.opened {
+		if c := v.owed[id]; c != nil && match(c) {
+			if found = append(found, c); len(found) == most {
+				break
+			}
 		}
 	}
-	// The ids of one step differ only in a counter at their end.
-	slices.SortFunc(found, func(a, b *tesselv1.Commitment) int {
-		return cmp.Or(cmp.Compare(a.OpenedAt, b.OpenedAt), cmp.Compare(len(a.Id), len(b.Id)), cmp.Compare(a.Id, b.Id))
-	})
 	return found
 }
 
@@ -148,7 +151,9 @@ func (v *View) putCommitment(c *tesselv1.Commitment) {
 			v.owedBytes -= c.Promise.SizeVT()
 		}
 		if len(v.owed) == 0 {
-			v.owed = nil
+			v.owed, v.opened = nil, nil
+		} else if len(v.opened) > len(v.owed)+len(v.owed)/4+8 {
+			v.opened = slices.DeleteFunc(v.opened, func(id string) bool { return v.owed[id] == nil })
 		}
 		return
 	}
@@ -156,7 +161,7 @@ func (v *View) putCommitment(c *tesselv1.Commitment) {
 		v.owed = map[string]*tesselv1.Commitment{}
 	}
 	if !known {
-		v.owedBytes += c.Promise.SizeVT()
+		v.owedBytes, v.opened = v.owedBytes+c.Promise.SizeVT(), append(v.opened, c.Id)
 	}
 	v.owed[c.Id] = c
 }
