@@ -106,7 +106,7 @@ inline join() {
 	me.role = FOLLOWER; me.highest = 0; me.seal = 0; me.sealed = 0
 }
 
-/* After the replicas, it asks the witnesses and goes on with the first answer, which may be the lower.
+/* After the replicas, it asks the witnesses. One may be away, so it goes on with the lower answer.
  * With one forgetful server it must be safe even if none answers in time. */
 inline askAWitness() {
 	n = (position[3] < position[4] -> position[3] : position[4]);

@@ -34,7 +34,7 @@ type options struct {
 	site []NodeID
 	// founding, if set, runs before the servers that it leaves stopped are started.
 	founding func(*cluster)
-	seed uint64
+	seed     uint64
 }
 
 // cluster is several engines on fake time, in-memory links and crashable disks.

@@ -17,8 +17,12 @@ import (
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
 // spec/moves.pml checks this, and journal/two-forgetful-disks.md has the reasons.
 
-// witnessPatience is how long a witness is waited for though it is silent.
-const witnessPatience = time.Second
+const (
+	// witnessPatience is how long a witness is waited for though it is silent.
+	witnessPatience = time.Second
+	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
+	listenTime = 200 * time.Millisecond
+)
 
 // consultation is one round of asking. Until it ends the floor stays at held or above.
 type consultation struct {
@@ -59,6 +63,11 @@ func (g *Group) awaited() []NodeID {
 		awaited = union(awaited, except(g.otherServers(), g.possibleVoters()...))
 	}
 	return except(awaited, r.consultation.answered...)
+}
+
+// listening reports whether the site may yet turn out to have more servers to ask.
+func (g *Group) listening() bool {
+	return g.engine.now < listenTime && !g.engine.config.Unused && g.view.mayMoveUnwitnessed() && g.restartedTogether(g.restart.answers)
 }
 
 // overdue leaves out those that have hardly had the time to answer.
@@ -121,7 +130,7 @@ func (g *Group) lostCopies() []NodeID {
 		return nil
 	case g.view.index == 0:
 		return []NodeID{g.self}
-	case g.node != nil && g.reach().before(g.floor()):
+	case g.node != nil && g.isShort(g.reach()):
 		return g.those(g.view.voters, r.answers, func(r *report) bool { return r.emptied || r.lost != point{} })
 	default:
 		return g.unvouched()

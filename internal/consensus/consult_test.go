@@ -101,3 +101,24 @@ func TestAWitnessThatIsHeardIsAwaitedHoweverLongItTakes(t *testing.T) {
 		cl.requireStuck(a, v)
 	})
 }
+
+// c leaves with entries that a never had. Then b and d, which stay, forget them.
+func TestAMembershipFromAFormerVoterShowsThatEntriesAreLost(t *testing.T) {
+	simulate(t, options{site: []NodeID{a, b, c, d}, founding: func(cl *cluster) { cl.start(d) }}, func(cl *cluster) {
+		oldB := cl.backup(b)
+		cl.crash(a)
+		cl.write(0, 3, 0)
+		cl.replace(c, d)
+		cl.restartFrom(c, cl.backup(c)) // so that it asks, and learns that it has left
+		time.Sleep(tickInterval)
+		cl.crash(b, d)
+		cl.images[b], cl.images[d] = oldB, emptyImage()
+		cl.start(a, b, d)
+		cl.requireStuck(b, c)
+		_, err := cl.force(b)
+		require.ErrorIs(t, err, BetterCopyError{c})
+		_, err = cl.force(c)
+		require.NoError(t, err)
+		cl.converge()
+	})
+}

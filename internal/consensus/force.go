@@ -176,8 +176,13 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 	if end.before(reached) {
 		loss.Witnessed = reached.index
 	}
+	if end.index < g.view.index {
+		loss.Witnessed = max(loss.Witnessed, g.view.index)
+	}
 	emptied := g.those(loss.Voters, s.answers, func(r *report) bool { return r.emptied })
-	if len(without) == 0 && loss.Witnessed == 0 && len(emptied) < 2 {
+	// With none of these, a former voter holds what the present ones have lost.
+	current := g.those(g.view.voters, s.answers, func(r *report) bool { return r.end.index >= g.view.index })
+	if len(without) == 0 && loss.Witnessed == 0 && len(emptied) < 2 && (len(current) > 0 || g.view.index == 0) {
 		return Loss{}, refuseForce("no server was named, and none knows of a lost entry")
 	}
 	return loss, nil
@@ -209,13 +214,11 @@ func (g *Group) checkAbsences(s *survey, without []NodeID) error {
 func (g *Group) leap(s *survey, loss Loss) error {
 	var tail []*raftpb.Entry
 	var mark Mark
-	next := members{voters: loss.Voters}
+	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
 	err := g.call(func() (err error) {
 		if g.log.lastIndex() != loss.Kept || g.importing {
 			return fmt.Errorf("%w: the group has moved on", ErrBadForce)
 		}
-		// A lost log may have leapt before, which only its membership shows.
-		next.index = max(loss.Kept, loss.Witnessed, g.view.index) + indexLeap
 		s.applying = true
 		g.workers.Add(1)
 		mark = Mark{next.index, highestTerm(g.log, s.answers, s.attested) + termLeap, next.appendTo(nil)}

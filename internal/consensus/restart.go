@@ -199,7 +199,7 @@ func (g *Group) waitingFor() []NodeID {
 	case g.leadership.Leader != 0 || !r.recovering:
 	case r.absent == 0:
 		return union(r.witnessesAhead(g.reach()), g.overdue())
-	case g.reach().before(r.floor()):
+	case g.reach().before(r.floor()) || g.reach().index < g.view.index:
 		return []NodeID{r.absent}
 	}
 	return nil
@@ -226,7 +226,7 @@ func (g *Group) answered() bool {
 	case len(g.missingVoters()) > 0:
 		return g.sealedOut()
 	default:
-		return len(g.awaited()) == 0
+		return len(g.awaited()) == 0 && !g.listening()
 	}
 }
 
@@ -259,7 +259,7 @@ func (g *Group) joinIfAnswered() {
 
 func (g *Group) checkFloor() {
 	r := &g.restart
-	if r.recovering && g.node != nil && !g.flushed.before(g.floor()) {
+	if r.recovering && g.node != nil && !g.isShort(g.flushed) {
 		*r = restart{}
 		if g.log.emptied {
 			g.log.emptied = false
@@ -271,7 +271,13 @@ func (g *Group) checkFloor() {
 }
 
 func (g *Group) belowFloor(request *raftpb.Message) bool {
-	return point{request.GetLogTerm(), request.GetIndex()}.before(g.floor())
+	return g.isShort(point{request.GetLogTerm(), request.GetIndex()})
+}
+
+// isShort reports whether a recovering replica knows that the log went further. A committed membership shows
+// that too, and may be all that does, if it comes from a server that has since left the group.
+func (g *Group) isShort(end point) bool {
+	return g.restart.recovering && (end.before(g.floor()) || end.index < g.view.index)
 }
 
 // outlived reports whether a candidate was removed and does not know it yet.
@@ -312,9 +318,6 @@ func (g *Group) watchGain(lacking bool) {
 // floor is how far a recovering replica's log may have gone.
 func (g *Group) floor() point {
 	r := &g.restart
-	if !r.recovering {
-		return point{}
-	}
 	floor := later(r.floor(), g.log.lost)
 	// Another's loss may be a tail that was never committed, so it holds back only a replica that knows of its own.
 	if g.log.emptied {

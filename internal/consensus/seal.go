@@ -58,7 +58,7 @@ func (g *Group) possibleWitnesses() (witnesses []NodeID) {
 // witnessesAhead lists those that know of entries after a point.
 func (r *restart) witnessesAhead(of point) (ahead []NodeID) {
 	for id, answer := range r.attested {
-		if of.before(answer.end) {
+		if of.before(answer.end) || of.index < answer.view.index {
 			ahead = append(ahead, id)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -328,5 +329,27 @@ func TestASiteWhoseMapsAreAllDamagedTakesTheControlGroups(t *testing.T) {
 		s.Start(all...)
 		s.AwaitHealth()
 		load.Verify()
+	})
+}
+
+// The three disks are all from before s4 joined, and its first dials to them are lost.
+func TestOldDisksListenForAServerThatTheyNeverKnew(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		old1, old2 := s.Copy("s1"), s.Copy("s2")
+		s.Kill("s3")
+		s.Start("s4")
+		time.Sleep(time.Minute)
+		saved, err := s.Client().Send(t.Context(), nodetest.Append(precious, "saved"))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		s.Kill("s1", "s2")
+		time.Sleep(10*time.Second + 30*time.Millisecond)
+		s.Disks["s1"], s.Disks["s2"] = old1, old2
+		s.Net.CutBoth("s4", fault.Anyone)
+		s.Start("s1", "s2", "s3")
+		time.Sleep(150 * time.Millisecond)
+		s.Net.HealAll()
+		s.AwaitHealth()
+		require.Equal(t, "saved", nodetest.Events(t, s.Client(), precious)[saved.Position])
 	})
 }
