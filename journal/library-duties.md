@@ -42,7 +42,7 @@ The failed flush is modelled by `fault.PageCache`. It was not reproduced on a re
 | What goes through a memtable is lost in a crash. | Nothing does. Every change is an ingest or an excise. |
 | An ingest that overlaps a memtable is queued behind it, and is durable only by the log. | The memtable is always empty, so each goes straight to the manifest. |
 | The caller flushes the tables. Pebble links them, and flushes its folder and then the manifest. | `draft.endTable`: the writer's `Close` flushes. |
-| The tables of one ingest do not overlap, and lie within its excise. | `draft` takes keys in order; `intake.follows`. |
+| The tables of one ingest do not overlap. Only shared and external files must also lie within its excise. | `draft` takes keys in order; `intake.follows`. All our tables are local, so a filing may excise only a shard's heads, and bring other rows too. |
 | Some failures reach only the logger. | `ingest`, `Drop` and `recover` also ask `Store.failure`. |
 | A damaged manifest passes for a torn one. | `disk.GuardManifest` |
 | A closed database panics. | `Store.enter` |

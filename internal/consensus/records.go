@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
@@ -53,7 +54,7 @@ func openStore(config Config, onFlush func(), fatal func(error)) (*store, error)
 		SegmentSize: min(config.LogBudget/segmentsPerBudget, maxSegmentSize),
 	}
 	var err error
-	if s.wal, err = wal.Open(walConfig, s.replay); errors.Is(err, wal.ErrDamaged) {
+	if s.wal, err = wal.Open(walConfig, s.replay); errors.Is(err, wal.ErrDamaged) || errors.Is(err, env.ErrUnreadable) {
 		if err = setAside(config, walConfig.Dir, err); err == nil {
 			clear(s.logs)
 			clear(s.testimonies)

@@ -1,5 +1,5 @@
 // Package disk watches a server's disk for stalls and for lack of room, and
-// keeps a full disk from breaking what is being written to it.
+// keeps a full disk from breaking what is being written to it. It tells a failed read from a failed write.
 package disk
 
 import (
@@ -100,7 +100,7 @@ func (d *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 
 // OpenReadWrite implements vfs.FS.
 func (d *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return d.open(func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, opts...) })
+	return d.open(func() (vfs.File, error) { return marking(d.FS.OpenReadWrite(name, category, opts...)) })
 }
 
 // ReuseForWrite implements vfs.FS.

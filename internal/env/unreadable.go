@@ -9,3 +9,6 @@ import (
 func Unreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
+
+// ErrUnreadable marks such an error, where it could be taken for that of a write. It means damage, as wrong bytes do.
+var ErrUnreadable = errors.New("unreadable")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/bits"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -125,6 +126,17 @@ func (i identity) sum() uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %q %q %q %q %d", i.Format, i.Owner.Cluster, i.Owner.Site, i.Owner.Name, i.Owner.Layout, i.Place, i.Boots))
 }
 
+// hasFlippedFormat reports whether the format is one bit from a known one, under which the checksum is right.
+func (i identity) hasFlippedFormat() bool {
+	found := i.Format
+	for i.Format = 1; i.Format <= format; i.Format++ {
+		if bits.OnesCount(uint(found^i.Format)) == 1 && i.Checksum == i.sum() {
+			return true
+		}
+	}
+	return false
+}
+
 // readIdentity does not take another format for damage, whatever else the file holds.
 func (f *Folder) readIdentity() (found identity, _ error) {
 	data, err := f.Read(identityFile)
@@ -132,7 +144,7 @@ func (f *Folder) readIdentity() (found identity, _ error) {
 		return found, err
 	}
 	err = json.Unmarshal(data, &found)
-	if found.Format <= format && (err != nil || found.Checksum != found.sum()) {
+	if found.Format <= format && (err != nil || found.Checksum != found.sum()) || found.hasFlippedFormat() {
 		return found, ErrDamaged
 	}
 	return found, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/disk"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/store"
 	"github.com/tessel-freight/tessel/internal/twins"
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -119,7 +120,8 @@ func (p *Process) supervise(ctx context.Context) error {
 }
 
 func restartMends(cause error) bool {
-	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || disk.NoRoom(cause) || errors.Is(cause, twins.ErrReplaced)
+	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || errors.Is(cause, env.ErrUnreadable) ||
+		disk.NoRoom(cause) || errors.Is(cause, twins.ErrReplaced)
 }
 
 // end closes a failed lifetime, or says why no other can follow it.

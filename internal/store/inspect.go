@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -14,13 +15,13 @@ var ErrForeign = errors.New("refused")
 
 // Damaged reports whether an error from Open, or one given to Config.Fatal,
 // blames what is stored. Pebble marks only some damage as such, so this is every
-// error but a foreign store's and the operating system's.
+// error but a foreign store's and the operating system's, unless that is of a read.
 func Damaged(err error) bool {
-	if err == nil || errors.Is(err, ErrForeign) || errors.Is(err, ErrStuck) || strings.Contains(err.Error(), "format major version") {
+	if err == nil || errors.Is(err, ErrForeign) || errors.Is(err, ErrStuck) || strings.Contains(err.Error(), "written in unknown format major version") {
 		return false
 	}
 	_, fromSystem := errors.AsType[syscall.Errno](err)
-	return !fromSystem || errors.Is(err, fs.ErrNotExist)
+	return !fromSystem || errors.Is(err, fs.ErrNotExist) || errors.Is(err, env.ErrUnreadable)
 }
 
 // Inspect runs look on the shard as it stands when look is called, while Apply
