@@ -51,3 +51,20 @@ func TestATractorGoesOnUnderAFreshKeyUnlessARulingCameFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestATractorThatWasTakenOverSaysThatItHasStoppedOnceItsCallHasEnded(t *testing.T) {
+	inYard(t, 72, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		job := tr.released("job")
+		y.crane.set(func() { y.crane.answers, y.crane.slow["job"], y.crane.early["job"] = true, true, false })
+		y.await("the job starts", func() bool { return y.crane.started("job") == 1 })
+		tr.takeOver()
+		next := tr.call("next", &tesselv1.Call{Target: "crane", Data: []byte("next")}).Commitments[0]
+		time.Sleep(time.Minute)
+		require.Equal(t, inDoubt, tr.commitment(job).State, "no check was made")
+		y.crane.set(func() { y.crane.slow["job"] = false })
+		time.Sleep(10 * time.Second)
+		require.Equal(t, tesselv1.Basis_REPORT, tr.commitment(job).Settlement.GetBasis())
+		require.Equal(t, fulfilled, tr.commitment(next).State)
+	})
+}

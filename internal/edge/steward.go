@@ -159,16 +159,23 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
 	}
 	s.ledger.noteFloor(standing.EpochFloor)
+	s.tidyDue = false
 	for _, run := range standing.Runs {
 		if run.Id == now.run || run.Id == standing.Authority.GetHolder().GetId() || !s.ledger.vouchesFor(run.Host) {
 			continue
 		}
+		if run.Host.Boot == s.self.Boot && s.host.Stats().Actions > 0 {
+			// Its successor would make a check, which could close the key of the call that is under way.
+			s.tidyDue = true
+			continue
+		}
 		fence := &pb.Fence{Run: run.Id, Reason: "the run of " + s.cfg.Name + " has stopped", Stopped: true}
 		if _, err := s.session.Command(ctx, &pb.Command{Command: &pb.Command_Fence{Fence: fence}}); err != nil {
+			s.tidyDue = true
 			return nil, err
 		}
 	}
-	s.tidyDue, s.tidyRun = false, now.run
+	s.tidyRun = now.run
 	return standing, nil
 }
 

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,12 +18,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 const porch = "yard/porch/a"
 
-// withBell founds a site whose subject porch owes a ring, and returns a way to read that commitment.
-func withBell(t *testing.T, performer tessel.Performer[int]) (*nodetest.Site, func() *tesselv1.Commitment) {
+// porches is a kind that owes a ring for each visit.
+func porches(t *testing.T, performer tessel.Performer[int]) []kind.Hosted {
 	porches := tessel.Define[int]("porch")
 	ring := tessel.Action[int, int](porches, "ring", nil)
 	tessel.Command(porches, "visit", func(d *tessel.Decision, _, _ int) error {
@@ -31,8 +33,13 @@ func withBell(t *testing.T, performer tessel.Performer[int]) (*nodetest.Site, fu
 	})
 	bound, err := porches.Bind(ring.With(performer))
 	require.NoError(t, err)
+	return []kind.Hosted{bound.Hosted()}
+}
+
+// withBell founds a site whose subject porch owes a ring, and returns a way to read that commitment.
+func withBell(t *testing.T, performer tessel.Performer[int]) (*nodetest.Site, func() *tesselv1.Commitment) {
 	site := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3)
-	site.Adjust = func(cfg *node.Config) { cfg.Kinds = []kind.Hosted{bound.Hosted()} }
+	site.Adjust = func(cfg *node.Config) { cfg.Kinds = porches(t, performer) }
 	c := site.Found().Client()
 	receipt, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: porch, Command: "visit", Data: []byte("1")})
 	require.NoError(t, err)
@@ -88,5 +95,33 @@ func TestASuccessorMakesNoCheckWhileItHearsTheHostThatIsAtWork(t *testing.T) {
 		require.Zero(t, checks.Load())
 		time.Sleep(time.Minute)
 		require.Equal(t, tesselv1.Basis_LOOKUP, owed().Settlement.GetBasis())
+	})
+}
+
+func TestActionsGoOnWhileEveryFlushIsSlow(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var rings atomic.Int32
+		var disks []*fault.SlowDisk
+		site := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 5)
+		site.Adjust = func(cfg *node.Config) {
+			disk := fault.NewSlowDisk(cfg.Env.FS)
+			cfg.Env.FS, disks = disk, append(disks, disk)
+			cfg.Kinds = porches(t, tessel.Performer[int]{Do: func(context.Context, tessel.Call[int]) ([]byte, error) {
+				rings.Add(1)
+				return nil, nil
+			}})
+		}
+		c := site.Found().Client()
+		for _, disk := range disks {
+			disk.SetStall(380 * time.Millisecond)
+			defer disk.SetStall(0)
+		}
+		for i := range 10 {
+			_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: fmt.Sprint(porch, i), Command: "visit", Data: []byte("1")})
+			require.NoError(t, err)
+		}
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 10, rings.Load())
 	})
 }
