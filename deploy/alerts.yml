@@ -59,10 +59,29 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Saving in {{ $labels.site }} takes over 100 ms"}
       - alert: TesselHandlerFailing
-        expr: sum by (site) (rate(tessel_requests_unsaved_total{code=~"handler_failed|subject_stopped"}[5m])) > 0
+        expr: sum by (site) (rate(tessel_requests_unsaved_total{code=~"handler_failed|subject_stopped"}[5m])) > 0 or max by (site) (tessel_handlers_failing) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Application code is failing in {{ $labels.site }}"}
+      - alert: TesselParked
+        expr: max by (site) (tessel_parked) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Accepted work in {{ $labels.site }} waits for its handler to be mended"}
+      - alert: TesselHandlerHung
+        expr: max by (site) (tessel_handlers_hung) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "A handler in {{ $labels.site }} does not return"}
+      - alert: TesselSubjectSetAside
+        expr: max by (site) (tessel_subjects_set_aside) > 0
+        labels: {severity: page}
+        annotations: {summary: "A subject of {{ $labels.site }} kept killing its process, and is set aside"}
+      - alert: TesselMessagesStuck
+        expr: max by (site) (tessel_message_queues_stuck) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Messages from {{ $labels.site }} are not being delivered"}
       - alert: TesselFleetSilent
         expr: max by (site) (tessel_tractors_silent) > 0.25 * max by (site) (tessel_tractors)
         for: 15m

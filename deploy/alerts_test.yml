@@ -39,3 +39,38 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Prometheus has no figures from any Tessel server}
+  - name: accepted work is stalled, with no request failing
+    interval: 1m
+    input_series:
+      - {series: 'tessel_parked{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_handlers_failing{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_handlers_hung{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_subjects_set_aside{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_message_queues_stuck{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_parked{site="west", instance="w1"}', values: 1 1 0+0x18}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: TesselHandlerFailing
+        exp_alerts:
+          - exp_labels: {site: east, severity: ticket}
+            exp_annotations: {summary: "Application code is failing in east"}
+      - eval_time: 11m
+        alertname: TesselParked
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "Accepted work in east waits for its handler to be mended"}
+      - eval_time: 11m
+        alertname: TesselHandlerHung
+        exp_alerts:
+          - exp_labels: {site: east, severity: ticket}
+            exp_annotations: {summary: "A handler in east does not return"}
+      - eval_time: 11m
+        alertname: TesselSubjectSetAside
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "A subject of east kept killing its process, and is set aside"}
+      - eval_time: 11m
+        alertname: TesselMessagesStuck
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "Messages from east are not being delivered"}

@@ -802,6 +802,8 @@ type SiteStatus struct {
 	Tractors   []*TractorStatus `protobuf:"bytes,10,rep,name=tractors,proto3" json:"tractors,omitempty"`
 	// Absent if nothing is stalled.
 	Stalled *Stalled `protobuf:"bytes,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The same in words. They are not among the problems, since the deploy that mends them must not wait for them to go.
+	Warnings []string `protobuf:"bytes,51,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Who runs what, of the hosts that are heard and all known tractors.
 	Code          []*CodeInUse `protobuf:"bytes,77,rep,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -890,6 +892,13 @@ func (x *SiteStatus) GetTractors() []*TractorStatus {
 func (x *SiteStatus) GetStalled() *Stalled {
 	if x != nil {
 		return x.Stalled
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -1320,7 +1329,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\x04R\bprevious\"J\n" +
 	"\rDecisionToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12#\n" +
-	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xfa\x02\n" +
+	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\x96\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1332,7 +1341,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"otherSites\x124\n" +
 	"\btractors\x18\n" +
 	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\x12,\n" +
-	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12(\n" +
+	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12\x1a\n" +
+	"\bwarnings\x183 \x03(\tR\bwarnings\x12(\n" +
 	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\x88\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +

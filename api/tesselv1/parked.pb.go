@@ -430,7 +430,7 @@ func (x *DiscardParkedRequest) GetReason() string {
 
 type DiscardParkedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// True if the discard is saved, but the subject's holder has not yet recorded it.
+	// True if the item is in the inbox for a try, and is discarded only if that fails. Otherwise it will never run.
 	Pending       bool `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

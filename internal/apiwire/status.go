@@ -49,9 +49,9 @@ func Statuses(refused *tesselv1.Refusal) (codes.Code, int) {
 		return codes.AlreadyExists, http.StatusConflict
 	case refusal.WrongPosition, refusal.WrongState, refusal.WrongCursor, refusal.Fenced:
 		return codes.FailedPrecondition, http.StatusConflict
-	case refusal.Superseded, refusal.Expired:
+	case refusal.Superseded, refusal.Expired, refusal.Discarded:
 		return codes.FailedPrecondition, http.StatusGone
-	case refusal.HandlerFailed, refusal.Internal:
+	case refusal.HandlerFailed, refusal.HandlerHung, refusal.Internal:
 		return codes.Internal, http.StatusInternalServerError
 	}
 	return codes.FailedPrecondition, http.StatusUnprocessableEntity

@@ -61,7 +61,7 @@ func Main(args []string) int {
 func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
-		subjectCommand(), commitmentCommand(), journalGroup(), feedCommand(),
+		subjectCommand(), commitmentCommand(), parkedCommand(), journalGroup(), feedCommand(),
 		statusCommand(), hostCommand(), serverCommand(), backupCommand(), benchCommand())
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true

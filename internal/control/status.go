@@ -32,6 +32,7 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 		case host.Class == tesselv1.HostClass_SERVER && !view.Heard[host.Name].Recovered:
 			status.Problems = append(status.Problems, host.Name+" is catching up")
 		}
+		status.Stalled = status.Stalled.Plus(host.Stalled)
 		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
 		status.Problems = append(status.Problems, clockProblems(host.Name, view.Heard[host.Name].Presence)...)
 	}
@@ -57,6 +58,7 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
+	status.Warnings = stalledWarnings(status.Stalled)
 	return status
 }
 

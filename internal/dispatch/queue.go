@@ -33,22 +33,22 @@ func (d *desk) giveUp(j *journey) {
 func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 	ctx, cancel := context.WithTimeout(ctx, queueTime)
 	defer cancel()
-	receipt := d.post(ctx, j.req, j.arrived)
+	receipt, _ := d.post(ctx, j.req, j.arrived)
 	if receipt.Position == 0 && receipt.Refusal != nil {
 		return j.failure(receipt.Refusal)
 	}
 	return receipt
 }
 
-// post puts a request in its subject's inbox, unless its id is known.
-func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) *tesselv1.Receipt {
+// post puts a request in its subject's inbox, unless its id is known. It gives the sequence of one that it queued.
+func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) (_ *tesselv1.Receipt, sequence uint64) {
 	shard := subject.Shard(req.Subject, len(d.desks))
 	clock, err := d.Shards.Query(ctx, shard, &pb.Query{Relaxed: true, WantsValidity: true})
 	if err != nil {
-		return refusal.Receipt(refusal.From(err))
+		return refusal.Receipt(refusal.From(err)), 0
 	}
 	if outlived(arrived, d.Clock.Uptime()) {
-		return refusal.Receipt(errOutlived)
+		return refusal.Receipt(errOutlived), 0
 	}
 	seconds := cmp.Or(req.QueueSeconds, uint32(unaskedQueueTime/time.Second))
 	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
@@ -61,11 +61,11 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {
 	case err != nil:
-		return refusal.Receipt(refusal.From(err))
+		return refusal.Receipt(refusal.From(err)), 0
 	case result.Receipt != nil:
-		return result.Receipt
+		return result.Receipt, result.QueuedAs
 	default:
-		return refusal.Receipt(result.Refusal)
+		return refusal.Receipt(result.Refusal), 0
 	}
 }
 

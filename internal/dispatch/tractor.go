@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -36,31 +37,43 @@ func (d *Dispatcher) sendToTractor(req *tesselv1.SendRequest, at spot, done func
 			done(d.refuseOffline(ctx, req, at.host))
 			return
 		}
-		receipt := d.post(ctx, req, arrived)
+		receipt, sequence := d.post(ctx, req, arrived)
 		if receipt.Status == tesselv1.Status_QUEUED && !at.silent {
-			if outcome := d.outcome(ctx, req, tractorWait); outcome != nil {
-				receipt = outcome
+			outcome := d.outcome(ctx, req, tractorWait)
+			if failure := outcome.GetFailure(); failure != nil && !failure.Retryable() && sequence != 0 && req.QueueSeconds == 0 {
+				outcome = d.refuseParked(ctx, req, sequence, failure)
 			}
+			receipt = cmp.Or(outcome.GetReceipt(), receipt)
 		}
 		done(receipt)
 	})
 }
 
+// refuseParked makes a request's failure final. Its caller did not ask to queue it and has
+// not been told that it is queued, so it is refused as it would be by a subject on a server.
+func (d *Dispatcher) refuseParked(ctx context.Context, req *tesselv1.SendRequest, id uint64, failure *tesselv1.Refusal) *pb.Outcome {
+	discard := &pb.Command{Command: &pb.Command_Unpark{Unpark: &pb.Unpark{Subject: req.Subject, Id: id, Discard: failure}}}
+	if _, err := d.Shards.Command(ctx, subject.Shard(req.Subject, len(d.desks)), discard); err != nil {
+		return nil
+	}
+	return d.outcome(ctx, req, tractorWait)
+}
+
 // refuseOffline still gives a retry its first result.
 func (d *Dispatcher) refuseOffline(ctx context.Context, req *tesselv1.SendRequest, tractor string) *tesselv1.Receipt {
-	if outcome := d.outcome(ctx, req, 0); outcome != nil {
-		return outcome
+	if receipt := d.outcome(ctx, req, 0).GetReceipt(); receipt != nil {
+		return receipt
 	}
 	return refusal.Receipt(refusal.New(refusal.Offline, "%s is on the tractor %s, which is offline; set queue_seconds to queue the request", req.Subject, tractor))
 }
 
 // outcome returns nil unless the shard knows this very request.
-func (d *Dispatcher) outcome(ctx context.Context, req *tesselv1.SendRequest, wait time.Duration) *tesselv1.Receipt {
+func (d *Dispatcher) outcome(ctx context.Context, req *tesselv1.SendRequest, wait time.Duration) *pb.Outcome {
 	ask := &tesselv1.GetOutcomeRequest{Subject: req.Subject, RequestId: req.RequestId, Sequence: req.Sequence}
 	query := &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}, Relaxed: true, WaitMs: uint32(wait.Milliseconds())}
 	outcome := d.Leader.Query(ctx, subject.Shard(req.Subject, len(d.desks)), query).GetOutcome()
 	if outcome.GetDigest() != chain.Digest(req.Subject, req.Command, req.Data) {
 		return nil
 	}
-	return outcome.GetReceipt()
+	return outcome
 }

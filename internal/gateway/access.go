@@ -45,6 +45,7 @@ var access = map[string]trust.Role{
 	tesselv1.Subjects_ListSubjects_FullMethodName:                      trust.Read,
 	tesselv1.Subjects_ListRejected_FullMethodName:                      trust.Read,
 	tesselv1.Subjects_ListCommitments_FullMethodName:                   trust.Read,
+	tesselv1.Subjects_ListParked_FullMethodName:                        trust.Read,
 	tesselv1.Subjects_GetCommitment_FullMethodName:                     trust.Read,
 	tesselv1.Admin_GetSite_FullMethodName:                              trust.Read,
 	reflection.ServerReflection_ServerReflectionInfo_FullMethodName:    trust.Read,
@@ -56,6 +57,8 @@ var access = map[string]trust.Role{
 	tesselv1.Subjects_CancelCommitment_FullMethodName: trust.Send,
 
 	tesselv1.Subjects_ResolveCommitment_FullMethodName: trust.Operate,
+	tesselv1.Subjects_RetryParked_FullMethodName:       trust.Operate,
+	tesselv1.Subjects_DiscardParked_FullMethodName:     trust.Operate,
 	tesselv1.Admin_DrainServer_FullMethodName:          trust.Operate,
 	tesselv1.Admin_UndrainServer_FullMethodName:        trust.Operate,
 	tesselv1.Admin_RemoveServer_FullMethodName:         trust.Operate,

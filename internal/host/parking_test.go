@@ -203,7 +203,7 @@ func (s *site) dieOnTrial(options ...func(*host.Config)) (died bool) {
 		n.answers.shut()
 		return pb.Accepted
 	})
-	pass(2 * time.Second)
+	pass(4 * time.Second)
 	n.Close()
 	return died
 }
@@ -230,7 +230,7 @@ func TestASubjectThatKeepsKillingItsHostIsSetAside(t *testing.T) {
 		a.save(other, script{})
 		s.unpark(&pb.Unpark{Subject: box, Id: s.describe(box).Inbox[0].Sequence, Discard: refusal.New(refusal.Discarded, "")})
 		s.unpark(&pb.Unpark{Subject: box})
-		pass(12 * time.Second)
+		pass(14 * time.Second)
 		require.Equal(t, []string{"next"}, s.notes(box))
 		require.Empty(t, s.describe(box).Parked)
 	})
@@ -244,10 +244,33 @@ func TestASubjectThatOnlyDiedBesideAnotherIsCleared(t *testing.T) {
 				require.True(t, s.dieOnTrial())
 			}
 			a := s.start("a")
-			pass(2 * time.Second)
+			pass(4 * time.Second)
 			require.Len(t, s.notes(box), round+1)
 			a.Close()
 			s.fence(a, true)
 		}
+	})
+}
+
+func TestHostsThatOvertakeEachOtherCondemnNoSubject(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(queued("q", script{Note: "innocent"}, time.Hour))
+		var slow []*node
+		for range limits.Trials {
+			n := s.start("slow")
+			n.answers.shut()
+			slow = append(slow, n)
+			pass(4 * time.Second)
+		}
+		s.start("last")
+		pass(2 * time.Second)
+		require.True(t, s.describe(box).Parked[0].SetAside)
+
+		slow[0].answers.open()
+		pass(time.Millisecond)
+		require.Empty(t, s.shard.Query(&pb.Query{Query: &pb.Query_Parked{Parked: new(tesselv1.ListParkedRequest)}}).GetParked().Parked)
+		require.NoError(t, slow[0].HandOver(t.Context(), box, "", ""))
+		require.Empty(t, s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials)
+		require.Equal(t, []string{"innocent"}, s.notes(box))
 	})
 }

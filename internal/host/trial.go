@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,13 +10,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // A stack overflow, or running out of memory, ends the process before it can say whose handler did it, and the next
 // host would meet the same input. So a host that takes a subject up after what may have been such a death runs its
 // first handlers on trial: it has the shard save a note first, and takes the note back when they have returned.
-// The notes that are left count the deaths. From the second trial on a host runs one at a time, so that
-// subjects which only died beside the guilty one are cleared.
+// The notes that are left count the deaths. From the second trial on, a host first waits until it and the shard are
+// steady, and then runs one trial at a time. A death from any other cause then has only a round trip in which to count.
 
 const (
 	// youngFor is how long after its start a host suspects every subject. The process
@@ -28,6 +28,9 @@ const (
 	// keptBuilds bounds the builds that a subject is known to have killed.
 	keptBuilds = 8
 )
+
+// trialBackoff comes before a trial that follows a death, by their number.
+var trialBackoff = wait.Backoff{First: 500 * time.Millisecond, Last: 2 * time.Second}
 
 // inputs is a set of pb.TrialInput.
 type inputs uint8
@@ -117,25 +120,36 @@ func (a *incarnation) beginTrial(input pb.TrialInput) {
 		begin()
 		return
 	}
+	builds := append(without(slices.Clone(last.Builds), h.build), h.build)
+	t.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
 	h.goroutines.Go(func() {
-		builds := append(slices.DeleteFunc(slices.Clone(last.Builds), func(b string) bool { return b == h.build }), h.build)
-		t.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
-		if t.makeWay = h.awaitSoleTrial(h.ctx); t.makeWay != nil {
-			h.log.Warn("a process died while it ran this subject's handlers, so they now run alone", "subject", a.id, "deaths", last.Count)
+		t.makeWay = a.table.awaitSoleTrial(a.id, trialBackoff.After(int(last.Count)))
+		if t.makeWay != nil {
+			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", a.id, "deaths", last.Count)
 			begin()
 		}
 	})
 }
 
-// awaitSoleTrial returns nil if ctx ends first.
-func (h *Host) awaitSoleTrial(ctx context.Context) (makeWay func()) {
-	select {
-	case h.soleTrial <- struct{}{}:
+// awaitSoleTrial returns once a pause has passed, no other trial runs, and a majority of the shard has just answered.
+// It returns nil if the host closes first.
+func (t *table) awaitSoleTrial(subject string, pause time.Duration) (makeWay func()) {
+	h := t.host
+	for wait.Sleep(h.ctx, pause) {
+		select {
+		case h.soleTrial <- struct{}{}:
+		case <-h.ctx.Done():
+			return nil
+		}
 		makeWay = sync.OnceFunc(func() { <-h.soleTrial })
-		time.AfterFunc(aloneFor, makeWay)
-	case <-ctx.Done():
+		alone := time.AfterFunc(aloneFor, makeWay)
+		_, _ = t.query(&pb.Query{Query: &pb.Query_Parked{Parked: &tesselv1.ListParkedRequest{Subject: subject, Limit: 1}}})
+		if alone.Stop() {
+			time.AfterFunc(aloneFor, makeWay)
+			return makeWay
+		}
 	}
-	return makeWay
+	return nil
 }
 
 // endTrial runs at the end of a turn. One trial covers all of the inbox that was read.

@@ -51,6 +51,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("steps_total", "Steps that this server's subjects saved.", stats.StepsSaved)
 	out.counter("fenced_writes_total", "Steps refused because their epoch had ended.", stats.FencedWrites)
 	out.counter("loads_total", "Subjects restored from a snapshot and a tail.", stats.Loads)
+	out.counter("handler_failures_total", "Times that a handler on this server panicked, failed or hung.", stats.HandlerFailures)
 	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
@@ -58,6 +59,16 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	s.shards(out, status)
 	s.hosts(out, status)
 	s.breakers(out, status)
+	stalled(out, status.Stalled)
+}
+
+// stalled gives the whole site's counts, since workers and tractors have no metrics of their own.
+func stalled(out sink, s *tesselv1.Stalled) {
+	out.gauge("parked", "Messages, timers and queued requests of the site that are parked, or wait behind one that is.", int64(s.GetParked()))
+	out.gauge("handlers_failing", "Commitments of the site whose handlers have failed, and will run again.", int64(s.GetFailedHandlers()))
+	out.gauge("handlers_hung", "Handlers on the site's servers and workers that have run for over 10 seconds.", int64(s.GetHungHandlers()))
+	out.gauge("subjects_set_aside", "Subjects of the site that are set aside for killing their process.", int64(s.GetSetAside()))
+	out.gauge("message_queues_stuck", "Queues of messages or claims in the site that have not moved for 10 seconds.", int64(s.GetStuckQueues()))
 }
 
 func (s Server) shards(out sink, status *tesselv1.SiteStatus) {

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,9 @@ func (*Requests) Begin() (began time.Time) {
 	return began
 }
 
+// journaledCodes are the runtime's own refusals that a receipt with a position may have.
+var journaledCodes = []refusal.Code{refusal.HandlerFailed, refusal.HandlerHung, refusal.Expired, refusal.Discarded}
+
 // End counts a request.
 func (r *Requests) End(began time.Time, receipt *tesselv1.Receipt) {
 	if receipt.Status == tesselv1.Status_SAVED {
@@ -53,7 +57,7 @@ func (r *Requests) End(began time.Time, receipt *tesselv1.Receipt) {
 	}
 	code := receipt.Refusal.GetCode()
 	// A handler's codes are the application's text, and could be without number.
-	if receipt.Position != 0 && !refusal.Is(receipt.Refusal, refusal.HandlerFailed) && !refusal.Is(receipt.Refusal, refusal.Expired) {
+	if receipt.Position != 0 && !slices.Contains(journaledCodes, refusal.Code(code)) {
 		code = "by_handler"
 	}
 	r.others.WithLabelValues(strings.ToLower(receipt.Status.String()), code).Inc()

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/dispatch"
@@ -10,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/route"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -47,19 +49,31 @@ func (n *lifetime) visitSite(name string) *gateway.Site {
 	return &gateway.Site{Name: name, Shards: guest.cfg.Shards, Backend: guest.backend(), Operator: guest.backend()}
 }
 
+// wayTo finds the shard of a receiver or else of a key, and the process that can reach it, or says why there is none.
+func (n *lifetime) wayTo(receiver, key string) (via *lifetime, shard uint32, _ *tesselv1.Refusal) {
+	via = n
+	if site, _, _ := strings.Cut(receiver, "/"); receiver != "" && site != n.cfg.Site {
+		if via = n.visits.to(site); via == nil {
+			return nil, 0, refusal.New(refusal.UnknownSite, "the site %q is not in the config of %s", site, n.cfg.Name)
+		}
+	}
+	shard = subject.Shard(cmp.Or(receiver, key), via.cfg.Shards)
+	if via.roster.View().Leaders[shard].Term == 0 {
+		return nil, 0, refusal.New(refusal.Unavailable, "shard %d of %s has no leader that %s can reach", shard, via.cfg.Site, n.cfg.Name)
+	}
+	return via, shard, nil
+}
+
+func (n *lifetime) reachable(q shard.Queue) *tesselv1.Refusal {
+	_, _, why := n.wayTo(q.To, q.Key)
+	return why
+}
+
 // deliver takes parcels to the shard of their receiver or key. While that shard
 // is out of reach they stay in their outbox, and leave room for others.
 func (n *lifetime) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
-	via := n
-	if to, err := subject.Parse(parcels.GetTo()); err == nil && to.Site != n.cfg.Site {
-		via = n.visits.to(to.Site)
-	}
-	if via == nil {
-		done(nil)
-		return
-	}
-	shard := subject.Shard(cmp.Or(parcels.GetTo(), parcels.GetKey()), via.cfg.Shards)
-	if via.roster.View().Leaders[shard].Term == 0 {
+	via, shard, why := n.wayTo(parcels.GetTo(), parcels.GetKey())
+	if why != nil {
 		done(nil)
 		return
 	}

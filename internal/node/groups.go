@@ -74,7 +74,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
-		Map: n.maps.Map, Wake: n.dispatcher.Wake, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
+		Map: n.maps.Map, Wake: n.dispatcher.Wake, Reachable: n.reachable, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
 	}
 	return g.reportSetAside()
 }
@@ -173,6 +173,8 @@ func (g *groups) Commands(group uint32) uint64 {
 	}
 	return 0
 }
+
+func (g *groups) Stalled() *tesselv1.Stalled { return g.shards.Stalled() }
 
 func (g *groups) Trouble() string {
 	if dissent := g.dissent.Load(); dissent != nil {

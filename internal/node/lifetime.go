@@ -157,9 +157,9 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	awake, _ := cfg.cacheShares()
 	inquiries := &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: inquiries.ask,
-		Self:    &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
-		Shards:  cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
+		Inquire: inquiries.ask, Build: kind.Describe(nil).Build,
+		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
+		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
 	inquiries.listen()
 	n.dispatcher = dispatch.New(dispatch.Config{

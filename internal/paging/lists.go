@@ -17,6 +17,16 @@ func (r Reader) Commitments(ctx context.Context, first *tesselv1.ListCommitments
 	})
 }
 
+// Parked yields all that a subject or a site has parked.
+func (r Reader) Parked(ctx context.Context, first *tesselv1.ListParkedRequest) iter.Seq2[*tesselv1.Parked, error] {
+	return items(first.PageToken, func(token string) ([]*tesselv1.Parked, string, error) {
+		request := first.CloneVT()
+		request.PageToken = token
+		page, err := Call(ctx, r.Timeout, r.API.ListParked, request)
+		return page.GetParked(), page.GetNextPageToken(), err
+	})
+}
+
 // Subjects yields every subject that a listing matches.
 func (r Reader) Subjects(ctx context.Context, first *tesselv1.ListSubjectsRequest) iter.Seq2[*tesselv1.SubjectSummary, error] {
 	return items(first.PageToken, func(token string) ([]*tesselv1.SubjectSummary, string, error) {

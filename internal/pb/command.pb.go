@@ -812,6 +812,76 @@ func (x *Post) GetToken() uint64 {
 	return 0
 }
 
+// Unpark has all of a subject's parked work tried at once, or else has one item discarded.
+type Unpark struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The item to discard, and the refusal that the journal will give for it.
+	Id            uint64            `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Discard       *tesselv1.Refusal `protobuf:"bytes,3,opt,name=discard,proto3" json:"discard,omitempty"`
+	Validity      *Validity         `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unpark) Reset() {
+	*x = Unpark{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unpark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unpark) ProtoMessage() {}
+
+func (x *Unpark) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
+func (*Unpark) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Unpark) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Unpark) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Unpark) GetDiscard() *tesselv1.Refusal {
+	if x != nil {
+		return x.Discard
+	}
+	return nil
+}
+
+func (x *Unpark) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 // Validity is the stretch of a shard's clock in which a command may take effect.
 type Validity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -824,7 +894,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +906,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +919,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Validity) GetFromMs() uint64 {
@@ -886,7 +956,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +968,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +981,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -971,7 +1041,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1053,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1066,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -1038,7 +1108,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1120,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1133,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1105,7 +1175,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1187,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1200,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1213,7 +1283,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1295,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1308,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -1317,7 +1387,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1399,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1412,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1450,7 +1520,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1532,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1545,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1571,6 +1641,7 @@ type Result struct {
 	// For an Upload that is denied: it only has to wait for room in its subject's outbox.
 	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For a Post of a request that was not known before: its sequence in the inbox.
+	// For a discard: that of a try which is under way, and may yet succeed.
 	QueuedAs uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
 	// For a BeginDecisionRequest.
 	Token         *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
@@ -1580,7 +1651,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1663,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1676,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -1755,7 +1826,12 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
 	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
 	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\">\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\"\x96\x01\n" +
+	"\x06Unpark\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
+	"\adiscard\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\adiscard\x124\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\">\n" +
 	"\bValidity\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"\xab\x01\n" +
@@ -1849,7 +1925,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -1859,66 +1935,68 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Upload)(nil),                        // 5: tessel.cluster.Upload
 	(*SaveSnapshot)(nil),                  // 6: tessel.cluster.SaveSnapshot
 	(*Post)(nil),                          // 7: tessel.cluster.Post
-	(*Validity)(nil),                      // 8: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 9: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 10: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 11: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 12: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 13: tessel.cluster.Parcels
-	(*Parcel)(nil),                        // 14: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 15: tessel.cluster.Delivered
-	(*Result)(nil),                        // 16: tessel.cluster.Result
-	(*Slice)(nil),                         // 17: tessel.cluster.Slice
-	(*SetServerState)(nil),                // 18: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 19: tessel.v1.BeginDecisionRequest
-	(*Unpark)(nil),                        // 20: tessel.cluster.Unpark
+	(*Unpark)(nil),                        // 8: tessel.cluster.Unpark
+	(*Validity)(nil),                      // 9: tessel.cluster.Validity
+	(*Confirm)(nil),                       // 10: tessel.cluster.Confirm
+	(*Fence)(nil),                         // 11: tessel.cluster.Fence
+	(*FireTimer)(nil),                     // 12: tessel.cluster.FireTimer
+	(*Takeover)(nil),                      // 13: tessel.cluster.Takeover
+	(*Parcels)(nil),                       // 14: tessel.cluster.Parcels
+	(*Parcel)(nil),                        // 15: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 16: tessel.cluster.Delivered
+	(*Result)(nil),                        // 17: tessel.cluster.Result
+	(*Slice)(nil),                         // 18: tessel.cluster.Slice
+	(*SetServerState)(nil),                // 19: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 20: tessel.v1.BeginDecisionRequest
 	(*Trial)(nil),                         // 21: tessel.cluster.Trial
 	(*tesselv1.Snapshot)(nil),             // 22: tessel.v1.Snapshot
 	(*tesselv1.Report)(nil),               // 23: tessel.v1.Report
 	(*tesselv1.InboxItem)(nil),            // 24: tessel.v1.InboxItem
-	(*tesselv1.FiredTimer)(nil),           // 25: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 26: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 27: tessel.v1.KeyVerdict
-	(*tesselv1.Refusal)(nil),              // 28: tessel.v1.Refusal
+	(*tesselv1.Refusal)(nil),              // 25: tessel.v1.Refusal
+	(*tesselv1.FiredTimer)(nil),           // 26: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 27: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 28: tessel.v1.KeyVerdict
 	(*tesselv1.Receipt)(nil),              // 29: tessel.v1.Receipt
 	(*tesselv1.DecisionToken)(nil),        // 30: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	17, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	18, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
 	4,  // 2: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 3: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 4: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	9,  // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	10, // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	12, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	13, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	15, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	18, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	10, // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	11, // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	13, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	14, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	16, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	19, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 11: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	19, // 12: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	20, // 13: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	20, // 12: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	8,  // 13: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
 	21, // 14: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	11, // 15: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	12, // 15: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
 	22, // 16: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
 	23, // 17: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
 	22, // 18: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
 	24, // 19: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	8,  // 20: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	25, // 21: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	14, // 22: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	26, // 23: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	27, // 24: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 25: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	28, // 26: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	29, // 27: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	15, // 28: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	30, // 29: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 20: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	25, // 21: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	9,  // 22: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	26, // 23: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	15, // 24: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	27, // 25: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	28, // 26: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 27: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	25, // 28: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	29, // 29: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	16, // 30: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	30, // 31: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -1945,16 +2023,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Trial)(nil),
 		(*Command_FireTimer)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[12].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[14].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[14].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[15].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -1964,7 +2042,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,6 @@
 package pb
 
 import (
-	tesselv1 "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -122,68 +121,6 @@ func (TrialStage) EnumDescriptor() ([]byte, []int) {
 	return file_tessel_cluster_parking_proto_rawDescGZIP(), []int{1}
 }
 
-// Unpark has all of a subject's parked work tried at once, or else has one item discarded.
-type Unpark struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	// The item to discard, and the refusal that the journal will give for it.
-	Id            uint64            `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Discard       *tesselv1.Refusal `protobuf:"bytes,3,opt,name=discard,proto3" json:"discard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Unpark) Reset() {
-	*x = Unpark{}
-	mi := &file_tessel_cluster_parking_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Unpark) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Unpark) ProtoMessage() {}
-
-func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_parking_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
-func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_parking_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Unpark) GetSubject() string {
-	if x != nil {
-		return x.Subject
-	}
-	return ""
-}
-
-func (x *Unpark) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Unpark) GetDiscard() *tesselv1.Refusal {
-	if x != nil {
-		return x.Discard
-	}
-	return nil
-}
-
 // Trial is saved before a host runs handlers that may have killed their last process, and ended once they have returned.
 type Trial struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -202,7 +139,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_tessel_cluster_parking_proto_msgTypes[1]
+	mi := &file_tessel_cluster_parking_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +151,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_parking_proto_msgTypes[1]
+	mi := &file_tessel_cluster_parking_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +164,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_parking_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_parking_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Trial) GetSubject() string {
@@ -276,11 +213,7 @@ var File_tessel_cluster_parking_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/request.proto\"`\n" +
-	"\x06Unpark\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
-	"\adiscard\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\adiscard\"\xc3\x01\n" +
+	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\"\xc3\x01\n" +
 	"\x05Trial\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x120\n" +
 	"\x05input\x18\x02 \x01(\x0e2\x1a.tessel.cluster.TrialInputR\x05input\x12\x0e\n" +
@@ -312,23 +245,20 @@ func file_tessel_cluster_parking_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_parking_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tessel_cluster_parking_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tessel_cluster_parking_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_tessel_cluster_parking_proto_goTypes = []any{
-	(TrialInput)(0),          // 0: tessel.cluster.TrialInput
-	(TrialStage)(0),          // 1: tessel.cluster.TrialStage
-	(*Unpark)(nil),           // 2: tessel.cluster.Unpark
-	(*Trial)(nil),            // 3: tessel.cluster.Trial
-	(*tesselv1.Refusal)(nil), // 4: tessel.v1.Refusal
+	(TrialInput)(0), // 0: tessel.cluster.TrialInput
+	(TrialStage)(0), // 1: tessel.cluster.TrialStage
+	(*Trial)(nil),   // 2: tessel.cluster.Trial
 }
 var file_tessel_cluster_parking_proto_depIdxs = []int32{
-	4, // 0: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	0, // 1: tessel.cluster.Trial.input:type_name -> tessel.cluster.TrialInput
-	1, // 2: tessel.cluster.Trial.stage:type_name -> tessel.cluster.TrialStage
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 0: tessel.cluster.Trial.input:type_name -> tessel.cluster.TrialInput
+	1, // 1: tessel.cluster.Trial.stage:type_name -> tessel.cluster.TrialStage
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_parking_proto_init() }
@@ -342,7 +272,7 @@ func file_tessel_cluster_parking_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_parking_proto_rawDesc), len(file_tessel_cluster_parking_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   2,
+			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

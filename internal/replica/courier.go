@@ -2,110 +2,229 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
-	courierPage = 256
 	// courierRetry is how long a queue rests after its destination took nothing.
 	courierRetry = 500 * time.Millisecond
 	// maxTripBytes bounds the parcels that one shard has on their way to one site, so that a site which is slow or gone holds up no other.
 	maxTripBytes = 16 << 20
 )
 
-type queueID struct{ from, to, key string }
+// refusedBackoff spaces the trips to a full inbox, each of which goes through the receiver's log.
+var refusedBackoff = wait.Backoff{First: courierRetry, Last: 4 * time.Second}
 
 // courier carries the parcels in a shard's outboxes to the shards that they are
 // for. A queue has one trip at a time, always from its front, which keeps it in order.
+// It reads a queue only to send it, so queues that are stuck cost the others nothing.
 type courier struct {
 	*Replica
 	tenure *tenure
 
-	mu        sync.Mutex
-	travels   map[queueID]bool
-	tripBytes map[string]int
-	resting   map[queueID]bool
+	mu sync.Mutex
+	// Each of the queues is ready, on a trip or resting.
+	queues  map[shard.Queue]*outgoing
+	routes  map[string]*route
+	resting []*outgoing
+}
+
+// route is the way to one site. Claims of keys have one of their own.
+type route struct {
+	ready     fifo.Queue[*outgoing]
+	tripBytes int
+}
+
+// outgoing is a queue that may hold parcels.
+type outgoing struct {
+	shard.Queue
+	// refilled says that it has run empty and grown again, perhaps since it was read.
+	refilled           bool
+	movedAt, restUntil time.Duration
+	// These are about the tries since it last moved.
+	why      string
+	refusals int
+	logged   bool
+}
+
+func newCourier(r *Replica, t *tenure) *courier {
+	return &courier{Replica: r, tenure: t, queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}}
 }
 
 func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
-	c := &courier{Replica: r, tenure: t, travels: map[queueID]bool{}, tripBytes: map[string]int{}, resting: map[queueID]bool{}}
+	c := t.courier
+	queues, err := r.state.Queues()
+	if err != nil {
+		r.Log.Error("reading the outboxes", "shard", r.shard, "error", err)
+	}
+	c.add(queues)
 	retry := time.NewTicker(courierRetry)
 	defer retry.Stop()
 	for {
-		if err := c.makeRound(ctx); err != nil {
-			r.Log.Error("reading the outboxes", "shard", r.shard, "error", err)
-		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.outgoing:
 		case <-retry.C:
-			c.mu.Lock()
-			clear(c.resting)
-			c.mu.Unlock()
+			c.endRests()
+		}
+		for _, q := range c.takeReady() {
+			c.carry(q)
 		}
 	}
 }
 
-func (c *courier) makeRound(ctx context.Context) error {
-	var after *pb.Parcels
-	for ctx.Err() == nil {
-		page, err := c.state.Outgoing(after, courierPage)
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		for _, parcels := range page {
-			c.carry(parcels)
-		}
-		after = page[len(page)-1]
-	}
-	return nil
-}
-
-func (c *courier) carry(parcels *pb.Parcels) {
-	id, size := queueID{parcels.From, parcels.GetTo(), parcels.GetKey()}, parcels.SizeVT()
-	site, _, _ := strings.Cut(id.to, "/") // Claims of keys have a budget of their own.
+// add is told of queues that were empty and no longer are.
+func (c *courier) add(queues []shard.Queue) {
+	now := c.Clock.Uptime()
 	c.mu.Lock()
-	wait := c.held() || c.travels[id] || c.resting[id] || c.tripBytes[site] > maxTripBytes
-	if !wait {
-		c.travels[id] = true
-		c.tripBytes[site] += size
+	defer c.mu.Unlock()
+	for _, id := range queues {
+		if known := c.queues[id]; known != nil {
+			known.refilled = true
+			continue
+		}
+		c.queues[id] = &outgoing{Queue: id, movedAt: now}
+		c.makeReady(c.queues[id])
 	}
-	c.mu.Unlock()
-	if wait {
+}
+
+func (c *courier) routeOf(q *outgoing) *route {
+	site, _, _ := strings.Cut(q.To, "/")
+	if c.routes[site] == nil {
+		c.routes[site] = new(route)
+	}
+	return c.routes[site]
+}
+
+func (c *courier) makeReady(q *outgoing) {
+	c.routeOf(q).ready.Push(q)
+	c.tenure.outgoing.Ring()
+}
+
+// takeReady takes a queue from each route that has room, so that a backlog for one site delays no other.
+func (c *courier) takeReady() (queues []*outgoing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held() {
+		return nil
+	}
+	for site, way := range c.routes {
+		switch {
+		case way.ready.Len() == 0 && way.tripBytes == 0:
+			delete(c.routes, site)
+		case way.ready.Len() > 0 && way.tripBytes <= maxTripBytes:
+			q := way.ready.Pop()
+			q.refilled, queues = false, append(queues, q)
+			c.tenure.outgoing.Ring()
+		}
+	}
+	return queues
+}
+
+func (c *courier) endRests() {
+	now := c.Clock.Uptime()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.resting = slices.DeleteFunc(c.resting, func(q *outgoing) bool {
+		rested := q.restUntil <= now
+		if rested {
+			c.makeReady(q)
+		}
+		return rested
+	})
+}
+
+// trip is how an attempt to move a queue ended.
+type trip struct {
+	bytes        int
+	moved, empty bool
+	// why is set if the queue must rest.
+	why *tesselv1.Refusal
+}
+
+func (c *courier) carry(q *outgoing) {
+	if why := c.Reachable(q.Queue); why != nil {
+		c.end(q, trip{why: why})
 		return
 	}
-	end := func(progress bool) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.travels, id)
-		if c.tripBytes[site] -= size; c.tripBytes[site] == 0 {
-			delete(c.tripBytes, site)
-		}
-		if progress {
-			c.tenure.outgoing.Ring()
-		} else {
-			c.resting[id] = true
-		}
+	parcels, err := c.state.Front(q.Queue)
+	switch {
+	case err != nil:
+		c.end(q, trip{why: refusal.From(err)})
+	case parcels == nil || c.held():
+		c.end(q, trip{empty: parcels == nil})
+	default:
+		c.send(q, parcels)
 	}
+}
+
+func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
+	bytes := parcels.SizeVT()
+	c.mu.Lock()
+	c.routeOf(q).tripBytes += bytes
+	c.mu.Unlock()
+	unrecorded := trip{bytes: bytes, why: errUnrecorded}
 	c.Deliver(parcels, func(delivery *pb.Result) {
-		taken := delivery.GetDelivered()
-		if taken == nil {
-			end(false)
-			return
-		}
-		if c.held() {
-			end(true) // They are delivered again, as repeats, when the hold ends.
-			return
-		}
-		command := pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: taken}})
-		whole := delivery.Verdict == pb.Verdict_ACCEPTED
-		if !c.submit(command, func(result *pb.Result) { end(whole && result != nil) }) {
-			end(false)
+		switch {
+		case delivery == nil:
+			c.end(q, trip{bytes: bytes, why: errNoAnswer})
+		case delivery.Delivered == nil:
+			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason())})
+		case c.held():
+			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
+		default:
+			submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivery.Delivered}}), func(result *pb.Result) {
+				if result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+					c.end(q, unrecorded)
+				} else {
+					c.end(q, trip{bytes: bytes, moved: true})
+				}
+			})
+			if !submitted {
+				c.end(q, unrecorded)
+			}
 		}
 	})
+}
+
+var (
+	errNoAnswer   = refusal.New(refusal.Unavailable, "its shard does not answer")
+	errUnrecorded = refusal.New(refusal.Unavailable, "the sender's shard cannot record the delivery")
+)
+
+func (c *courier) end(q *outgoing, t trip) {
+	now := c.Clock.Uptime()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.bytes > 0 {
+		c.routeOf(q).tripBytes -= t.bytes
+		c.tenure.outgoing.Ring()
+	}
+	if t.moved {
+		q.movedAt, q.why, q.refusals, q.logged = now, "", 0, false
+	}
+	switch {
+	case t.why != nil:
+		q.why, q.restUntil = t.why.Reason, now
+		if refusal.Is(t.why, refusal.InboxFull) {
+			q.refusals++
+			q.restUntil += refusedBackoff.After(q.refusals) - courierRetry
+		}
+		c.resting = append(c.resting, q)
+	case t.empty && !q.refilled:
+		delete(c.queues, q.Queue)
+	default:
+		c.makeReady(q)
+	}
 }

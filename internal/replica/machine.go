@@ -103,7 +103,7 @@ func (m machine) react(t *tenure, applied *store.Applied) {
 		m.Wake(subject)
 	}
 	if len(applied.Outgoing) > 0 {
-		t.outgoing.Ring()
+		t.courier.add(applied.Outgoing)
 	}
 	if due, _ := m.state.NextDue(); t.nextDue.Swap(due) != due {
 		t.dueChanged.Ring()

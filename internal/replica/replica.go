@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/store"
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -60,6 +61,9 @@ type tenure struct {
 	tick atomic.Bool
 	// holds counts the backups for which no parcels may be carried.
 	holds atomic.Int32
+
+	courier *courier
+	stalled atomic.Pointer[tesselv1.Stalled]
 }
 
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
@@ -94,7 +98,7 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.fireRetries, r.wakePending, r.carryParcels, r.compareSlices, r.raiseRules} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.fireRetries, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.raiseRules} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)
@@ -123,6 +127,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 		t.tick.Store(true)
 	}
 	r.reviewRules(t)
+	t.courier = newCourier(r, t)
 	r.tenure.Store(t)
 	r.ready.Ring()
 	return t

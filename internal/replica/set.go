@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/fleet"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
@@ -35,6 +37,8 @@ type Config struct {
 	Digested func(digest *pb.Digest, lap uint64)
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
 	Paused func(shard uint32) bool
+	// Reachable says why a queue's parcels cannot be sent now, or returns nil. It must be quick.
+	Reachable func(shard.Queue) *tesselv1.Refusal
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
 }

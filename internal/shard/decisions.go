@@ -16,10 +16,16 @@ func (v *view) inTime(valid *pb.Validity) bool {
 	return v.clock <= valid.UntilMs && valid.FromMs <= v.clock+(valid.UntilMs-valid.FromMs)
 }
 
-// checkInTime refuses a post whose caller may be long gone.
-func (v *view) checkInTime(p *pb.Post) *tesselv1.Refusal {
-	if p.Validity != nil && !v.inTime(p.Validity) {
-		return refusal.New(refusal.Unavailable, "the call took too long to reach the shard of %s", p.Subject)
+// bounded is a Post or an Unpark.
+type bounded interface {
+	GetSubject() string
+	GetValidity() *pb.Validity
+}
+
+// checkInTime refuses a command whose caller may be long gone.
+func (v *view) checkInTime(p bounded) *tesselv1.Refusal {
+	if p.GetValidity() != nil && !v.inTime(p.GetValidity()) {
+		return refusal.New(refusal.Unavailable, "the call took too long to reach the shard of %s", p.GetSubject())
 	}
 	return nil
 }

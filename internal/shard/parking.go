@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 // A step that cannot decide a message, a timer or a queued request parks it. The item leaves the inbox, with all
@@ -205,9 +206,15 @@ func (m *Machine) unparkTimer(h *head, name string) {
 	}
 }
 
+// heldByFirstRelease reports whether the holder is a tractor that cannot park, and would use up an item that fails.
+func (v *view) heldByFirstRelease(h *head) bool {
+	host := v.authority(h.SubjectRow).Holder.GetHost()
+	return host.IsTractor() && version.Of(host.Version) == version.First
+}
+
 // unpark is an operator's command.
 func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
-	if refused := cmp.Or(checkSubject(u.Subject), checkName("a refusal's code", u.Discard.GetCode()), checkReason(u.Discard.GetReason())); refused != nil {
+	if refused := cmp.Or(checkSubject(u.Subject), m.checkInTime(u), checkName("a refusal's code", u.Discard.GetCode()), checkReason(u.Discard.GetReason())); refused != nil {
 		return refuse(refused)
 	}
 	h := m.head(u.Subject)
@@ -232,6 +239,8 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 	switch {
 	case row == nil:
 		return refuse(refusal.New(refusal.NotFound, "%s has no parked item %d; if it was decided or discarded, the journal says so", h.subject, id))
+	case m.heldByFirstRelease(h):
+		return refuse(wrongState("the tractor that holds %s runs a release that would run the item; upgrade or dock it first", h.subject))
 	case row.Item.Discard != nil:
 		return &pb.Result{QueuedAs: row.InboxSequence}
 	}

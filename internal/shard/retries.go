@@ -116,10 +116,13 @@ func (m *Machine) fireRetries() {
 	for _, r := range due {
 		m.clearRetry(r)
 		h := m.head(r.subject)
-		if r.alarm == parkedAlarm {
-			m.offer(h, Sender(r.name), 0, page{items: 1, bytes: unbounded})
-		} else {
+		switch {
+		case r.alarm == retryAlarm:
 			m.enqueue(h, handlerRetry(r.name, m.indexedCommitment(r.subject, []byte(r.name)).Commitment.HandlerFailures))
+		case m.heldByFirstRelease(h):
+			m.setRetry(r, noRetry, h.Run)
+		default:
+			m.offer(h, Sender(r.name), 0, page{items: 1, bytes: unbounded})
 		}
 		m.save(h)
 	}

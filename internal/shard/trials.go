@@ -29,7 +29,8 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 			return wrongState("%s has had %d trials that did not end", t.Subject, last.GetCount())
 		}
 		m.write(trialKey(t), t)
-	case t.Stage == pb.TrialStage_TRIAL_ENDED && same:
+	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
+		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && last.Count >= limits.Trials:
 		last.Stage = t.Stage

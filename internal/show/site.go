@@ -19,10 +19,11 @@ func Site(status *tesselv1.SiteStatus) string {
 		}
 	}
 	s.add("site", fmt.Sprintf("%s, with %d shards, %d of them moving", Text(status.Site), len(status.Shards), moving))
-	if len(status.Problems) == 0 {
+	if len(status.Problems)+len(status.Warnings) == 0 {
 		s.add("health", "all is well")
 	}
 	s.add("problems", list(status.Problems, 0, Text)...)
+	s.add("warnings", list(status.Warnings, 0, Text)...)
 	var aside []string
 	for _, h := range status.Hosts {
 		for _, folder := range h.SetAside {

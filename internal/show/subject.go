@@ -42,13 +42,17 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("provisional", counted(d.ProvisionalCount, "the last %d entries"))
 	s.add("rejected", counted(d.RejectedCount, "%d steps, which tessel subject rejected lists"))
 	s.add("did", list(d.Recent, 0, func(e *tesselv1.JournalEntry) string { return Entry(e.Entry) })...)
-	if d.OwesCount == 0 {
+	if d.OwesCount+d.ParkedCount+d.UndeliveredCount == 0 && len(d.Parked) == 0 {
 		s.add("owes", "nothing")
 	}
 	s.add("owes", list(d.Owes, d.OwesCount, func(c *tesselv1.Commitment) string {
 		return fmt.Sprintf("%s  %s  %s", Text(c.Id), State(c.State), purpose(c))
 	})...)
-	s.add("inbox", list(d.Inbox, d.InboxCount, inboxItem)...)
+	s.add("undelivered", undelivered(d)...)
+	s.add("parked", list(d.Parked, d.ParkedCount, parked)...)
+	s.add("inbox", list(d.Inbox, d.InboxCount, func(item *tesselv1.InboxItem) string {
+		return fmt.Sprintf("%d  %s", item.Sequence, inboxItem(item))
+	})...)
 	s.add("timers", list(d.Timers, 0, func(t *tesselv1.SetTimer) string { return timer(t.Timer) })...)
 	return s.text()
 }
@@ -98,6 +102,8 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 		facts = append(facts, because("refused "+Text(e.Request.Command), refused.Error()))
 	} else if e.Request != nil {
 		facts = append(facts, "request "+Text(e.Request.Command))
+	} else if e.Parked != nil {
+		facts = append(facts, parking(e.Parked))
 	} else if e.Takes != 0 && e.Cause == nil {
 		facts = append(facts, fmt.Sprintf("took item %d from the inbox", e.Takes))
 	}

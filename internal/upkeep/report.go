@@ -26,6 +26,7 @@ type counts struct {
 	load     map[uint32]uint32
 
 	handedOver, fencedWrites uint64
+	stalled                  *tesselv1.Stalled
 }
 
 // report keeps what this process says of itself up to date.
@@ -72,6 +73,10 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 		at: now, commands: map[uint32]uint64{}, load: map[uint32]uint32{},
 		handedOver: k.handedOver.Load(), fencedWrites: k.Host.Stats().FencedWrites,
 	}
+	if k.Replicas != nil {
+		next.stalled = k.Replicas.Stalled()
+	}
+	next.stalled = next.stalled.Plus(k.Host.Stalled())
 	for i := range m.GetGroups() {
 		if group := uint32(i); k.Replicas != nil && k.Replicas.Raft(group) != nil {
 			commands := k.Replicas.Commands(group)
@@ -86,7 +91,7 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 }
 
 func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
-	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Breakers: k.Host.Breakers()}
+	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Stalled: counted.stalled, Breakers: k.Host.Breakers()}
 	groups := map[uint32]*pb.GroupReport{}
 	draining, self := k.leaving.Load(), m.ID(k.Roster.Name())
 	recovered := self != 0

@@ -37,6 +37,8 @@ type Replicas interface {
 	Commands(group uint32) uint64
 	// Trouble says what is wrong with the server's disk, if anything.
 	Trouble() string
+	// Stalled counts the work that is not going on, in the shards that the server leads.
+	Stalled() *tesselv1.Stalled
 }
 
 // Config is the process to keep up.

@@ -40,6 +40,8 @@ type disk struct {
 	trouble atomic.Pointer[string]
 }
 
+func (*disk) Stalled() *tesselv1.Stalled { return nil }
+
 func (d *disk) Trouble() string { return *d.trouble.Load() }
 
 func TestWhatAnEarlierDrainFoundMakesNoServerSafeToStop(t *testing.T) {

@@ -1,0 +1,23 @@
+package tesselv1
+
+import "cmp"
+
+// Plus returns the sum of two counts, with the first example of each sort. Either may be nil, and so is a sum of nothing.
+func (s *Stalled) Plus(more *Stalled) *Stalled {
+	sum := &Stalled{
+		Parked:               s.GetParked() + more.GetParked(),
+		FailedHandlers:       s.GetFailedHandlers() + more.GetFailedHandlers(),
+		SetAside:             s.GetSetAside() + more.GetSetAside(),
+		StuckQueues:          s.GetStuckQueues() + more.GetStuckQueues(),
+		HungHandlers:         s.GetHungHandlers() + more.GetHungHandlers(),
+		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
+		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
+		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),
+		StuckQueueExample:    cmp.Or(s.GetStuckQueueExample(), more.GetStuckQueueExample()),
+		HungHandlerExample:   cmp.Or(s.GetHungHandlerExample(), more.GetHungHandlerExample()),
+	}
+	if sum.SizeVT() == 0 {
+		return nil
+	}
+	return sum
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/show"
+)
+
+func parkedCommand() *cobra.Command {
+	return group("parked", "List, retry and discard the work that handlers have failed on",
+		listParkedCommand(), retryParkedCommand(), discardParkedCommand())
+}
+
+func listParkedCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list [SUBJECT]", Short: "List what is parked or set aside, for a subject or the whole site", Args: cobra.MaximumNArgs(1)}
+	var request tesselv1.ListParkedRequest
+	siteFlag(cmd, &request.Site, "the site")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if len(args) > 0 {
+			request.Subject = args[0]
+		}
+		return emitAll(cmd, r, r.Parked(ctx, &request), show.ParkedLine, "Nothing is parked.")
+	})
+}
+
+func retryParkedCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "retry SUBJECT... | --all", Short: "Try parked work at once, and bring back subjects that are set aside"}
+	all := cmd.Flags().Bool("all", false, "every subject that tessel parked list names")
+	var listing tesselv1.ListParkedRequest
+	siteFlag(cmd, &listing.Site, "with --all, the site")
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if *all == (len(args) > 0) {
+			return errors.New("give either subjects or --all")
+		}
+		return nil
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, subjects []string) (err error) {
+		if *all {
+			if subjects, err = parkedSubjects(ctx, r, &listing); err != nil {
+				return err
+			}
+		}
+		if len(subjects) == 0 && !r.json {
+			cmd.PrintErrln("Nothing is parked.")
+		}
+		for _, subject := range subjects {
+			words := func(*tesselv1.RetryParkedResponse) string { return show.Text(subject) + " will try again now." }
+			if err := emitAnswer(ctx, r, r.API.RetryParked, &tesselv1.RetryParkedRequest{Subject: subject}, words); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func parkedSubjects(ctx context.Context, r *remote, listing *tesselv1.ListParkedRequest) (subjects []string, _ error) {
+	seen := map[string]bool{}
+	for parked, err := range r.Parked(ctx, listing) {
+		if err != nil {
+			return nil, err
+		}
+		if !seen[parked.Subject] {
+			seen[parked.Subject], subjects = true, append(subjects, parked.Subject)
+		}
+	}
+	return subjects, nil
+}
+
+func discardParkedCommand() *cobra.Command {
+	var id uint64
+	cmd := &cobra.Command{
+		Use: "discard SUBJECT ID --reason TEXT", Short: "Give up a parked message, timer or request, for good",
+		Args: cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) (err error) {
+			if id, err = strconv.ParseUint(args[1], 10, 64); err != nil {
+				return fmt.Errorf("the id must be a number from tessel parked list, not %q", args[1])
+			}
+			return nil
+		}),
+	}
+	by, reason := signatureFlags(cmd)
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		return emitAnswer(ctx, r, r.API.DiscardParked, &tesselv1.DiscardParkedRequest{Subject: args[0], Id: id, By: *by, Reason: *reason}, show.Discarded)
+	})
+}
