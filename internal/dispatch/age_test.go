@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,19 +16,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
-// suspendedClock counts time in which nothing ran, as when the machines were suspended.
-type suspendedClock struct {
-	env.Clock
-	missed atomic.Int64
-}
-
-func (c *suspendedClock) Uptime() time.Duration {
-	return c.Clock.Uptime() + time.Duration(c.missed.Load())
-}
-
 func TestAForwardedRequestDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		net, clock := fault.NewMemNetwork(1, 5*time.Millisecond, 5*time.Millisecond), &suspendedClock{Clock: fault.NewFakeClock()}
+		var skipper fault.Skipper
+		net, clock := fault.NewMemNetwork(1, 5*time.Millisecond, 5*time.Millisecond), skipper.Wrap(fault.NewFakeClock())
 		start := func(name string, boot uint64) *dispatch.Dispatcher {
 			p := rostertest.Process{Env: env.Env{Net: net.Boot(name), Clock: clock}, Name: name, Boot: boot, Listens: true}
 			return rostertest.Start(t, p, func(m *mesh.Mesh, members *roster.Roster) *dispatch.Dispatcher {
@@ -43,7 +33,7 @@ func TestAForwardedRequestDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
 			receipts := make(chan *tesselv1.Receipt, 1)
 			origin.Send(&tesselv1.SendRequest{Subject: "s/k/a", RequestId: "r"}, func(r *tesselv1.Receipt) { receipts <- r })
 			time.Sleep(time.Millisecond)
-			clock.missed.Add(int64(freeze))
+			skipper.Skip(freeze)
 			return (<-receipts).Status
 		}
 		require.Equal(t, tesselv1.Status_SAVED, send(0))

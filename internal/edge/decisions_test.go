@@ -9,6 +9,9 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestAnOperatorCanVouchForATractorAfterItsTakeover(t *testing.T) {
@@ -78,5 +81,30 @@ func TestADockDoesNotLandAfterItsUndock(t *testing.T) {
 		y.Net.HealAll()
 		time.Sleep(30 * time.Second)
 		require.Equal(t, "t1", tr.describe().Holder.GetName(), "epoch %d, then %d", epoch, tr.describe().Epoch)
+	})
+}
+
+func TestARequestFromOnBoardDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
+	var skipper fault.Skipper
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		api := tr.ownAPI()
+		_, err := api.Send(y.ctx, tr.request("in time"))
+		require.NoError(t, err)
+
+		// To the servers, it was sent before they froze.
+		skipper.Skip(limits.CommandAge + time.Second)
+		_, err = api.Send(y.ctx, tr.request("late"))
+		require.ErrorContains(t, err, "on its way for over")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, []string{"in time"}, tr.events())
+	}, func(y *yard) {
+		usual := y.Adjust
+		y.Adjust = func(cfg *node.Config) {
+			usual(cfg)
+			cfg.Env.Clock = skipper.Wrap(cfg.Env.Clock)
+		}
 	})
 }

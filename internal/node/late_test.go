@@ -17,13 +17,13 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/builtin"
-	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestARequestWithFiveSecondsToLiveDoesNotRunTenMinutesLater(t *testing.T) {
@@ -49,17 +49,6 @@ func TestARequestWithFiveSecondsToLiveDoesNotRunTenMinutesLater(t *testing.T) {
 	})
 }
 
-// skipClock lets days pass, on both of a machine's clocks, without simulating each poll.
-type skipClock struct {
-	env.Clock
-	skipped *atomic.Int64
-}
-
-func (c skipClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.skipped.Load())) }
-func (c skipClock) Uptime() time.Duration {
-	return c.Clock.Uptime() + time.Duration(c.skipped.Load())
-}
-
 type countingCrane struct{ starts atomic.Int32 }
 
 func (c *countingCrane) Do(context.Context, *tesselv1.Commitment) kind.Result {
@@ -73,11 +62,11 @@ func TestARequestThatWasSavedDoesNotRunAgainWhenALongCutHeals(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const subject = "s/log/tractor"
-		s, skipped, crane := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), new(atomic.Int64), new(countingCrane)
+		s, skipper, crane := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), new(fault.Skipper), new(countingCrane)
 		s.Adjust = func(cfg *node.Config) {
 			hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid"}}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": crane}
-			cfg.Kinds, cfg.Env.Clock = []kind.Hosted{hosted}, skipClock{cfg.Env.Clock, skipped}
+			cfg.Kinds, cfg.Env.Clock = []kind.Hosted{hosted}, skipper.Wrap(cfg.Env.Clock)
 		}
 		s.Found()
 		cutOff, well := clientOf(t, s, "c1", "s3"), clientOf(t, s, "c2", "s1", "s2")
@@ -95,7 +84,7 @@ func TestARequestThatWasSavedDoesNotRunAgainWhenALongCutHeals(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.EqualValues(t, 1, crane.starts.Load())
 
-		skipped.Add(int64(49 * time.Hour))
+		skipper.Skip(49 * time.Hour)
 		time.Sleep(5 * time.Second)
 		s.Net.HealAll()
 		time.Sleep(15 * time.Second)

@@ -59,15 +59,13 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 }
 
 func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error {
+	var refused *tesselv1.Refusal
 	switch inner := c.GetCommand().(type) {
 	case *pb.Command_Upload:
 		if inner.Upload.GetSubject() != from.subject {
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
-		if refused := checkSizes(inner.Upload); refused != nil {
-			answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
-			return nil
-		}
+		refused = checkSizes(inner.Upload)
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
 		return nil
@@ -75,7 +73,11 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 	default:
 		return refusal.New(refusal.Forbidden, "a tractor may not send that command")
 	}
-	l.submit(from.shard, c, from.onCredit, answer)
+	if refused == nil {
+		l.submit(from.shard, c, from.onCredit, answer)
+	} else {
+		answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
+	}
 	return nil
 }
 

@@ -27,8 +27,8 @@ func (r *rig) ordered(t *pb.Takeover) *pb.Command {
 	return st.Takeover(t)
 }
 
-func moveUnder(token, epoch uint64, to string) *pb.Command {
-	move := st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: epoch, HandOver: &tesselv1.HandOver{To: to}}}})
+func moveUnder(token uint64, to string) *pb.Command {
+	move := st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: to}}}})
 	move.GetPost().Token = token
 	return move
 }
@@ -74,23 +74,23 @@ func TestADecisionNeedsTheLatestTokenInTime(t *testing.T) {
 	r.refused(refusal.NotFound, beginDecision(0))
 	r.ok(r.begin(job, runA))
 	fenced, lapsed := r.token(), r.token()
-	r.refused(refusal.Unavailable, moveUnder(fenced, 1, "a"))
+	r.refused(refusal.Unavailable, moveUnder(fenced, "a"))
 	r.refused(refusal.Unavailable, st.Takeover(&pb.Takeover{Subject: job, Epoch: 1, Token: fenced}))
-	r.refused(refusal.Unavailable, moveUnder(lapsed+1, 1, "a"))
+	r.refused(refusal.Unavailable, moveUnder(lapsed+1, "a"))
 	r.clock += commandAgeMS + 1
-	r.refused(refusal.Unavailable, moveUnder(lapsed, 1, "a"))
+	r.refused(refusal.Unavailable, moveUnder(lapsed, "a"))
 
 	next := r.ok(beginDecision(lapsed)).Token
 	require.False(t, next.PreviousUsed)
-	r.ok(moveUnder(next.Token, 1, "a"))
+	r.ok(moveUnder(next.Token, "a"))
 	for range 63 {
 		r.token()
 	}
 	require.True(t, r.idle(beginDecision(next.Token)).Token.PreviousUsed)
-	r.idle(moveUnder(next.Token, 1, "a"))
+	r.idle(moveUnder(next.Token, "a"))
 	r.token()
 	r.refused(refusal.Unknown, beginDecision(next.Token))
-	r.refused(refusal.Unknown, moveUnder(next.Token, 1, "a"))
+	r.refused(refusal.Unknown, moveUnder(next.Token, "a"))
 }
 
 func TestARepeatedTakeoverEndsNoLaterEpoch(t *testing.T) {
@@ -115,7 +115,7 @@ func TestARepeatedTakeoverEndsNoLaterEpoch(t *testing.T) {
 func TestTheLatestDecisionSaysWhereASubjectGoes(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
-	r.ok(moveUnder(r.token(), 1, "elsewhere"))
+	r.ok(moveUnder(r.token(), "elsewhere"))
 	for _, to := range []string{"a", "b", "a"} {
 		r.ok(r.ordered(&pb.Takeover{Epoch: 1, To: to}))
 		require.Equal(t, to, r.image(job).Authority.PinnedTo)

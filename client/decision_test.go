@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+func TestARulingIsRefusedOnlyIfItsUnansweredAttemptCannotLand(t *testing.T) {
+	const subject = "north/log/a"
+	theirs := &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: tesselv1.Basis_RULING, By: "kim", Reason: "it never came"}
+	for name, test := range map[string]struct {
+		meanwhile *tesselv1.Commitment
+		want      refusal.Code
+	}{
+		"it is open again":    {&tesselv1.Commitment{State: tesselv1.CommitmentState_OPEN}, refusal.Unknown},
+		"another has ruled":   {&tesselv1.Commitment{State: tesselv1.CommitmentState_IN_DOUBT, PendingRuling: theirs}, refusal.WrongState},
+		"it is settled since": {&tesselv1.Commitment{State: theirs.State, Settlement: theirs}, refusal.WrongState},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				test.meanwhile.Subject, test.meanwhile.Id = subject, "c"
+				c.site.Put(&tesselv1.Commitment{Subject: subject, Id: "c", State: tesselv1.CommitmentState_IN_DOUBT})
+				for _, server := range c.servers {
+					server.OnCommand(func(*pb.Command) (*pb.Result, error) {
+						c.site.Put(test.meanwhile)
+						return nil, refusal.New(refusal.Unknown, "no answer")
+					})
+				}
+				ruling := &tesselv1.ResolveCommitmentRequest{Subject: subject, Id: "c", State: tesselv1.CommitmentState_FULFILLED, By: "lee", Reason: "I saw it"}
+				_, err := c.connect(addresses).API().ResolveCommitment(c.within(5*time.Second), ruling)
+				requireCode(c, test.want, err)
+			})
+		})
+	}
+}
