@@ -106,6 +106,7 @@ answered, the leader forgot it too, and its lower answer was believed. So a witn
 The model then holds for two elections and two disks that forget (49 million states). A term in which nothing was saved can have a second leader if all who knew of the first forget.
 
 A site of three or four has no such report. Only two servers knew of the step, and asking a third would stop a shard whenever one is away.
+[Later](two-forgetful-disks.md), two empty disks came to report it themselves, and a restart to wait for both witnesses.
 
 ## Forced recovery
 
