@@ -13,11 +13,12 @@ a marked error for damage. A disk that fails every read still stops the server, 
 
 ## Flipped bits
 
-Two formats are read before any checksum, and there one bit could pass for a later release, which is refused and never set aside.
+The format in `identity.json` is read before its checksum, so one bit could pass for a later release, which is refused and never set aside.
+Now a format that is one bit from a known one is damage, if the checksum is right under the known one.
 
-- In `identity.json` a format that is one bit from a known one is now damage, if the checksum is right under the known one.
-- Any error of Pebble's that named a "format major version" counted as a later release. Its `OPTIONS` file has no checksum, and gives such an
-  error too. Now only the error about its marker file counts.
+I expected the same of Pebble's `OPTIONS` file, which has a format and no checksum, and narrowed the errors that count as a later release to the
+one about an unknown format. The test passes without that change, since `Open` does not parse that field. It stays, because Pebble's other errors that name a
+format are about older ones, which no release wrote.
 
 One run flipped a bit in each of the first and last 64 bytes of ten kinds of file, and in every byte of `OPTIONS`. Every start succeeded. It took
 26 s, so the suite keeps 14 bytes at each end, and the versions in `OPTIONS`.

@@ -232,7 +232,7 @@ func TestTwoEmptyDisksOfThreeWaitForAnOperator(t *testing.T) {
 }
 
 func TestDisksThatAreEmptiedInTurnNeedNoOperator(t *testing.T) {
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+	inSite(t, 3, func(_ *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(12, 200*time.Millisecond)
 		for _, name := range s.Servers() {
 			wipe(s, name)
