@@ -130,6 +130,19 @@ func (b *browser) keys(keys string) {
 	act(b, chromedp.KeyEvent(keys))
 }
 
+func (b *browser) eval(statements string) {
+	b.t.Helper()
+	act(b, chromedp.Evaluate[bool]("{"+statements+"; true}"))
+}
+
+// click has the mouse make the nth click of a series, on the middle of what a selector matches.
+func (b *browser) click(selector string, nth int) {
+	b.t.Helper()
+	at := act(b, chromedp.Evaluate[[]float64](fmt.Sprintf(
+		`{ const box = document.querySelector(%q).getBoundingClientRect(); [box.x + box.width / 2, box.y + box.height / 2] }`, selector)))
+	act(b, chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(nth)))
+}
+
 // snap saves a picture, if CONSOLE_PICTURES names a folder for them.
 func (b *browser) snap(name string) {
 	if dir := os.Getenv("CONSOLE_PICTURES"); dir != "" {

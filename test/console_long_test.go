@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/client"
 )
 
 const markup = `<img src=x onerror="alert(1)"></td><script>alert(2)</script>&amp;`
@@ -60,7 +59,7 @@ func TestConsoleResolvesByKeyboardAndKeepsMarkupAsText(t *testing.T) {
 	b.press("nav", "Commitments")
 	b.awaitText("h1", "Commitments")
 	act(b, chromedp.SendKeys(chromedp.CSS("main [name=key]"), markup+"\r"))
-	await(t, "the results have the keyboard", func() bool { return b.count("main:focus") == 1 })
+	await(t, "the results have the keyboard", func() bool { return b.count(card("Results")+":focus") == 1 })
 	require.Contains(t, act(b, chromedp.Location()), "key=")
 	b.awaitText(card("Results"), subject)
 	b.keys("/")
@@ -92,7 +91,7 @@ func TestConsoleResolvesByKeyboardAndKeepsMarkupAsText(t *testing.T) {
 	require.Len(t, s.describe(subject).Owes, 1)
 	b.press("dialog", "Review")
 	b.press("dialog", "Record as fulfilled")
-	b.awaitText(card("What it owes"), "Nothing.")
+	b.awaitText(card("What it owes"), "No commitment is unsettled.")
 	b.awaitText(card("What it did"), "ruling by kim: "+markup)
 	requireOnlyText()
 	b.snap("markup")
@@ -107,12 +106,7 @@ func TestConsoleResolvesByKeyboardAndKeepsMarkupAsText(t *testing.T) {
 func TestConsoleFollowsATractorThroughSilenceAndRejection(t *testing.T) {
 	s, b := startSite(t), startBrowser(t)
 	api := s.Servers[0].API
-	tractor, err := s.AddTractor("tractor-9", 0, s.crane.Targets())
-	require.NoError(t, err)
-	require.NoError(t, tractor.AwaitHolding(t.Context()))
-	onBoard, err := client.New([]string{tractor.API})
-	require.NoError(t, err)
-	defer onBoard.Close()
+	tractor, onBoard := s.startTractor()
 	record := func(event string) {
 		_, err := onBoard.Send(s.context(), appendRequest(tractor.Subject, fmt.Sprintf(`{"events":[{"type":%q,"data":{"lane":7}}]}`, event)))
 		require.NoError(t, err)

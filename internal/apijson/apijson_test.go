@@ -54,15 +54,16 @@ func TestWhatCountsAsJSON(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	for document, want := range map[string]string{
-		``:                          "malformed JSON",
-		`{} {}`:                     "malformed JSON",
-		`null`:                      "the document must be a JSON object",
-		"{\"events\":\"\xff\"}":     "UTF-8",
-		`{"events":[{"tipe":"a"}]}`: `unknown field "events.tipe"; the fields there are type, version, data`,
-		`{"data_base64":""}`:        `unknown field "data_base64"`,
-		`{"events":[3]}`:            "events must be a JSON object",
-		`{"events":{}}`:             "unexpected token {",
-		`{"expected_position":"x"}`: "invalid value for uint64",
+		``:                                       "malformed JSON",
+		`{} {}`:                                  "malformed JSON",
+		`null`:                                   "the document must be a JSON object",
+		"{\"events\":\"\xff\"}":                  "UTF-8",
+		`{"events":[{"tipe":"a"}]}`:              `unknown field "events.tipe"; the fields there are type, version, data`,
+		`{"data_base64":""}`:                     `unknown field "data_base64"`,
+		`{"commitments":[{"deadline":"10:42"}]}`: `commitments.deadline must be a time in the form of RFC 3339, such as "2027-01-05T10:42:00Z", not "10:42"`,
+		`{"events":[3]}`:                         "events must be a JSON object",
+		`{"events":{}}`:                          "unexpected token {",
+		`{"expected_position":"x"}`:              "invalid value for uint64",
 		`{"events":[{"data":1,"data_base64":"AA=="}]}`:  "duplicate field",
 		`{"events":[{"data":` + nested(100_000) + `}]}`: "nested more than 200 levels",
 	} {

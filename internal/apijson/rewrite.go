@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 // rewriter copies the well-formed JSON of a message, compacted, and passes each data field through a function.
@@ -16,6 +18,9 @@ type rewriter struct {
 
 // message copies one object. path names it in errors.
 func (r *rewriter) message(message protoreflect.MessageDescriptor, text []byte, path string) error {
+	if message.FullName() == "google.protobuf.Timestamp" && string(text) != "null" && protojson.Unmarshal(text, new(timestamppb.Timestamp)) != nil {
+		return BadTime(path, string(text))
+	}
 	if message.ParentFile().Package() == "google.protobuf" || (path != "" && string(text) == "null") {
 		r.out = appendCompact(r.out, text)
 		return nil
@@ -24,6 +29,11 @@ func (r *rewriter) message(message protoreflect.MessageDescriptor, text []byte, 
 		return fmt.Errorf("%s must be a JSON object", cmp.Or(path, "the document"))
 	}
 	return r.members(text, func(key string, value []byte) error { return r.field(message, key, value, path) })
+}
+
+// BadTime is the error for a field whose value, as it was written, is not a time.
+func BadTime(field, value string) error {
+	return fmt.Errorf(`%s must be a time in the form of RFC 3339, such as "2027-01-05T10:42:00Z", not %.100s`, field, value)
 }
 
 func join(path, key string) string { return strings.TrimPrefix(path+"."+key, ".") }

@@ -33,6 +33,7 @@ func listSubjectsCommand() *cobra.Command {
 	siteFlag(cmd, &request.Site, "the site")
 	cmd.Flags().StringVar(&request.Kind, "kind", "", "only this kind")
 	cmd.Flags().StringVar(&request.NamePrefix, "prefix", "", "only names that start with this")
+	cmd.Flags().StringVar(&request.NameContains, "contains", "", "only names that contain this, in any case")
 	cmd.Flags().StringVar(&request.Host, "host", "", "only those that this server, worker or tractor holds")
 	cmd.Flags().BoolVar(&request.Rejected, "rejected", false, "only those that have rejected steps")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {

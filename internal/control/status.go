@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/placement"
@@ -95,12 +97,15 @@ func hostStatuses(m *pb.SiteMap, view *roster.View) []*tesselv1.HostStatus {
 		}
 		host := cmp.Or(member.Status.CloneVT(), new(tesselv1.HostStatus))
 		host.Name, host.Class, host.Heard, host.ApiAddress = name, member.Class, true, member.ApiAddress
-		host.SetAside = member.SetAside
+		host.SetAside, host.StartedAt = member.SetAside, timestamppb.New(time.UnixMilli(member.StartedUnixMs))
 		hosts[name] = host
 	}
 	for i, server := range m.GetServers() {
 		host := cmp.Or(hosts[server.Name], &tesselv1.HostStatus{Name: server.Name, Class: tesselv1.HostClass_SERVER})
 		host.State, host.Rack = server.State, server.Rack
+		if since, known := view.SilentSince[server.Name]; known {
+			host.SilentSince = timestamppb.New(since)
+		}
 		// A silent server's runs are fenced, once every shard has a leader to do it.
 		if !host.Heard && server.State != tesselv1.ServerState_ACTIVE {
 			host.Drained = !slices.Contains(view.Routes.Leaders, -1)

@@ -162,7 +162,7 @@ func (t *Tractor) serve(site string, connections int) error {
 	}
 	api, err := gateway.Start(gateway.Config{
 		Site: site, Shards: 1, Backend: backend{t}, Listener: listener, Env: t.cfg.Env, Log: t.cfg.Log,
-		Addresses: []string{t.cfg.APIListen}, Hosts: t.cfg.APIHosts, Connections: connections,
+		Addresses: []string{t.cfg.APIListen}, Hosts: t.cfg.APIHosts, Connections: connections, OnBoard: t.cfg.Subject,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

@@ -60,6 +60,10 @@ func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 
 // withdrawn reports whether a reader's last provisional entry is neither in the tractor's chain nor saved.
 func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalRequest, page *tesselv1.JournalPage, own *ownChain) (bool, error) {
+	// With no hash, the reader only names where to start.
+	if len(req.ProvisionalHash) == 0 {
+		return false, nil
+	}
 	// The journal may show the verdict before the tractor has it.
 	for _, linked := range page.Entries {
 		if linked.Entry.Position == req.ProvisionalAfter {

@@ -77,7 +77,7 @@ func checkCursor(req *tesselv1.ReadJournalRequest) *tesselv1.Refusal {
 	if n := len(req.AfterHash); n != 0 && n != sha256.Size {
 		return refusal.New(refusal.Invalid, "after_hash has %d bytes; a hash has %d", n, sha256.Size)
 	}
-	if req.ProvisionalAfter != 0 && len(req.ProvisionalHash) != sha256.Size {
+	if len(req.ProvisionalHash) != 0 && len(req.ProvisionalHash) != sha256.Size {
 		return refusal.New(refusal.Invalid, "provisional_after needs the %d bytes of provisional_hash", sha256.Size)
 	}
 	return nil

@@ -6,10 +6,18 @@ import (
 	"github.com/tessel-freight/tessel/internal/console"
 )
 
-func serveConsole(w http.ResponseWriter, r *http.Request, path map[string]string) {
+// placeFile tells the console which subject is on board, if a tractor serves it.
+const placeFile = "place.json"
+
+func (s *service) serveConsole(w http.ResponseWriter, r *http.Request, path map[string]string) {
 	name, named := path["file"]
 	if !named {
 		name = console.Index
+	}
+	if name == placeFile {
+		w.Header().Set("Content-Type", "application/json")
+		writeJSON(w, map[string]string{"subject": s.onBoard})
+		return
 	}
 	if !console.Serve(w, name) {
 		writeRoutingError(w, r, http.StatusNotFound)

@@ -71,6 +71,8 @@ type Config struct {
 	Uplink func(context.Context, *uplink.Wire) error
 	// Backup writes a backup of the site. It is nil on a tractor.
 	Backup func(ctx context.Context, to io.Writer, mibPerSecond uint32) error
+	// OnBoard is the subject of the tractor that this gateway is on, if it is on one.
+	OnBoard string
 	// Monitor may be nil.
 	Monitor *Monitor
 	// Listener is closed by Close.
@@ -108,7 +110,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
 	subjects := &service{
 		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys,
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys, onBoard: config.OnBoard,
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {

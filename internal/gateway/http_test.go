@@ -162,6 +162,15 @@ func TestBadInputOverHTTP(t *testing.T) {
 	require.Zero(t, w.backend.Sends.Load())
 }
 
+func TestABadTimeInAQueryIsNamedWithItsForm(t *testing.T) {
+	w := newWeb(t)
+	for _, bad := range []string{"tomorrow", "2027-01-05", "2027-13-05T10:42:00Z", "2027-01-05T10:42:00+01:00"} {
+		got := w.do("GET /v1/commitments?due_before="+bad, "")
+		w.requireError(got, http.StatusBadRequest, refusal.Invalid)
+		require.Contains(t, got.body, "due_before must be a time in the form of RFC 3339")
+	}
+}
+
 func TestRefusalsOverHTTP(t *testing.T) {
 	w := newWeb(t)
 	for code, status := range map[refusal.Code]int{

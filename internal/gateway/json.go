@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -78,10 +79,16 @@ func (f failedSend) MarshalJSON() ([]byte, error) {
 	return slices.Concat(bytes.TrimSuffix(refused.Bytes(), []byte("}\n")), []byte(","), fields[1:]), nil
 }
 
+// badTimeInQuery matches grpc-gateway's error, which gives the form in Go's own notation.
+var badTimeInQuery = regexp.MustCompile(`^parsing field "(\w+)": parsing time ("(?:[^"\\]|\\.)*")`)
+
 func writeError(w http.ResponseWriter, err error) {
 	refused, ours := errors.AsType[*tesselv1.Refusal](err)
 	if !ours { // From grpc-gateway, about a body or query that it could not parse.
 		refused, _ = apiwire.FromStatus(err)
+		if bad := badTimeInQuery.FindStringSubmatch(refused.Reason); bad != nil {
+			refused = refusal.New(refusal.Invalid, "%v; in a query, write + as %%2B", apijson.BadTime(bad[1], bad[2]))
+		}
 	}
 	var body any = bodyOf(refused)
 	if failure, ok := errors.AsType[apiwire.Failure](err); ok {

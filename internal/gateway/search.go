@@ -50,7 +50,7 @@ func checkSearch(req *tesselv1.ListSubjectsRequest) *tesselv1.Refusal {
 	if _, valid := listing.After(req.PageToken); !valid {
 		return refusal.New(refusal.Invalid, "page_token did not come from this listing")
 	}
-	return checkFilterText("name_prefix", req.NamePrefix)
+	return cmp.Or(checkFilterText("name_prefix", req.NamePrefix), checkFilterText("name_contains", req.NameContains))
 }
 
 func checkFilters(req *tesselv1.ListCommitmentsRequest) *tesselv1.Refusal {

@@ -30,6 +30,7 @@ type service struct {
 	monitor *Monitor
 	backup  func(context.Context, io.Writer, uint32) error
 	keys    *trust.Keys
+	onBoard string
 	running *sync.WaitGroup
 }
 

@@ -51,6 +51,9 @@ func TestSubjectsAreListedInOrderAcrossShardsAndNoneIsWoken(t *testing.T) {
 			require.Equal(t, all, list(&tesselv1.ListSubjectsRequest{Limit: limit}))
 		}
 		require.Equal(t, all[120:130], list(&tesselv1.ListSubjectsRequest{Kind: "log", NamePrefix: "K-12", Limit: 3}))
+		require.Equal(t, all[120:130], list(&tesselv1.ListSubjectsRequest{NameContains: "k-12", Limit: 3}))
+		require.Equal(t, all[299:], list(&tesselv1.ListSubjectsRequest{NameContains: "299"}))
+		require.Empty(t, list(&tesselv1.ListSubjectsRequest{NameContains: "log"}))
 
 		for _, bad := range []*tesselv1.ListSubjectsRequest{{Kind: "a/b"}, {Host: "a b"}, {NamePrefix: "\x00"}, {PageToken: "AAAA"}} {
 			_, err := c.API().ListSubjects(t.Context(), bad)

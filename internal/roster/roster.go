@@ -5,9 +5,11 @@ package roster
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,6 +45,7 @@ type Roster struct {
 // New returns a roster that follows the mesh from now on.
 func New(cfg Config) *Roster {
 	r := &Roster{cfg: cfg, own: cfg.Presence}
+	r.own.StartedUnixMs = cfg.Clock.Now().UnixMilli()
 	r.view.Store(new(View))
 	r.answerRollCalls()
 	cfg.Mesh.Watch(func(string) { r.Announce(func(*pb.Presence) {}) })
@@ -83,6 +86,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	heard[r.cfg.Name] = Member{Link: Link{Name: r.cfg.Name, boot: r.cfg.Boot}, Presence: own}
 
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
+	view.SilentSince = silentSince(old, heard, r.cfg.Clock.Now())
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
 		view.Routes.Era = own.Era + 1
@@ -133,6 +137,19 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 		}
 	}
 	return heard, strangers
+}
+
+// silentSince leaves out workers, whose names come and go without limit.
+func silentSince(old *View, heard map[string]Member, now time.Time) map[string]time.Time {
+	since := map[string]time.Time{}
+	maps.Copy(since, old.SilentSince)
+	for name, member := range old.Heard {
+		if _, still := heard[name]; !still && member.Class == tesselv1.HostClass_SERVER {
+			since[name] = now
+		}
+	}
+	maps.DeleteFunc(since, func(name string, _ time.Time) bool { return heard[name].Presence != nil })
+	return since
 }
 
 // posesAsServer reports whether a presence would get a process replicas, or its shards' traffic.

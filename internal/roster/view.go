@@ -45,6 +45,8 @@ type Leader struct {
 type View struct {
 	// Heard holds the processes that are not silent, this one included.
 	Heard map[string]Member
+	// SilentSince says when this process last heard each server that it no longer does, by its wall clock.
+	SilentSince map[string]time.Time
 	// Strangers are heard too, but their data is from another site of the same name.
 	Strangers []string
 	// Leaders is indexed by shard, and ends with the control group's.

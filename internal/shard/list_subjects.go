@@ -51,13 +51,22 @@ func (v *view) pageOfIndex(index rowKey, q *tesselv1.ListSubjectsRequest, after 
 			break
 		}
 		if after, from = id, nextMatch(id, q); from == id {
+			from = beyond(id)
+			if !nameContains(id, q.GetNameContains()) {
+				continue
+			}
 			if s := v.summary(id); q.GetHost() == "" || s.Holder.GetName() == q.Host {
 				list.Subjects = append(list.Subjects, s)
 			}
-			from = beyond(id)
 		}
 	}
 	return list
+}
+
+func nameContains(id, part string) bool {
+	_, rest, _ := strings.Cut(id, "/")
+	_, name, _ := strings.Cut(rest, "/")
+	return part == "" || strings.Contains(strings.ToLower(name), strings.ToLower(part))
 }
 
 // beyond sorts after every key of a subject and before the next subject, since no id has a control character.

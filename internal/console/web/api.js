@@ -1,4 +1,4 @@
-// The public API's HTTP form, and nothing else.
+// The public API's HTTP form, and nothing else. Paths are relative, so that a proxy can publish the console under one of its own.
 
 const patienceMS = 10_000;
 
@@ -14,7 +14,7 @@ export class Refusal extends Error {
 export const queryOf = fields => new URLSearchParams(Object.entries(fields).filter(([, value]) => value)).toString();
 
 /** The path of a call about one subject. Slashes are encoded, or a name with '..' in it would be tidied away. */
-export const about = (call, subject) => `/v1/${call}/${encodeURIComponent(subject)}`;
+export const about = (call, subject) => `v1/${call}/${encodeURIComponent(subject)}`;
 
 /** Keeps the digits of a payload's numbers that a double cannot hold. */
 const parse = text =>
@@ -31,6 +31,7 @@ async function guarded(work) {
 
 async function open(url, options) {
   const response = await fetch(url, options);
+  // An answer that is not JSON is a proxy's, and counts as none.
   if (!response.ok) throw new Refusal(await response.json());
   return response;
 }

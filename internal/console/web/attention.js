@@ -2,8 +2,9 @@
 import { get, list } from './api.js';
 import { commitmentTable } from './commitments.js';
 import { button, el, empty, fill, heading, row, said, soft, table } from './dom.js';
-import { tractorTable } from './fleet.js';
+import { saving, tractorTable } from './fleet.js';
 import { Card, changed, poll } from './panel.js';
+import { breakerTable, exampleTable, failingActions, parkedTable, reporting } from './stalled.js';
 import { counted, host, link, number, subjectLink } from './words.js';
 
 const shown = 10;
@@ -20,15 +21,18 @@ class Concern {
   #set(count, tone, quiet) {
     this.tile.className = `tile ${tone}`;
     fill(this.tile, el('strong', count), this.title);
-    this.tile.disabled = this.card.node.hidden = quiet;
+    this.tile.disabled = quiet;
+    this.card.setHidden(quiet);
   }
 
-  show({ items, next }) {
-    const count = number(items.length) + (next ? '+' : '');
+  /** total is the count, if each item stands for several. */
+  show({ items, next, total = items.length, ...rest }) {
+    const count = number(total) + (next ? '+' : '');
     this.clear = items.length === 0 && !next;
     this.#set(count, this.clear ? '' : this.tone, this.clear);
     const most = this.seeAll ? shown : Infinity;
-    this.card.show(this.clear ? empty('There were none.') : this.draw(items.slice(0, most)), (next || items.length > most) && el('p.more', link(...this.seeAll, `See all ${count}`)));
+    this.card.show(this.clear ? empty('There were none.') : this.draw(items.slice(0, most), rest),
+      (next || items.length > most) && el('p.more', link(...this.seeAll, `See all ${count}`)));
   }
 
   fail(error) {
@@ -46,7 +50,7 @@ async function unseenRejections(site) {
   const items = [];
   let next;
   do {
-    const page = await get('/v1/subjects', { site, rejected: true, page_token: next });
+    const page = await get('v1/subjects', { site, rejected: true, page_token: next });
     items.push(...(page.subjects ?? []).filter(unseen));
     next = page.next_page_token;
   } while (next && items.length < counting);
@@ -62,19 +66,24 @@ function rejectionTable(subjects) {
     row(s.subject, subjectLink(s.subject), counted(s.rejected_count, 'step'), s.holder ? host(s.holder) : soft('no host'), button('Mark as seen', markSeen(s)))));
 }
 
-const problemTable = problems => table(['Problem'], problems.map(problem => row('', said(problem))));
+const problemTable = (problems, { shards }) => [saving({ shards, problems }), table([''], problems.map(problem => row('', said(problem))))];
 
 export function attentionPage({ site, signal }) {
   const doubtQuery = { site, states: 'IN_DOUBT' };
   const lateQuery = { site, overdue: true };
   const problems = new Concern('Site problems', 'Unwell shards and servers.', 'bad', problemTable);
-  const doubt = new Concern('In doubt', 'The action may or may not have happened. It will not be sent again.', 'bad', commitmentTable, ['commitments', doubtQuery]);
+  const doubt = new Concern('In doubt', 'The action may or may not have happened.', 'bad', commitmentTable, ['commitments', doubtQuery]);
   const late = new Concern('Overdue', 'Unsettled, and past the deadline.', 'warn', commitmentTable, ['commitments', lateQuery]);
   const silent = new Concern('Silent tractors', 'Longest first. They work on, and sync when they return.', 'warn', tractorTable, ['fleet', { site }]);
   const rejected = new Concern('Rejected work', 'Recorded on a tractor, and never to be in the journal.', 'warn', rejectionTable, ['subjects', { site, rejected: true }]);
-  const concerns = [problems, doubt, late, silent, rejected];
+  const parked = new Concern('Parked work', 'Its subject’s code could not decide it. It is kept, and tried again.', 'bad', parkedTable, ['parked', { site }]);
+  const aside = new Concern('Set aside', 'Subjects whose handlers kept killing their process. They wait for new code, or for you.', 'bad', parkedTable, ['parked', { site }]);
+  const hung = new Concern('Hung handlers', 'They have not returned, so their subjects do nothing else.', 'bad', exampleTable);
+  const stuck = new Concern('Undelivered messages', 'Queues from one subject to one receiver that do not move. Nothing in them is lost.', 'warn', exampleTable);
+  const failing = new Concern('Failing targets', 'Their commitments wait, open, until a probe succeeds.', 'warn', breakerTable(site));
+  const concerns = [problems, doubt, late, parked, aside, hung, stuck, failing, silent, rejected];
   const calm = el('section.card', { hidden: true }, el('header', el('h2', 'Nothing needs you')),
-    empty('No commitment is in doubt or overdue, every tractor is heard, and every shard is well. This page keeps watching.'));
+    empty('No commitment is in doubt or overdue, no work is held up, every tractor is heard, and every shard is well. This page keeps watching.'));
 
   const watch = (load, ...parts) => {
     const each = act => value => {
@@ -83,15 +92,24 @@ export function attentionPage({ site, signal }) {
     };
     poll(signal, load, each((concern, lists, i) => concern.show(lists[i])), each((concern, error) => concern.fail(error)));
   };
-  const commitments = query => async () => [await list('/v1/commitments', 'commitments', query, counting)];
+  const commitments = query => async () => [await list('v1/commitments', 'commitments', query, counting)];
   watch(commitments(doubtQuery), doubt);
   watch(commitments(lateQuery), late);
   watch(async () => [await unseenRejections(site)], rejected);
   watch(async () => {
-    const status = await get('/v1/site', { site });
+    const { items, next } = await list('v1/parked', 'parked', { site }, counting);
+    const subjects = items.filter(p => p.set_aside);
+    return [{ items: items.filter(p => !p.set_aside), next }, { items: subjects, next: subjects.length > 0 && next }];
+  }, parked, aside);
+  watch(async () => {
+    const status = await get('v1/site', { site });
     const away = (status.tractors ?? []).filter(t => !t.server).sort((a, b) => new Date(a.silent_since) - new Date(b.silent_since));
-    return [{ items: status.problems ?? [] }, { items: away }];
-  }, problems, silent);
+    const reported = (...fields) => ({ items: reporting(status, ...fields), total: Number(status.stalled?.[fields[0]] ?? 0) });
+    return [
+      { items: status.problems ?? [], shards: status.shards }, { items: away }, { items: failingActions(status) },
+      reported('hung_handlers', 'hung_handler_example'), reported('stuck_queues', 'stuck_queue_example'),
+    ];
+  }, problems, silent, failing, hung, stuck);
 
   return [heading('Attention', 'What needs a person now.'), el('div.tiles', concerns.map(c => c.tile)), calm, concerns.map(c => c.card.node)];
 }

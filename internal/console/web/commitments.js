@@ -14,10 +14,11 @@ export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, sa
 function standing(c) {
   const deadline = c.promise?.deadline;
   const late = !c.settlement && (c.overdue || new Date(deadline) < Date.now());
-  const waits = c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released';
+  const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released');
   return [
     stateBadge(c.state), late && badge('overdue', 'warn'), !c.settlement && c.cancel_requested && badge('cancel requested'),
-    el('div', c.settlement ? settlement(c.settlement) : soft(said(c.doubt ?? waits))),
+    el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
+    c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
     c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)),
   ];
@@ -27,26 +28,34 @@ export function commitmentTable(commitments, { withSubject = true } = {}) {
   const skipped = withSubject ? 0 : 1;
   const cells = c => [
     subjectLink(c.subject),
-    [named(c.promise?.action, c.promise), el('div.soft', el('code', said(c.idempotency_key)))],
+    [named(c.promise?.action, c.promise), el('div.soft', el('code', said(c.idempotency_key))), el('div.soft', 'id ', el('code', said(c.id)))],
     standing(c),
     relative(c.promise?.deadline) ?? soft('none'),
-    c.state === 'IN_DOUBT' && button('Resolve…', () => askForRuling(c)),
+    c.state === 'IN_DOUBT' && !c.pending_ruling && button('Resolve…', () => askForRuling(c)),
   ];
   const titles = ['Subject', 'Action and key', 'State', 'Deadline', ''];
   return table(titles.slice(skipped), commitments.map(c => row(c.id, ...cells(c).slice(skipped))));
 }
 
+/** A key may end in a space, but a pasted one more often has one too many. */
+async function search(filter, token) {
+  const find = key => list('v1/commitments', 'commitments', { ...filter, key }, 50, token);
+  const found = await find(filter.key);
+  return found.items.length || filter.key === filter.key?.trim() ? found : find(filter.key.trim());
+}
+
 export function commitmentsPage({ query, site, signal, go }) {
-  const { subject, states, overdue, key } = query;
+  const { subject, states, overdue, key, kind, action } = query;
   const card = new Card('Results', 'By shard, not by time.');
-  const reload = paged(card, token => list('/v1/commitments', 'commitments', { site, subject, states, overdue, key }, 50, token),
+  const reload = paged(card, token => search({ site, subject, states, overdue, key, kind, action }, token),
     found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole.')));
   document.addEventListener('changed', reload, { signal });
   const option = value => el('option', { value, selected: value === (states ?? '') }, word(value) || 'any');
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),
     filters(go, el('label', 'State', el('select', { name: 'states' }, ['', ...Object.keys(tones)].map(option))),
-      field('Key', 'key', query, 'idempotency key'), field('Subject', 'subject', query, 'site/kind/name'), tick('Overdue', 'overdue', query)),
+      field('Key', 'key', query, 'idempotency key'), field('Subject', 'subject', query, 'site/kind/name'),
+      kind && field('Kind', 'kind', query), field('Action', 'action', query, 'any'), tick('Overdue', 'overdue', query)),
     card.node,
   ];
 }

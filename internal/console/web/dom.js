@@ -19,11 +19,21 @@ const identity = node => `${node.closest('tr')?.id} ${node.href} ${node.textCont
 export function fill(node, ...children) {
   const focused = node.contains(document.activeElement) && identity(document.activeElement);
   const unfolded = new Set([...node.querySelectorAll('details[open] > summary')].map(identity));
-  node.replaceChildren(...present(children));
+  const content = present(children);
+  if (content.length === node.childNodes.length && content.every((child, i) => child === node.childNodes[i])) return;
+  node.replaceChildren(...content);
   for (const control of node.querySelectorAll(focusable)) {
     if (control.matches('summary') && unfolded.has(identity(control))) control.parentNode.open = true;
     if (identity(control) === focused) control.focus({ preventScroll: true });
   }
+  if (focused) keepFocus(node.closest('section'));
+}
+
+/** Gives the keyboard to a card, or else the nearest one in view, if what had it has gone. */
+export function keepFocus(card) {
+  if (document.activeElement !== document.body && document.activeElement.checkVisibility()) return;
+  const cards = [card, ...document.querySelectorAll('main section'), document.querySelector('main')];
+  cards.find(node => node?.checkVisibility()).focus({ preventScroll: true });
 }
 
 /** Spells out what could hide or reorder text, as the command line does. */
@@ -40,8 +50,12 @@ export const button = (label, onclick, style = '') => el(`button.${style}`, { ty
 export const heading = (title, about) => el('header', el('h1', title), el('p.soft', about));
 export const row = (id, ...cells) => el('tr', { id }, cells.map(cell => el('td', [cell])));
 
-export const table = (titles, rows) =>
-  el('table', el('thead', el('tr', titles.map(title => el('th', { scope: 'col' }, title)))), el('tbody', rows));
+/** Each cell also gets its column's title, which a narrow screen shows beside it. */
+export function table(titles, rows) {
+  const body = el('tbody', rows);
+  for (const { cells } of body.rows) [...cells].forEach((cell, i) => (cell.dataset.title = titles[i]));
+  return el('table', el('thead', el('tr', titles.map(title => el('th', { scope: 'col' }, title)))), body);
+}
 
 /** Lays out labelled values, leaving out those that are missing. */
 export const facts = values =>

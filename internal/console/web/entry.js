@@ -12,6 +12,7 @@ function change(c) {
   if ('doubt' in c) return [stateBadge('IN_DOUBT'), said(c.doubt)];
   if (c.overdue) return badge('overdue', 'warn');
   if (c.handler_retried) return 'its handler ran again';
+  if (c.fresh_key) return ['never ran, and goes on under the key ', el('code', said(c.fresh_key.new_key)), ': ', said(c.fresh_key.reason)];
   if (c.key_granted) return 'was granted its key';
   if (c.release) return 'released to this host';
   if (c.hand_back) return 'handed back unstarted';
@@ -24,16 +25,24 @@ const causeLine = ({ command, from, from_position: position, timer }) => from
   ? line('message', 'from ', subjectLink(from), ` #${position}: `, said(command))
   : line('timer', said(timer), ' fired: ', said(command));
 
-export function entryLines({ begin, epoch, cause, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
+const parkedLines = ({ cause = {}, failure }) => [
+  cause.from || cause.timer ? causeLine(cause) : line('request', said(cause.command)),
+  line('parked', badge('failed', 'bad'), said(failure?.code), ': ', said(failure?.reason)),
+];
+
+export const timerCondition = ({ when }) => when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
+
+export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
   const lines = [
     begin && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     cause && causeLine(cause),
+    parked && parkedLines(parked),
     request && line('request', said(request.command), ' ', request.refusal ? refusal(request.refusal) : payload(request) && [soft('→ '), payload(request)]),
     events.map(event => line('event', named(event.type, event))),
     commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),
       c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)))),
     messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
-    timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due)] : ' cancelled')),
+    timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
     handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),
   ].flat().filter(Boolean);
   return lines.length ? lines : soft('took an item from its inbox');

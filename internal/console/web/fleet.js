@@ -27,6 +27,7 @@ function hostState(h) {
     !h.heard && badge('silent', 'bad'), h.trouble && badge('unwell', 'bad'),
     leaving ? [badge(word(h.state), 'warn'), h.heard && soft(progress)] : h.heard && !h.trouble && badge('active', 'good'),
     h.trouble && el('div', said(h.trouble)),
+    h.started_at && el('div.soft', 'started ', relative(h.started_at)), h.silent_since && el('div.soft', 'last heard ', relative(h.silent_since)),
   ];
 }
 
@@ -34,6 +35,17 @@ const hostTable = (hosts, site) =>
   table(['Name', 'State', 'Address', 'Rack', 'Replicas', 'Leads', 'Fenced writes'], hosts.map(h => row(h.name,
     [link('subjects', { site, host: h.name }, said(h.name), ' ', soft(word(h.class)))], hostState(h),
     said(h.api_address), said(h.rack), number(h.replicas), number(h.leads), number(h.fenced_writes))));
+
+const saves = group => group.leader && group.copies > copies / 2;
+
+/** Says whether steps are still saved, on a site that has lost some copies. */
+export function saving({ shards = [], problems = [] }) {
+  const stopped = shards.filter(shard => !saves(shard)).length;
+  if (stopped) return el('p.more', badge('saving has stopped', 'bad'), `in ${number(stopped)} of ${counted(shards.length, 'shard')}. Their subjects’ requests are refused.`);
+  // A shard whose disks are full has its copies too, and only the site's problems tell.
+  const full = problems.some(problem => problem.includes('nothing can be saved'));
+  return !full && shards.some(shard => shard.copies < copies) && el('p.more', badge('saving goes on', 'good'), 'in every shard, with no copy to spare in some.');
+}
 
 function shardTable({ shards = [], control }) {
   const groups = [...shards.map(s => ({ ...s, name: s.shard ?? 0 })), ...(control ? [{ ...control, name: 'control' }] : [])];
@@ -51,7 +63,9 @@ export const tractorLink = t =>
 
 export const tractorTable = tractors =>
   table(['Tractor', 'Subject', 'Link', 'Not yet synced, when last heard'], tractors.map(t => row(t.name,
-    said(t.name), t.subject && el('div', subjectLink(t.subject), !t.holds && soft(' not on board')), tractorLink(t), backlog(t))));
+    said(t.name), t.subject && el('div', subjectLink(t.subject), !t.holds && soft(' not on board')),
+    [tractorLink(t), t.actions_wait_until && el('div.soft', 'its actions start ', relative(t.actions_wait_until)), t.cannot_read && el('div', said(t.cannot_read))],
+    backlog(t))));
 
 /** Silent tractors come first, and then the largest backlogs. */
 const byNeed = (a, b) => Boolean(a.server) - Boolean(b.server) || (b.backlog_bytes ?? 0) - (a.backlog_bytes ?? 0);
@@ -72,17 +86,17 @@ export function fleetPage({ site, signal }) {
   const watched = new Set();
   const watchSite = name => {
     watched.add(name);
-    poll(signal, () => get('/v1/site', { site: name }), showSite, error => showSite({ site: name, failure: error.message }));
+    poll(signal, () => get('v1/site', { site: name }), showSite, error => showSite({ site: name, failure: error.message }));
   };
   const pageOfFleet = token => {
     const [from, to] = [Number(token), Number(token) + tractorsShown];
     return { items: fleet.slice(from, to), next: to < fleet.length ? String(to) : undefined };
   };
-  poll(signal, () => get('/v1/site', { site }), status => {
+  poll(signal, () => get('v1/site', { site }), status => {
     showSite(status);
     status.other_sites?.filter(name => name !== status.site && !watched.has(name)).forEach(watchSite);
     hosts.show(hostTable(status.hosts ?? [], site));
-    shards.show(shardTable(status));
+    shards.show(saving(status), shardTable(status));
     fleet = (status.tractors ?? []).toSorted(byNeed);
     if (redrawFleet) redrawFleet();
     else redrawFleet = paged(tractors, pageOfFleet, some => (some.length ? tractorTable(some) : empty('No tractor has linked to this site. Start one with ', el('code', 'tessel edge'), '.')));

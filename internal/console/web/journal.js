@@ -1,9 +1,9 @@
-// A subject's journal, newest first: followed live, or paused and paged back.
+// A subject's journal, newest first: followed live, or paused and paged. It always shows consecutive entries.
 import { about, follow, get } from './api.js';
-import { badge, button, el, empty, fill, row, soft, table } from './dom.js';
+import { announce, badge, button, el, empty, fill, row, soft, table } from './dom.js';
 import { entryLines } from './entry.js';
 import { Card, rest } from './panel.js';
-import { moment, number } from './words.js';
+import { address, moment, number } from './words.js';
 
 const shown = 50;
 /** A follower that is further behind than this skips ahead, since it shows only the newest entries. */
@@ -20,25 +20,43 @@ export class Journal {
   #status = el('span');
   #toggle = button('Pause', () => (this.#paused ? this.#resume() : this.#pause()));
   #paused = false;
+  #openAt;
+  /** The positions of the newest saved entry, and of the newest of all. */
   #head = 0;
+  #end = 0;
   #saved = [];
   #provisional = [];
   #rows = new WeakMap();
   #drawTimer;
+  #turns = 0;
+  #table = el('div.journal', table(['Position', 'Time', 'Step'], []));
+  #none = empty('No entries to show. New ones appear here as they are recorded.');
+  #pager = el('p.more');
 
-  constructor(subject, signal) {
+  /** openAt is the position to show first, if not the newest. */
+  constructor(subject, signal, openAt) {
     this.#subject = subject;
     this.#signal = signal;
-    this.card = new Card('What it did', 'Newest first.', this.#status, ' ', this.#toggle);
+    this.#openAt = openAt;
+    const position = el('input', { type: 'number', min: 1, required: true, name: 'at', ariaLabel: 'Go to entry', placeholder: 'Go to entry' });
+    const onsubmit = event => {
+      event.preventDefault();
+      this.#goTo(position.valueAsNumber);
+    };
+    this.card = new Card('What it did', 'Newest first.', this.#status, el('form', { onsubmit }, position), this.#toggle);
     // A browser has few connections for each server, so a page that is out of view gives its own up.
     document.addEventListener('visibilitychange', () => this.#stream.abort(), { signal });
   }
 
-  /** Begins to follow, the first time that it is told where the journal ends. */
-  async start(head) {
-    if (this.started) return;
+  /** Takes the news of where the journal ends, and begins to follow the first time. */
+  async reaches(end, provisionalCount) {
+    [this.#head, this.#end] = [Math.max(this.#head, end - provisionalCount), end];
+    if (this.started) {
+      if (this.#paused) this.#drawPager();
+      return;
+    }
     this.started = true;
-    this.#head = head;
+    if (this.#openAt > 0) this.#goTo(this.#openAt);
     while (!this.#signal.aborted) {
       if (this.#paused || document.hidden) await rest(drawMS);
       else await this.#follow();
@@ -50,9 +68,10 @@ export class Journal {
     const last = this.#saved.at(-1);
     const goesOn = !fromHead && last && this.#head - positionOf(last) <= shown;
     const cursor = goesOn ? { after: positionOf(last), after_hash: last.hash } : { after: Math.max(0, this.#head - shown), from_head: fromHead };
+    const query = { ...cursor, provisional: true, provisional_after: this.#end - shown > this.#head && this.#end - shown };
     let first = true;
     try {
-      await follow(this.#subject, { ...cursor, provisional: true }, AbortSignal.any([this.#signal, stream.signal]), page => {
+      await follow(this.#subject, query, AbortSignal.any([this.#signal, stream.signal]), page => {
         if (stream.signal.aborted) return;
         if (first) {
           [this.#saved, this.#provisional] = [goesOn ? this.#saved : [], []];
@@ -81,6 +100,10 @@ export class Journal {
     return withdrawn || entries.length + provisional.length > 0;
   }
 
+  #remember(at) {
+    if (!this.#signal.aborted) history.replaceState(history.state, '', address('subject', { id: this.#subject, at }));
+  }
+
   #pause() {
     this.#paused = true;
     this.#stream.abort();
@@ -91,24 +114,50 @@ export class Journal {
   #resume() {
     this.#paused = false;
     this.#toggle.textContent = 'Pause';
+    this.#remember();
   }
 
-  /** Shows the entries that follow a position, as many as one page of the API holds. */
+  /** Shows the page that ends with an entry. */
+  #goTo(position) {
+    const last = Math.min(position, this.#end);
+    return this.#turnTo(Math.max(0, last - shown), Math.min(last, shown));
+  }
+
+  /** Reads the entries that follow a position, saved or not. */
+  async #read(after, limit) {
+    const ask = cursor => get(about('journal', this.#subject), { ...cursor, limit, provisional: true });
+    const unsaved = () => ask({ from_head: true, provisional_after: after });
+    if (after >= this.#head) {
+      const page = await unsaved();
+      if (Number(page.head ?? 0) <= after) return page;
+    }
+    return ask({ after }).catch(error => {
+      if (error.code !== 'offline' || after + limit <= this.#head) throw error;
+      return unsaved();
+    });
+  }
+
   async #turnTo(after, limit) {
     this.#pause();
+    const turn = ++this.#turns;
     try {
-      const { entries = [] } = await get(about('journal', this.#subject), { after, limit });
-      if (!this.#paused) return;
-      [this.#saved, this.#provisional] = [entries, []];
+      const { head = 0, entries = [], provisional = [] } = await this.#read(after, limit);
+      if (!this.#paused || turn !== this.#turns) return;
+      this.#head = Math.max(this.#head, Number(head));
+      [this.#saved, this.#provisional] = [entries, provisional.filter(p => positionOf(p) <= after + limit)];
+      this.#remember(after + limit);
       this.#draw();
     } catch (error) {
+      // The card's own message may be a screen away from the button.
+      announce(`Those entries cannot be shown: ${error.message}.`);
       this.card.fail(error);
     }
   }
 
-  #row(linked, provisional) {
+  #row(linked) {
     if (!this.#rows.has(linked)) {
       const { entry } = linked;
+      const provisional = this.#provisional.includes(linked);
       const node = row(`entry ${entry.position}`, [number(entry.position), ' ', provisional && badge('provisional', 'warn')],
         soft(moment(entry.time)), entryLines(entry));
       node.classList.toggle('provisional', provisional);
@@ -117,14 +166,33 @@ export class Journal {
     return this.#rows.get(linked);
   }
 
+  /** The newest entries that follow each other, the oldest first. */
+  #visible() {
+    const all = [...this.#saved, ...this.#provisional].slice(-shown);
+    return all.filter((linked, i) => positionOf(all.at(-1)) - positionOf(linked) === all.length - 1 - i);
+  }
+
   #draw() {
     this.#drawTimer = undefined;
-    const rows = [...this.#saved.map(e => this.#row(e, false)), ...this.#provisional.map(e => this.#row(e, true))].reverse();
-    const [before, last] = this.#saved.length ? [positionOf(this.#saved[0]) - 1, positionOf(this.#saved.at(-1))] : [this.#head, this.#head];
-    const older = before > 0 && button('Older', () => this.#turnTo(Math.max(0, before - shown), Math.min(before, shown)));
-    const newer = this.#paused && last < this.#head && button('Newer', () => this.#turnTo(last, shown));
-    this.card.show(
-      rows.length ? el('div.journal', table(['Position', 'Time', 'Step'], rows)) : empty('No entries to show. New ones appear here as they are recorded.'),
-      (older || newer) && el('p.more', older, ' ', newer));
+    const rows = this.#visible().map(linked => this.#row(linked)).reverse();
+    // A row that stays is not touched, so it keeps its selection and what is scrolled inside it.
+    const body = this.#table.querySelector('tbody');
+    [...body.children].filter(node => !rows.includes(node)).forEach(node => node.remove());
+    rows.forEach((node, i) => {
+      if (body.children[i] !== node) body.insertBefore(node, body.children[i] ?? null);
+    });
+    [this.#table.hidden, this.#none.hidden] = [rows.length === 0, rows.length > 0];
+    this.#drawPager();
+    this.card.show(this.#table, this.#none, this.#pager);
+  }
+
+  #drawPager() {
+    const entries = this.#visible();
+    const [before, last] = entries.length ? [positionOf(entries[0]) - 1, positionOf(entries.at(-1))] : [this.#head, this.#head];
+    const older = before > 0 && button('Older', () => this.#goTo(before));
+    const newer = this.#paused && last < this.#end && button('Newer', () => this.#turnTo(last, Math.min(shown, this.#end - last)));
+    const span = entries.length > 0 && `Entries ${number(before + 1)} to ${number(last)} of ${number(Math.max(last, this.#end))}. `;
+    this.#pager.hidden = !older && !newer;
+    fill(this.#pager, span, older, ' ', newer);
   }
 }

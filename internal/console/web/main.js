@@ -5,11 +5,13 @@ import { commitmentsPage } from './commitments.js';
 import { el, fill, heading } from './dom.js';
 import { fleetPage } from './fleet.js';
 import { searchPage } from './search.js';
+import { parkedPage } from './stalled.js';
 import { subjectPage } from './subject.js';
 import { address, refreshTimes } from './words.js';
 
 const pages = new Map([
   ['', attentionPage], ['subjects', searchPage], ['subject', subjectPage], ['commitments', commitmentsPage], ['fleet', fleetPage],
+  ['parked', parkedPage],
 ]);
 const missingPage = () => heading('There is no such page', 'Choose one above.');
 
@@ -17,6 +19,9 @@ const main = document.querySelector('main');
 const sites = document.getElementById('site');
 const find = document.getElementById('find');
 let leave = new AbortController();
+let searched = false;
+/** The subject of the tractor that serves this page, if one does. */
+const { subject: onBoard } = await get('console/place.json').catch(() => ({}));
 
 function place() {
   const [, page = '', rest] = location.hash.match(/^#\/([^?]*)\??(.*)$/) ?? [];
@@ -26,26 +31,36 @@ function place() {
 
 function go(page, query) {
   const before = location.hash;
+  searched = true;
   location.hash = address(page, { ...query, site: query.site ?? place().site });
-  if (location.hash === before) draw();
+  if (location.hash === before) arrive();
+}
+
+function arrive() {
+  draw();
+  ((searched && main.querySelector('[aria-label=Results]')) || main).focus({ preventScroll: true });
+  searched = false;
+  scrollTo(0, 0);
 }
 
 function draw() {
+  // A tractor has only the pages about one subject.
+  if (onBoard && place().page !== 'subject' && !place().query.subject) history.replaceState(null, '', address('subject', { id: onBoard }));
   const { page, query, site } = place();
   leave.abort();
   leave = new AbortController();
   main.replaceChildren();
-  fill(main, (pages.get(page) ?? missingPage)({ query, site, signal: leave.signal, go: next => go(page, next) }));
+  fill(main, (pages.get(page) ?? missingPage)({ query, site, onBoard, signal: leave.signal, go: next => go(page, next) }));
   document.title = `${main.querySelector('h1').textContent} · Tessel`;
   for (const tab of document.querySelectorAll('nav a')) {
-    tab.href = address(tab.dataset.page, { site });
+    tab.href = address(tab.dataset.page ?? '', { site });
     tab.ariaCurrent = tab.dataset.page === page ? 'page' : null;
   }
   sites.value = site ?? sites.options[0]?.value;
 }
 
 async function offerSites() {
-  const { site, other_sites: others = [] } = await get('/v1/site');
+  const { site, other_sites: others = [] } = await get('v1/site');
   fill(sites, [site, ...others].map(name => el('option', name)));
   sites.value = place().site ?? site;
   sites.hidden = false;
@@ -60,15 +75,16 @@ find.onsubmit = event => {
 addEventListener('keydown', event => {
   if (event.key === '/' && !event.ctrlKey && !event.metaKey && !event.target.closest('input, textarea, select, dialog')) {
     event.preventDefault();
-    find.elements.name_prefix.focus();
+    find.elements.name_contains.focus();
   }
 });
-addEventListener('hashchange', () => {
-  draw();
-  main.focus({ preventScroll: true });
-  scrollTo(0, 0);
-});
+addEventListener('hashchange', arrive);
 setInterval(refreshTimes, 1000);
+if (onBoard) {
+  fill(document.querySelector('nav'), el('a', 'This tractor'));
+  find.hidden = true;
+} else {
+  // The pages say why a site cannot be had, and work without the list.
+  offerSites().catch(() => {});
+}
 draw();
-// The pages say why a site cannot be had, and work without the list.
-offerSites().catch(() => {});

@@ -1,5 +1,5 @@
 // Cards that load, fail and refresh in one way.
-import { button, el, empty, fill, said, soft } from './dom.js';
+import { button, el, empty, fill, keepFocus, said, soft } from './dom.js';
 
 const refreshMS = 3000;
 
@@ -41,7 +41,7 @@ export class Card {
   #body = el('div.body', empty('Loading…'));
 
   constructor(title, about, ...controls) {
-    const header = el('header', el('h2', title), soft(about), el('span.end', controls));
+    const header = el('header', el('h2', title), soft(about), el('div.end', controls));
     this.node = el('section.card', { ariaLabel: title, ariaBusy: 'true', tabIndex: -1 }, header, this.#error, this.#body);
   }
 
@@ -50,6 +50,12 @@ export class Card {
     this.node.ariaBusy = 'false';
     this.#error.replaceChildren();
     fill(this.#body, content);
+  }
+
+  setHidden(hidden) {
+    const focused = this.node.contains(document.activeElement);
+    this.node.hidden = hidden;
+    if (focused) keepFocus(this.node);
   }
 
   /** Keeps what was shown, and says that it is old. */
@@ -63,7 +69,9 @@ export class Card {
 
 /** Shows a listing a page at a time. load(token) gives {items, next}. It returns a function that loads the page again. */
 export function paged(card, load, draw) {
-  const tokens = [''];
+  // The browser's history keeps the page, for Back and for a reload.
+  const name = card.node.ariaLabel;
+  const tokens = [...(history.state?.[name] ?? [''])];
   async function turn() {
     const token = tokens.at(-1);
     try {
@@ -71,6 +79,7 @@ export function paged(card, load, draw) {
       if (token !== tokens.at(-1)) return;
       const goTo = number => () => {
         tokens.splice(0, Infinity, ...[...trail, next].slice(0, number));
+        history.replaceState({ ...history.state, [name]: tokens }, '');
         turn();
       };
       const trail = [...tokens];

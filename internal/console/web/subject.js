@@ -2,10 +2,11 @@
 import { about, get, list } from './api.js';
 import { commitmentTable } from './commitments.js';
 import { badge, el, empty, facts, heading, row, said, soft, table } from './dom.js';
-import { entryLines } from './entry.js';
+import { entryLines, timerCondition } from './entry.js';
 import { tractorLink } from './fleet.js';
 import { Journal } from './journal.js';
 import { Card, paged, poll } from './panel.js';
+import { discardButton, parkedTable, undeliveredTable } from './stalled.js';
 import { backlog, host, link, moment, named, number, relative, word } from './words.js';
 
 const hex = base64 => [...atob(base64 ?? '')].map(c => c.charCodeAt(0).toString(16).padStart(2, '0')).join('');
@@ -19,50 +20,81 @@ const identity = d => facts({
   Tractor: d.tractor && said(d.tractor.name),
   Link: d.tractor && tractorLink(d.tractor),
   'Not yet synced, when last heard': d.tractor && backlog(d.tractor),
+  'Its actions wait': d.action_wait && [said(d.action_wait.cause), el('div.soft', 'This ends ', relative(d.action_wait.until), '.')],
 });
 
 const cutShort = (some = [], count = 0) => some.length < count && el('p.more', `The first ${some.length} of ${number(count)}.`);
 
-function inboxRow({ sequence, answered_at: answeredAt, ...item }) {
-  const [[kind, value]] = Object.entries(item);
+const inboxRow = d => item => {
+  const { sequence, answered_at: answeredAt, ...rest } = item;
+  const [[kind, value]] = Object.entries(rest);
   const detail = value.command ? named(value.command, value) : said(value.commitment ?? value.name ?? value.reason ?? value.hand_over?.reason ?? value);
-  return row(`item ${sequence}`, word(kind), detail, answeredAt ? `has run, at position ${answeredAt}` : value.expires && ['expires ', relative(value.expires)]);
-}
+  // What keeps killing the process of a subject that is set aside is in its inbox.
+  const mayDiscard = d.parked?.some(p => p.set_aside) && ['request', 'message', 'timer'].includes(kind);
+  return row(`item ${sequence}`, word(kind), detail,
+    item.discard ? badge('discarded') : mayDiscard ? discardButton({ subject: d.subject, id: sequence, item })
+      : answeredAt ? `has run, at position ${answeredAt}` : value.expires && ['expires ', relative(value.expires)]);
+};
 
-const timerRow = ({ timer }) => row(`timer ${timer.name}`, ['timer ', said(timer.name)], named(timer.command, timer), ['due ', relative(timer.due)]);
+const timerRow = ({ timer }) =>
+  row(`timer ${timer.name}`, ['timer ', said(timer.name)], named(timer.command, timer), ['due ', relative(timer.due), timerCondition(timer)]);
 
 const rejectedTable = steps => el('div.journal', table(['Position', 'Recorded', 'What it held'], steps.map(({ entry, hash, reason }) =>
   row(hash, number(entry.position), moment(entry.time), [entryLines(entry), el('div', badge('rejected', 'bad'), soft(said(reason)))]))));
 
-export function subjectPage({ query: { id = '' }, signal }) {
-  const who = new Card('Who it is', '');
-  const owes = new Card('What it owes', '', link('commitments', { subject: id, site: id.split('/')[0] }, 'All its commitments'));
-  const waiting = new Card('What waits for it', 'Its inbox and its timers.');
-  const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
-  const journal = new Journal(id, signal);
-  waiting.node.hidden = rejected.node.hidden = true;
-  let rejectedCount;
-
-  const describe = () => get(about('subjects', id), { provisional: true }).catch(error => {
+/** A tractor describes its subject as it has it. Only the site knows the rest, which is kept while the tractor is offline. */
+function describer(id, onBoard) {
+  const ask = provisional => get(about('subjects', id), { provisional }).catch(error => {
     if (error.code !== 'not_found') throw error;
     return {};
   });
-  poll(signal, describe, d => {
+  if (!onBoard) return ask;
+  let atSite = {};
+  return async () => {
+    const [own, saved] = await Promise.all([ask(true), ask().catch(() => atSite)]);
+    atSite = saved;
+    const { rejected_count, parked, parked_count, undelivered, undelivered_count, owes = [] } = saved;
+    const explained = c => {
+      const { wait, pending_ruling } = owes.find(({ id, state }) => id === c.id && state === c.state) ?? {};
+      return { wait, pending_ruling, ...c };
+    };
+    return { rejected_count, parked, parked_count, undelivered, undelivered_count, ...own, owes: own.owes?.map(explained) };
+  };
+}
+
+export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
+  const [site, kind = '', ...name] = id.split('/');
+  const who = new Card('Who it is', '');
+  const owes = new Card('What it owes', '', link('commitments', { subject: id, site }, 'All its commitments'));
+  const parked = new Card('Parked work', 'Its code could not decide these. They are kept, and tried again.');
+  const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
+  const waiting = new Card('What waits for it', 'Its inbox and its timers.');
+  const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
+  const journal = new Journal(id, signal, Number(at));
+  const extras = [parked, undelivered, waiting, rejected];
+  extras.forEach(card => card.setHidden(true));
+  let rejectedCount;
+
+  poll(signal, describer(id, onBoard), d => {
     who.show(d.subject ? identity(d) : empty('There is no such subject yet. It begins with the first request that is sent to it.'));
-    owes.show(d.owes ? [commitmentTable(d.owes, { withSubject: false }), cutShort(d.owes, d.owes_count)] : empty('Nothing.'));
-    waiting.node.hidden = !d.inbox && !d.timers;
-    waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow), d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
+    [owes, journal.card].forEach(card => card.setHidden(!d.subject));
+    owes.show(d.owes ? [commitmentTable(d.owes, { withSubject: false }), cutShort(d.owes, d.owes_count)] : empty('No commitment is unsettled.'));
+    parked.setHidden(!d.parked);
+    parked.show(parkedTable(d.parked ?? [], { withSubject: false }), cutShort(d.parked, d.parked_count));
+    undelivered.setHidden(!d.undelivered);
+    undelivered.show(undeliveredTable(d.undelivered ?? []), el('p.more', `${number(d.undelivered_count)} in all.`));
+    waiting.setHidden(!d.inbox && !d.timers);
+    waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow(d)), d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
     if (d.rejected_count !== rejectedCount) {
       rejectedCount = d.rejected_count;
-      rejected.node.hidden = !rejectedCount;
+      rejected.setHidden(!rejectedCount);
       paged(rejected, token => list(about('rejected', id), 'steps', {}, 20, token), rejectedTable);
     }
-    journal.start(Number(d.position ?? 0) - Number(d.provisional_count ?? 0));
+    if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0));
   }, error => [who, owes, !journal.started && journal.card].forEach(card => card && card.fail(error)));
 
-  const [site, kind = '', ...name] = id.split('/');
   return [
-    heading(said(name.join('/') || id), ['Kind ', link('subjects', { site, kind }, said(kind)), ' at site ', said(site)]),
-    who.node, owes.node, waiting.node, rejected.node, journal.card.node,
+    heading(said(name.join('/') || id), ['Kind ', onBoard ? said(kind) : link('subjects', { site, kind }, said(kind)), ' at site ', said(site)]),
+    [who, owes, ...extras, journal.card].map(card => card.node),
   ];
 }

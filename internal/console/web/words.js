@@ -18,10 +18,11 @@ function scaled(value, units) {
 
 export const bytes = value => scaled(Number(value ?? 0), [[1, 'B'], [2 ** 10, 'KiB'], [2 ** 20, 'MiB']]);
 
+export const duration = ms => scaled(Number(ms ?? 0) / 1000, [[1, 's'], [60, 'min'], [3600, 'h'], [86_400, 'd']]);
+
 function fromNow(time) {
-  const seconds = (Date.now() - new Date(time)) / 1000;
-  const span = scaled(Math.abs(seconds), [[1, 's'], [60, 'min'], [3600, 'h'], [86_400, 'd']]);
-  return seconds < 0 ? `in ${span}` : `${span} ago`;
+  const ms = Date.now() - new Date(time);
+  return ms < 0 ? `in ${duration(-ms)}` : `${duration(ms)} ago`;
 }
 
 /** A time as a distance from now, which refreshTimes keeps true. */

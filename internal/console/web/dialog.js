@@ -1,0 +1,79 @@
+// A final decision by an operator: first a form with a name and a reason, and then a confirmation.
+import { announce, button, el, facts, fill, keepFocus, said, soft } from './dom.js';
+import { changed } from './panel.js';
+
+/** How long the final button ignores a click or a tap that was meant for the button before it. */
+const armingMS = 600;
+
+function form(submit, ...content) {
+  const onsubmit = event => {
+    event.preventDefault();
+    submit(Object.fromEntries(new FormData(event.target)));
+  };
+  return el('form', { onsubmit }, content);
+}
+
+function firstForm({ title, about, cause, choices, question }, close, review) {
+  const text = (name, value) => el('input', { name, value, required: true, pattern: '.*\\S.*', autocomplete: 'off' });
+  return form(review,
+    el('h2', title), facts({ ...about, ...cause }), choices, el('label', question, text('reason', '')),
+    el('label', el('span', 'Your name ', soft('If you gave a certificate, its name is recorded instead.')), text('by', localStorage.getItem('by') ?? '')),
+    el('div.buttons', button('Close', close), el('button.primary', 'Review')));
+}
+
+function confirmationForm({ noun, about, confirmation, send }, answers, back, close) {
+  const { heading, label } = confirmation(answers);
+  const failure = el('p.error', { role: 'alert' });
+  const confirm = el('button.primary', { disabled: true }, label);
+  const leave = button('Back', back);
+  setTimeout(() => (confirm.disabled = false), armingMS);
+  async function decide() {
+    confirm.disabled = true;
+    try {
+      announce(await send(answers));
+      close();
+    } catch (error) {
+      const unsure = ['unreachable', 'unknown'].includes(error.code);
+      fill(failure, unsure ? `The ${noun} may or may not be saved, and is safe to repeat: ` : `Your ${noun} was not saved: `, said(error.message), '.');
+      leave.focus();
+    }
+    confirm.disabled = false;
+    changed();
+  }
+  return form(decide,
+    el('h2', heading), el('p', 'This is final. The journal keeps your name and your reason.'),
+    facts({ ...about, Reason: said(answers.reason), By: said(answers.by) }), failure,
+    el('div.buttons', leave, confirm));
+}
+
+/**
+ * describe() gives the decision's title, noun, facts (about, and cause on the first form), choices and question.
+ * Its confirmation(answers) gives a heading and a label, and its send(answers) resolves to what to announce.
+ */
+export function askForDecision(describe) {
+  const card = document.activeElement?.closest('section');
+  const onclose = () => {
+    dialog.remove();
+    keepFocus(card);
+  };
+  const dialog = el('dialog', { ariaLabel: describe().title, onclose });
+  // The second click of a double click would land on the next form, on whatever button has come under the pointer.
+  dialog.addEventListener('click', event => {
+    if (event.detail < 2 || !event.target.closest('button')) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }, { capture: true });
+  const close = () => dialog.close();
+  // Focus never lands on the final button, so a second Enter cannot confirm by accident.
+  const step = (content, focus) => {
+    dialog.replaceChildren(content);
+    content.querySelector(focus).focus();
+  };
+  const first = firstForm(describe(), close, answers => {
+    localStorage.setItem('by', answers.by);
+    step(confirmationForm(describe(), answers, () => step(first, 'input'), close), '.buttons button');
+  });
+  document.querySelector('main').append(dialog);
+  dialog.showModal();
+  step(first, 'input');
+}

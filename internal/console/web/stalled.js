@@ -1,0 +1,89 @@
+// Accepted work that is not going on: parked items, undelivered messages and failing targets.
+import { list, post } from './api.js';
+import { askForDecision } from './dialog.js';
+import { announce, badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
+import { Card, changed, paged } from './panel.js';
+import { counted, duration, link, named, number, relative, subjectLink } from './words.js';
+
+/** What a parked item, or one in the inbox, is. */
+function content({ item = {}, command, set_aside: setAside }) {
+  if (setAside) return 'the whole subject';
+  if (item.message) return ['message from ', subjectLink(item.message.from), ': ', named(item.message.command, item.message)];
+  if (item.request) return ['request ', said(item.request.id?.name), ': ', named(item.request.command, item.request)];
+  if (item.timer) return ['timer ', said(item.timer.name), command && [': ', said(command)]];
+  return ['the handler of commitment ', el('code', said(item.handler_retry?.commitment))];
+}
+
+const failure = p => p.failure && [said(p.failure.code), ': ', said(p.failure.reason)];
+
+function standing(p) {
+  const next = p.inbox_sequence ? 'is being tried' : p.retry_in_ms && `next try in ${duration(p.retry_in_ms)}`;
+  return [
+    p.set_aside ? badge('set aside', 'bad') : p.failure ? badge(`failed ${counted(p.failures, 'time')}`, 'bad') : badge('waits', 'warn'),
+    p.behind && soft(`behind item ${p.behind}, from the same sender`), next && soft(next),
+    el('div', failure(p)), p.since && el('div.soft', 'since ', relative(p.since)),
+  ];
+}
+
+const retry = subject => async () => {
+  try {
+    await post('v1/parked/retry', { subject });
+    announce('Its parked work is being tried again.');
+  } catch (error) {
+    announce(`It cannot be tried now: ${error.message}.`);
+  }
+  changed();
+};
+
+export const discardButton = p => button('Discard…', () => askForDecision(() => ({
+  title: 'Discard an item',
+  noun: 'discard',
+  about: { Subject: said(p.subject), Item: content(p) },
+  cause: { 'It failed with': failure(p) },
+  question: 'Why should it never run?',
+  confirmation: () => ({ heading: 'Discard it for good?', label: 'Discard for good' }),
+  async send(answers) {
+    const { pending } = await post('v1/parked/discard', { subject: p.subject, id: p.id, ...answers });
+    return pending ? 'The discard is saved, and waits for the subject’s host to record it.' : 'The item is discarded.';
+  },
+})));
+
+export function parkedTable(parked, { withSubject = true } = {}) {
+  const skipped = withSubject ? 0 : 1;
+  const cells = p => [
+    subjectLink(p.subject), [p.id && soft(`${p.id} `), content(p)], standing(p),
+    [button('Retry now', retry(p.subject)), ' ', p.id && discardButton(p)],
+  ];
+  return table(['Subject', 'Item', 'State', ''].slice(skipped),
+    parked.map(p => row(`parked ${p.subject} ${p.id ?? p.item?.handler_retry?.commitment}`, ...cells(p).slice(skipped))));
+}
+
+export const undeliveredTable = queues =>
+  table(['Destination', 'Waiting', 'State'], queues.map(q => row(`queue ${q.to ?? q.key}`,
+    q.to ? subjectLink(q.to) : ['the claim of key ', el('code', said(q.key))],
+    [number(q.count), ' ', soft('from entry ', number(q.position), q.command && [': ', said(q.command)])],
+    q.reason ? [badge(`stuck for ${duration(q.stuck_ms)}`, 'bad'), said(q.reason)] : soft('on its way'))));
+
+/** The hosts that report some of one count of Stalled, each with its example. */
+export const reporting = (status, count, example) =>
+  (status.hosts ?? []).filter(h => h.stalled?.[count]).map(h => ({ host: h.name, count: Number(h.stalled[count]), example: h.stalled[example] }));
+
+export const exampleTable = reports =>
+  table(['Host', 'How many', 'For example'], reports.map(r => row(r.host, said(r.host), number(r.count), said(r.example))));
+
+/** The actions that any host holds back, each with the breakers of all the hosts that do. */
+export const failingActions = status =>
+  [...Map.groupBy((status.hosts ?? []).flatMap(h => (h.breakers ?? []).map(b => ({ ...b, host: h.name }))), b => `${b.kind}/${b.action}`).values()];
+
+export const breakerTable = site => actions =>
+  table(['Action', 'Held back on', 'Its last call'], actions.map(([b, ...others]) => row(`breaker ${b.kind}/${b.action}`,
+    [link('commitments', { site, states: 'OPEN', kind: b.kind, action: b.action }, said(b.action)), ' ', soft('of ', said(b.kind))],
+    said([b, ...others].map(({ host }) => host).join(', ')),
+    [said(b.reason), el('div.soft', 'since ', relative(b.since), `, with ${counted(b.failed_probes, 'failed probe')}`)])));
+
+export function parkedPage({ site, signal }) {
+  const card = new Card('Results', 'By shard, not by time.');
+  const reload = paged(card, token => list('v1/parked', 'parked', { site }, 50, token), found => (found.length ? parkedTable(found) : empty('Nothing is parked.')));
+  document.addEventListener('changed', reload, { signal });
+  return [heading('Parked work', 'Accepted, and kept for another try.'), card.node];
+}
