@@ -28,4 +28,10 @@ last success was 10 s old. It still does not cover many commitments that will fa
 In `TestAnOutageCostsAFewProbesAndLosesNothing`, on fake time, five minutes of outage with 1,500 commitments over 30 subjects cost under 21 failed calls, and
 the journals stayed under 1.1 times those of a calm run. On real processes, a target that allows 10 calls a second got all of 40 keyed commitments once, with no help from the caller.
 
+Three real servers then had three targets answer 503 for about ten seconds, with 600 commitments each. Each target got 24 failed calls. With `try_later: [503]`, and
+with `repeat: deduplicated`, all 600 were then done once. With neither, 576 were, and the 24 stayed in doubt. Each server logged two lines for each target.
+
+Releasing in the step that settles first sorted all that the subject owed, each time. Opening and draining 29,700 commitments of three subjects took
+7.9 s on fake time, half of it in that sort. With the view keeping them in order it takes 1.6 s.
+
 `tesseltest` turns breakers off. A test there ends each call by hand, so a probe would last until the test chose, and hold up the calls that it expects next.

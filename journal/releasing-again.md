@@ -29,6 +29,7 @@ The rules were written as [a model](../spec/again.pml) first. Each trap below bu
 | The shard accepts the step, and the action starts only after a `Confirm` that finds no ruling or cancel | Chosen. It is one rule for every host, and costs a round only after a doubt. |
 
 A ruling is accepted only while its commitment is in doubt, so it is in the inbox by the time that the `Confirm` is judged.
+An operator may also look into one key, and rule when the commitment is in doubt under the next. So a ruling can name its key, and those from the console and from lists do.
 
 ## No check while the call is under way
 

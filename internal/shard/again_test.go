@@ -32,11 +32,11 @@ func TestWhatMayFollowADoubt(t *testing.T) {
 	then := func(situation func(*rig), list ...*tesselv1.CommitmentChange) func(*rig) {
 		return func(r *rig) { situation(r); r.ok(r.change(job, list...)) }
 	}
-	reported := freshKey("c", 1)
+	reported := freshKey(1)
 	reported.GetFreshKey().Basis = byReport
 	all := map[string]*tesselv1.CommitmentChange{
 		"release": st.Release("c"), "hand back": st.HandBack("c"),
-		"first key": freshKey("c", 1), "second key": freshKey("c", 2), "key by report": reported,
+		"first key": freshKey(1), "second key": freshKey(2), "key by report": reported,
 		"closed":  st.Settle("c", cancelled, tesselv1.Basis_KEY_CLOSED),
 		"unstart": st.Settle("c", cancelled, unstarted), "refused": st.Settle("c", cancelled, byReport),
 	}
@@ -46,8 +46,8 @@ func TestWhatMayFollowADoubt(t *testing.T) {
 	}{
 		"no proof":              {once, []string{"first key", "unstart", "refused"}},
 		"its run's word":        {told(once, open), []string{"first key", "key by report", "hand back", "unstart", "refused"}},
-		"a fresh key":           {then(once, freshKey("c", 1)), []string{"release", "unstart"}},
-		"a second doubt":        {then(once, freshKey("c", 1), st.Release("c"), st.Doubt("c")), []string{"second key", "unstart", "refused"}},
+		"a fresh key":           {then(once, freshKey(1)), []string{"release", "unstart"}},
+		"a second doubt":        {then(once, freshKey(1), st.Release("c"), st.Doubt("c")), []string{"second key", "unstart", "refused"}},
 		"chosen":                {chosen, []string{"closed", "unstart", "refused"}},
 		"deduplicated":          {deduplicated, []string{"release", "first key", "unstart", "refused"}},
 		"no longer wanted":      {then(deduplicated, st.CancelRequested("c")), []string{"first key", "unstart", "refused"}},
@@ -99,7 +99,7 @@ func TestAReleaseAfterADoubtIsNotConfirmedWhileADecisionWaits(t *testing.T) {
 			if decision != nil {
 				r.ok(decision)
 			}
-			r.ok(r.change(job, freshKey("c", 1), st.Release("c")))
+			r.ok(r.change(job, freshKey(1), st.Release("c")))
 			ask := confirm(runB, job)
 			ask.GetConfirm().Commitment, ask.GetConfirm().ReleasedAt = "c", r.commitment("c").Release.Position
 			if decision == nil {
@@ -135,7 +135,7 @@ func TestARulingOnAnEarlierKeyIsRefused(t *testing.T) {
 	doubted(r)
 	ruling := st.Rule(job, "c", cancelled)
 	ruling.GetPost().Item.GetRuling().IdempotencyKey = r.commitment("c").IdempotencyKey
-	r.ok(r.change(job, freshKey("c", 1), st.Release("c"), st.Doubt("c")))
+	r.ok(r.change(job, freshKey(1), st.Release("c"), st.Doubt("c")))
 	r.refused(refusal.WrongState, ruling)
 	ruling.GetPost().Item.GetRuling().IdempotencyKey = r.commitment("c").IdempotencyKey
 	r.ok(ruling)

@@ -35,8 +35,9 @@ func overruled(r *rig) {
 	r.ok(r.take(job, st.Settle("c", fulfilled, byRuling)))
 }
 
-// freshKey gives a commitment its nth fresh key.
-func freshKey(id string, n uint32) *tesselv1.CommitmentChange {
+// freshKey gives c its nth fresh key.
+func freshKey(n uint32) *tesselv1.CommitmentChange {
+	const id = "c"
 	keys := &tesselv1.FreshKey{OldKey: subject.FreshKey(job, id, n-1), NewKey: subject.FreshKey(job, id, n), Basis: byLookup}
 	return &tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_FreshKey{FreshKey: keys}}
 }
@@ -232,7 +233,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure = "it panicked"
-	for _, change := range (changes{freshKey("c", 1), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+	for _, change := range (changes{freshKey(1), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		unhandled, st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
 		c = shard.Fold(input, job, change, at)

@@ -60,7 +60,7 @@ func TestNoHostCanStartAnEchoOrCallItUnstarted(t *testing.T) {
 		"doubt":   {st.Doubt("c")},
 		"done":    {st.Doubt("c"), st.Settle("c", fulfilled, byLookup)},
 		"closed":  {st.Doubt("c"), st.Settle("c", cancelled, byLookup)},
-		"fresh":   {st.Doubt("c"), freshKey("c", 1)},
+		"fresh":   {st.Doubt("c"), freshKey(1)},
 		"again":   {st.HandBack("c"), st.Release("c")},
 	}
 	for name, c := range map[string]struct {
