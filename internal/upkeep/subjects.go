@@ -100,7 +100,7 @@ func (k *Keeper) follow(ctx context.Context, leadersBefore []roster.Leader) {
 	for shard, leader := range leadersBefore[:len(leadersBefore)-1] {
 		steady := func(view *roster.View) bool {
 			return leader.Term != 0 && view.Leaders[shard] == leader && leader.Link.Name != k.Roster.Name() &&
-				!view.Heard[leader.Link.Name].Draining && !view.Heard[k.Roster.Name()].Draining
+				!view.Heard[leader.Link.Name].GetDraining() && !view.Heard[k.Roster.Name()].GetDraining()
 		}
 		if !steady(k.Roster.View()) {
 			continue
@@ -120,7 +120,7 @@ type target func(view *roster.View, id, kindName string, pinned bool) (pin strin
 // drainTarget keeps a pinned subject pinned, so that a docked tractor's stays on a server.
 func (k *Keeper) drainTarget(view *roster.View, id, kindName string, pinned bool) (string, bool) {
 	heir := view.Choose(id, kindName, "")
-	if !view.Heard[k.Roster.Name()].Draining || heir == "" || view.Heard[heir].Draining {
+	if !view.Heard[k.Roster.Name()].GetDraining() || heir == "" || view.Heard[heir].Draining {
 		return "", false
 	}
 	if pinned {
