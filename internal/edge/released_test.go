@@ -6,11 +6,9 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +16,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
 var archiveAs = flag.String("archive", "", "write the disks of this version to this new `file` in testdata")
@@ -84,27 +83,6 @@ func pack(t *testing.T, files *zip.Writer, machine string, disk vfs.FS, dir stri
 	}
 }
 
-func unpack(t *testing.T, archive string) map[string]*vfs.MemFS {
-	files, err := zip.OpenReader(archive)
-	require.NoError(t, err)
-	defer files.Close()
-	disks := map[string]*vfs.MemFS{}
-	for _, file := range files.File {
-		machine, name, _ := strings.Cut(file.Name, "/")
-		if disks[machine] == nil {
-			disks[machine] = vfs.NewCrashableMem()
-		}
-		data, err := fs.ReadFile(files, file.Name)
-		require.NoError(t, err)
-		require.NoError(t, disks[machine].MkdirAll("/"+path.Dir(name), 0o700))
-		to, err := disks[machine].Create("/"+name, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = to.Write(data)
-		require.NoError(t, err)
-	}
-	return disks
-}
-
 // The archives in testdata were written by released versions, and must never be replaced.
 func TestReleasedDisksOpenWhole(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.zip")
@@ -112,7 +90,7 @@ func TestReleasedDisksOpenWhole(t *testing.T) {
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			inYard(t, 1, checkReleasedDisks, func(y *yard) { y.Disks = unpack(y.T, archive) })
+			inYard(t, 1, checkReleasedDisks, func(y *yard) { y.Disks = nodetest.Unpack(y.T, archive) })
 		})
 	}
 }
