@@ -253,7 +253,7 @@ func TestConsoleWorksOnAPhoneUnderAProxysPath(t *testing.T) {
 		b.awaitText("main", text)
 		b.snap("phone-" + strings.Split(page, "?")[0])
 		require.Empty(t, act(b, chromedp.Evaluate[[]string](`[...document.querySelectorAll('main :is(a, button, code, bdi), nav a')].filter(e => {
-			const lines = e.getClientRects().length, text = e.textContent.length;
+			const lines = new Set([...e.getClientRects()].map(box => box.top)).size, text = e.textContent.length;
 			return e.getBoundingClientRect().right > innerWidth || lines > 2 + text / 25;
 		}).map(e => e.textContent)`)), "on the page %q, these are off the screen or broken up", page)
 	}

@@ -138,6 +138,11 @@ func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 	host, list := s.readFullPageOfAHost(b)
 	require.Equal(t, slices.Repeat([]string{host}, pageRows), regexp.MustCompile(`\bs\d\b|no host`).FindAllString(list, -1))
 
+	began = time.Now()
+	b.open(s.Servers[0].API, "subjects?name_contains=k-199999")
+	b.awaitText(card("Results"), containerID(199999))
+	t.Logf("a search within names took %v", time.Since(began))
+
 	b.open(s.Servers[0].API, "subjects")
 	b.press(card("Results"), "Next")
 	b.awaitText(card("Results"), containerID(50), containerID(99))

@@ -28,6 +28,10 @@ var (
 		radioHear.Tell(d, to, tessel.None{})
 		return nil
 	})
+	radioCallSoon = tessel.Command(radio, "call-soon", func(d *tessel.Decision, _ int, to string) error {
+		radioCall.Schedule(d, "call", d.Now().Add(time.Second), to)
+		return nil
+	})
 )
 
 func (y *yard) radios() []kind.Hosted {
@@ -118,6 +122,20 @@ func TestANarrowerCredentialLosesNoRecordedStep(t *testing.T) {
 
 		tr.reissue("yard/radio/*")
 		tr.awaitHolding()
+		require.Equal(t, 1, y.callsHeardBy("yard/radio/crane"))
+	}, withTLS, withRadios)
+}
+
+func TestAcceptedWorkThatSendsOutOfReachIsParked(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.radioTractor("")
+		_, _, err := radioCallSoon.Send(y.ctx, tr, tr.subject, "yard/radio/crane")
+		require.NoError(t, err)
+		y.await("its timer is parked", func() bool { return tr.describe().ParkedCount == 1 })
+		require.Contains(t, tr.describe().Parked[0].Failure.GetReason(), "--send-to")
+
+		tr.reissue("yard/radio/crane")
+		y.await("it runs", func() bool { return tr.describe().ParkedCount == 0 })
 		require.Equal(t, 1, y.callsHeardBy("yard/radio/crane"))
 	}, withTLS, withRadios)
 }

@@ -66,7 +66,8 @@ function rejectionTable(subjects) {
     row(s.subject, subjectLink(s.subject), counted(s.rejected_count, 'step'), s.holder ? host(s.holder) : soft('no host'), button('Mark as seen', markSeen(s)))));
 }
 
-const problemTable = (problems, { shards }) => [saving({ shards, problems }), table([''], problems.map(problem => row('', said(problem))))];
+const lines = texts => table([''], texts.map(text => row('', said(text))));
+const problemTable = (problems, { shards }) => [saving({ shards, problems }), lines(problems)];
 
 export function attentionPage({ site, signal }) {
   const doubtQuery = { site, states: 'IN_DOUBT' };
@@ -81,7 +82,9 @@ export function attentionPage({ site, signal }) {
   const hung = new Concern('Hung handlers', 'They have not returned, so their subjects do nothing else.', 'bad', exampleTable);
   const stuck = new Concern('Undelivered messages', 'Queues from one subject to one receiver that do not move. Nothing in them is lost.', 'warn', exampleTable);
   const failing = new Concern('Failing targets', 'Their commitments wait, open, until a probe succeeds.', 'warn', breakerTable(site));
-  const concerns = [problems, doubt, late, parked, aside, hung, stuck, failing, silent, rejected];
+  const warnings = new Concern('Warnings', 'As tessel status gives them.', 'warn', lines);
+  const tiled = [problems, doubt, late, parked, aside, hung, stuck, failing, silent, rejected];
+  const concerns = [...tiled, warnings];
   const calm = el('section.card', { hidden: true }, el('header', el('h2', 'Nothing needs you')),
     empty('No commitment is in doubt or overdue, no work is held up, every tractor is heard, and every shard is well. This page keeps watching.'));
 
@@ -107,9 +110,9 @@ export function attentionPage({ site, signal }) {
     const reported = (...fields) => ({ items: reporting(status, ...fields), total: Number(status.stalled?.[fields[0]] ?? 0) });
     return [
       { items: status.problems ?? [], shards: status.shards }, { items: away }, { items: failingActions(status) },
-      reported('hung_handlers', 'hung_handler_example'), reported('stuck_queues', 'stuck_queue_example'),
+      reported('hung_handlers', 'hung_handler_example'), reported('stuck_queues', 'stuck_queue_example'), { items: status.warnings ?? [] },
     ];
-  }, problems, silent, failing, hung, stuck);
+  }, problems, silent, failing, hung, stuck, warnings);
 
-  return [heading('Attention', 'What needs a person now.'), el('div.tiles', concerns.map(c => c.tile)), calm, concerns.map(c => c.card.node)];
+  return [heading('Attention', 'What needs a person now.'), el('div.tiles', tiled.map(c => c.tile)), calm, concerns.map(c => c.card.node)];
 }

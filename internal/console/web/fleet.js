@@ -10,11 +10,12 @@ const tractorsShown = 50;
 const sum = (items, key) => items.reduce((total, item) => total + Number(item[key] ?? 0), 0);
 const outOf = (items, test) => `${number(items.filter(test).length)} of ${number(items.length)}`;
 
-function siteRow({ site, failure, problems = [], hosts = [], tractors = [] }) {
+function siteRow({ site, failure, problems = [], warnings = [], hosts = [], tractors = [] }) {
   const name = link('fleet', { site }, said(site));
   if (failure) return row(site, name, [badge('unknown', 'bad'), said(failure)], '', '', '');
   return row(site, name,
-    problems.length ? link('', { site }, badge(counted(problems.length, 'problem'), 'bad')) : badge('well', 'good'),
+    problems.length + warnings.length === 0 ? badge('well', 'good') : link('', { site },
+      problems.length > 0 && badge(counted(problems.length, 'problem'), 'bad'), warnings.length > 0 && badge(counted(warnings.length, 'warning'), 'warn')),
     outOf(hosts.filter(h => h.state !== 'REMOVED'), h => h.heard), outOf(tractors, t => t.server),
     [counted(sum(tractors, 'backlog_steps'), 'step'), ' ', soft(bytes(sum(tractors, 'backlog_bytes')))]);
 }

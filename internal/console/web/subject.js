@@ -6,7 +6,7 @@ import { entryLines, timerCondition } from './entry.js';
 import { tractorLink } from './fleet.js';
 import { Journal } from './journal.js';
 import { Card, paged, poll } from './panel.js';
-import { discardButton, parkedTable, undeliveredTable } from './stalled.js';
+import { discardButton, parkedTable, reporting, undeliveredTable } from './stalled.js';
 import { backlog, host, link, moment, named, number, relative, word } from './words.js';
 
 const hex = base64 => [...atob(base64 ?? '')].map(c => c.charCodeAt(0).toString(16).padStart(2, '0')).join('');
@@ -71,7 +71,8 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const waiting = new Card('What waits for it', 'Its inbox and its timers.');
   const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
   const journal = new Journal(id, signal, Number(at));
-  const extras = [parked, undelivered, waiting, rejected];
+  const hung = new Card('Its handler hangs', '');
+  const extras = [hung, parked, undelivered, waiting, rejected];
   extras.forEach(card => card.setHidden(true));
   let rejectedCount;
 
@@ -92,6 +93,15 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     }
     if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0));
   }, error => [who, owes, !journal.started && journal.card].forEach(card => card && card.fail(error)));
+
+  // Only its host knows of a hung handler, and each host names one.
+  const hungOn = async () => reporting(await get('v1/site', { site }), 'hung_handlers', 'hung_handler_example').filter(r => r.example === `${id}, on ${r.host}`);
+  if (!onBoard) {
+    poll(signal, hungOn, ([report]) => {
+      hung.setHidden(!report);
+      hung.show(empty('It has not returned, so this subject does nothing else. The log of ', said(report?.host), ' has its stack.'));
+    }, error => hung.fail(error));
+  }
 
   return [
     heading(said(name.join('/') || id), ['Kind ', onBoard ? said(kind) : link('subjects', { site, kind }, said(kind)), ' at site ', said(site)]),
