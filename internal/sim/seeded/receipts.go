@@ -18,7 +18,7 @@ const lastSteps = scenario.GiveUpAfter / 2
 
 // demandReceipts fails unless the caller of each of the last steps was told that
 // it is saved. The one other right answer is that a queued request expired, if a
-// server came back meanwhile, after which that may go by wall clocks, and one was far out.
+// server came back meanwhile, after which that may go by wall clocks, and those of two servers were far out.
 func demandReceipts(job *runner.Job, blackouts []record.Time) error {
 	manifest, err := job.Record.Manifest()
 	if err != nil {
@@ -71,12 +71,16 @@ func readCalls(evidence *record.Record) (sent []record.Sent, answers map[record.
 
 // wallClocksMisled is also given the restarts that are not in the plan.
 func wallClocksMisled(plan *scenario.Plan, restarts []time.Duration, from, to time.Duration) bool {
-	restart, jump := slices.ContainsFunc(restarts, func(at time.Duration) bool { return from <= at && at <= to }), false
+	restart := slices.ContainsFunc(restarts, func(at time.Duration) bool { return from <= at && at <= to })
+	var servers, subjects []uint32 // Each subject stands for the server that ran it, which may be any.
 	for _, hit := range plan.Hits {
 		if hit.At <= to && from <= hit.Until {
 			restart = restart || hit.Fault.Verb == scenario.Kill
-			jump = jump || hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps
+			if hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps {
+				servers, subjects = append(servers, hit.Members.Servers...), append(subjects, hit.Members.Subjects...)
+			}
 		}
 	}
-	return restart && jump
+	slices.Sort(servers)
+	return restart && len(slices.Compact(servers))+len(subjects) > 1
 }

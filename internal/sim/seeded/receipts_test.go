@@ -9,9 +9,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
-func TestAnExpiryIsExcusedOnlyByAJumpAndARestartWhileItWaited(t *testing.T) {
+func TestAnExpiryIsExcusedOnlyByTwoJumpsAndARestartWhileItWaited(t *testing.T) {
 	const s = time.Second
 	jump := &scenario.Plan{Hits: []scenario.Hit{{At: s, Until: 3 * s, Fault: &scenario.Fault{Verb: scenario.Clock, By: -time.Minute}}}}
+	jump.Hits[0].Members.Servers = []uint32{0}
+	require.False(t, wallClocksMisled(jump, []time.Duration{5 * s}, 2*s, 6*s))
+	jump.Hits[0].Members.Servers = []uint32{0, 1}
 	require.True(t, wallClocksMisled(jump, []time.Duration{5 * s}, 2*s, 6*s))
 	require.False(t, wallClocksMisled(jump, []time.Duration{s, 7 * s}, 2*s, 6*s))
 	require.False(t, wallClocksMisled(jump, []time.Duration{5 * s}, 4*s, 6*s))
