@@ -74,5 +74,20 @@ func (s *subject) checkOutcome(m *commitment) {
 		s.broke(Commitments, "a commitment is fulfilled, but its action never ran", m.fact(), found("the outside system never ran the key %q", m.key))
 	case m.state == tesselv1.CommitmentState_CANCELLED && (ran || m.action != nil && m.action.Key == m.key && m.basis == tesselv1.Basis_UNSTARTED):
 		s.broke(Commitments, "a commitment is cancelled, but its action was started", c.actionFact(m.action), m.fact())
+	case m.state == tesselv1.CommitmentState_CANCELLED && !m.cancelAsked && !m.lostItsKey():
+		s.broke(Commitments, "a commitment was given up, though nobody asked for that", m.fact(), found("its action never ran, and could have"))
+	}
+}
+
+// lostItsKey reports whether a cancelled commitment's chosen key went to another, or was closed.
+// A closed key is also the only reason for which the outside system refuses a call.
+func (m *commitment) lostItsKey() bool {
+	switch m.basis {
+	case tesselv1.Basis_UNSTARTED:
+		return m.chosenKey && m.releaseEpoch == 0
+	case tesselv1.Basis_REPORT:
+		return m.chosenKey && m.action != nil
+	default:
+		return m.chosenKey && m.basis == tesselv1.Basis_KEY_CLOSED
 	}
 }

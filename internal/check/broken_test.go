@@ -117,6 +117,23 @@ var badRecords = map[check.Promise]map[string]func(r *run){
 			r.list(r.commit(), open, func(c *v1.Commitment) { c.Settlement = &v1.Settlement{State: cancelled} })
 		},
 		"another state": func(r *run) { q := r.commit(); r.cancel(q); r.list(q, open) },
+		"given up": func(r *run) {
+			q := r.released()
+			r.doubt(q)
+			r.settle(q, cancelled, v1.Basis_UNSTARTED)
+			r.list(q, cancelled)
+		},
+		"was given up": func(r *run) {
+			q := r.released()
+			r.doubt(q)
+			r.settle(q, cancelled, v1.Basis_LOOKUP)
+			r.list(q, cancelled)
+		},
+		"though nobody asked": func(r *run) {
+			q := r.releasedUnderChosenKey()
+			r.settle(q, cancelled, v1.Basis_UNSTARTED)
+			r.list(q, cancelled)
+		},
 		"in place of a chosen": func(r *run) {
 			q := r.releasedUnderChosenKey()
 			r.renew(q, "fresh")

@@ -1,8 +1,10 @@
 package check_test
 
 import (
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/tessel-freight/tessel/api/tesselv1"
@@ -35,4 +37,26 @@ func (r *run) cancelTimer() { r.append(box, &v1.Entry{Timers: []*v1.Timer{{Name:
 
 func (r *run) fire(text string, when time.Duration) {
 	r.caused(box, &v1.Cause{Timer: "t"}, record.Firing{Data: []byte(text), At: at(when)}.Marshal())
+}
+
+func TestOneWrongClockExcusesOnlyARoundTrip(t *testing.T) {
+	for _, c := range []struct {
+		wrong []string
+		early time.Duration
+		kept  bool
+	}{
+		{nil, ms, false},
+		{[]string{"server1"}, ms, true},
+		{[]string{"server1", "tractor1"}, 2 * sec, false},
+		{[]string{"server1", "server2"}, 2 * sec, true},
+	} {
+		r := newRun(t)
+		r.expecting("load: [{to: subjects, rate: 0.00001}]")
+		q := r.send(box, sec)
+		r.receipt(q, r.write(q), record.Saved, ms)
+		r.fault("clock", sec, 9*sec).Targets = c.wrong
+		r.setTimer(string(q.payloads[0]), 5*sec)
+		r.fire(string(q.payloads[0]), 5*sec-c.early)
+		require.Equal(t, c.kept, len(r.check().Broken()) == 0, "%+v", c)
+	}
 }

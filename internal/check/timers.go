@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// misleadingClocks is how many servers' clocks must be ahead to fire a timer early.
-	misleadingClocks = 2
+	// roundTrip bounds how well a server can compare its clock with the others', on the slowest link.
+	roundTrip = time.Second
 	// clockMemory is how long a server may go by what another last said of its clock.
 	clockMemory = 5 * time.Second
 )
@@ -54,7 +54,11 @@ func (s *subject) checkFiring(e *tesselv1.Entry, event []byte) {
 		return
 	}
 	delete(s.journal.timers, name)
-	if firing.At.Add(c.Skew) < t.due && s.clocksAhead(t, firing.At) < misleadingClocks {
+	early := time.Duration(t.due-firing.At) - c.Skew
+	if early <= 0 {
+		return
+	}
+	if ahead := s.clocksAhead(t, firing.At); ahead == 0 || ahead == 1 && early > roundTrip {
 		s.broke(Timers, "a timer fired early", fact(), c.timerFact(name, t))
 	}
 }

@@ -48,6 +48,9 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	a.yard.writeFaults()
 	a.extraFaults()
 	a.line("expect:\n  - {in_doubt: 0%%}")
+	if !slices.ContainsFunc(a.day.Mischief, func(m Mischief) bool { return m.Kind == Overrule }) {
+		a.line("  - {once: 100%%, person: 0%%}")
+	}
 	a.yard.writeExpectations()
 	slices.SortStableFunc(a.day.Mischief, func(x, y Mischief) int { return cmp.Compare(x.At, y.At) })
 	a.day.Scenario = a.text.String()
