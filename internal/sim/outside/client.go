@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/rpc"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type Client struct {
 	address string
 	// line holds the connection, or nil, while no one is dialling or sending.
 	line chan *line
+	// unanswered has the keys of the calls whose replies were lost.
+	unanswered sync.Map
 }
 
 // line is one connection.
@@ -55,6 +58,12 @@ func (c *Client) Check(ctx context.Context, request Request) error {
 	return c.call(ctx, "Check", request, patience)
 }
 
+// LostReply reports whether a call under a key was sent, and got no answer.
+func (c *Client) LostReply(key string) bool {
+	_, lost := c.unanswered.Load(key)
+	return lost
+}
+
 // Close ends the connection. No call may follow.
 func (c *Client) Close() {
 	if line := <-c.line; line != nil {
@@ -81,6 +90,7 @@ func (c *Client) call(ctx context.Context, method string, request Request, limit
 	switch {
 	case call.Error != nil:
 		line.drop()
+		c.unanswered.Store(request.Key, true)
 		return fmt.Errorf("no answer from the outside system: %w", call.Error)
 	case !ran:
 		return tessel.Failed(errClosedKey)

@@ -38,23 +38,35 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	a.day.Latency = pick(a.dice, 300*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
 	a.day.Flush = pick(a.dice, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond)
 	a.line("seed: %d\nduration: %v", seed, a.duration)
+	a.drawExtras(allowed)
 	a.yard = newYard(a)
 	a.fleet()
 	a.yard.writeGroups()
-	a.drawExtras(allowed)
 	a.load()
 	a.yard.writeReaders()
 	a.faults()
 	a.yard.writeFaults()
 	a.extraFaults()
-	a.line("expect:\n  - {in_doubt: 0%%}")
-	if !slices.ContainsFunc(a.day.Mischief, func(m Mischief) bool { return m.Kind == Overrule }) {
-		a.line("  - {once: 100%%, person: 0%%}")
-	}
+	a.expectations()
 	a.yard.writeExpectations()
 	slices.SortStableFunc(a.day.Mischief, func(x, y Mischief) int { return cmp.Compare(x.At, y.At) })
 	a.day.Scenario = a.text.String()
 	return a.day
+}
+
+func (a *author) expectations() {
+	a.line("expect:")
+	overruled := slices.ContainsFunc(a.day.Mischief, func(m Mischief) bool { return m.Kind == Overrule })
+	switch {
+	case a.day.has(CannotAsk) && !overruled:
+		a.line("  - {of: subjects, cancelled: 0%%}")
+	case a.day.has(CannotAsk):
+		a.line("  - {of: few, cancelled: 0%%}") // The operator meddles only with the hot ones.
+	case !overruled:
+		a.line("  - {in_doubt: 0%%, once: 100%%, person: 0%%}")
+	default:
+		a.line("  - {in_doubt: 0%%}")
+	}
 }
 
 func (a *author) line(format string, args ...any) { fmt.Fprintf(&a.text, format+"\n", args...) }
@@ -65,10 +77,10 @@ func (a *author) fleet() {
 	first, subjects := founders+joining+working, a.between(6, 24)
 	if a.sites = []string{"site1"}; a.oneIn(6) {
 		a.sites = append(a.sites, "site2")
-		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], tractors: [%d, 0], site_rtt: %v}",
-			first, placement.Copies, subjects, len(a.yard.groups), a.upTo(40*time.Millisecond))
+		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], tractors: [%d, 0], site_rtt: %v, can_ask: %v}",
+			first, placement.Copies, subjects, len(a.yard.groups), a.upTo(40*time.Millisecond), !a.day.has(CannotAsk))
 	} else {
-		a.line("fleet: {servers: %d, subjects: %d, tractors: %d}", first, subjects, len(a.yard.groups))
+		a.line("fleet: {servers: %d, subjects: %d, tractors: %d, can_ask: %v}", first, subjects, len(a.yard.groups), !a.day.has(CannotAsk))
 	}
 	a.line("groups:\n  hot: {subjects: %d, in: site1, history: %d}\n  few: {subjects: 3, history: 0}", a.between(1, 2), pick(a.dice, 1, 1, 300))
 	for i := range founders {

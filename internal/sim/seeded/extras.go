@@ -17,6 +17,8 @@ const (
 	Mail Extra = "mail"
 	// WrongClock sets one server's clock far out, for seconds on end.
 	WrongClock Extra = "wrong-clock"
+	// CannotAsk makes the outside system one that cannot be asked whether a key has run.
+	CannotAsk Extra = "cannot-ask"
 	// LongCuts, LateCalls and BadSectors are mischief. A tractor may have a bad sector in place of an old disk.
 	LongCuts   Extra = "long-cuts"
 	LateCalls  Extra = "late-calls"
@@ -32,10 +34,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, WrongClock, LongCuts, LateCalls, Reboots, RoughFounding, LostDisks, LostFounders}
+var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, LostDisks, LostFounders}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, LostDisks: 8, LostFounders: 6}
+var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, LostDisks: 8, LostFounders: 6}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24

@@ -54,7 +54,7 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 		case refusal.Is(err, refusal.NotFound):
 		case err != nil:
 			return err
-		case found.InboxCount > 0 || found.OwesCount > 0:
+		case found.InboxCount > 0 || found.OwesCount > 0 && cluster.Plan.CanAsk || slices.ContainsFunc(found.Owes, isOpen):
 			return fmt.Errorf("%s, held by %q and pinned to %q, still has %v in its inbox and owes %v",
 				found.Subject, found.Holder.GetName(), found.PinnedTo, found.Inbox, found.Owes)
 		default:
@@ -69,6 +69,8 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 	e.status = later
 	return err
 }
+
+func isOpen(owed *tesselv1.Commitment) bool { return owed.State == tesselv1.CommitmentState_OPEN }
 
 // compareReplicas opens the stores of the stopped servers. Every replica must
 // have each journal, byte for byte, as far as it was described.

@@ -19,11 +19,11 @@ import (
 
 // What a decision asks for. It does not matter to which host a subject is pinned, since a drain moves a pin.
 const (
-	pinned = "a pin"
+	pinned   = "a pin"
 	unpinned = "no pin"
-	active    = "ACTIVE"
-	draining  = "DRAINING"
-	leaving   = "LEAVING"
+	active   = "ACTIVE"
+	draining = "DRAINING"
+	leaving  = "LEAVING"
 )
 
 var statesAsked = map[string]string{

@@ -40,6 +40,9 @@ func Start(cfg node.Config, plan *scenario.Plan, outsideAddress string) (*Server
 	return &Server{n, system}, nil
 }
 
+// LostReply reports whether the server sent a call under a key, and got no answer.
+func (s *Server) LostReply(key string) bool { return s.system.LostReply(key) }
+
 // Close stops the node. To the rest of its site it is a crash.
 func (s *Server) Close() error {
 	defer s.system.Close()
