@@ -19,7 +19,7 @@ type request struct {
 	done   func(*tesselv1.Receipt)
 	next   *request
 	digest uint64
-	// since is the time of the last sweep before it came.
+	// since is when it came, by Host.timeFor.
 	since time.Duration
 	// repeats have the same id, and wait for this request's answer.
 	repeats requestList
@@ -58,7 +58,7 @@ func (a *incarnation) reserve(r *request) *tesselv1.Refusal {
 		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit is %d", len(r.send.Data), limits.RequestBytes)
 	}
 	h, weight := a.table.host, r.weight()
-	r.since = time.Duration(h.sweptAt.Load())
+	r.since = h.timeFor(r)
 	subjectFull, hostFull := a.queued.Add(weight) > subjectQueueWeight, h.queued.Add(weight) > hostQueueWeight
 	if !subjectFull && !hostFull {
 		return nil
@@ -162,8 +162,16 @@ func (a *incarnation) stepRequest() bool {
 
 // outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
 func (a *incarnation) outlived(r *request) bool {
-	now := max(time.Duration(a.table.host.sweptAt.Load()), a.loadedAt)
-	return now-r.since > r.patience()+sweepEvery && a.refusals[r].count == 0 // One that was tried is refused in the journal.
+	waited := max(a.table.host.timeFor(r), a.loadedAt) - r.since
+	return waited > r.patience() && a.refusals[r].count == 0 // One that was tried is refused in the journal.
+}
+
+// timeFor is the uptime, to within a sweep. Only a request with a time to live is worth a system call.
+func (h *Host) timeFor(r *request) time.Duration {
+	if r.send.QueueSeconds > 0 {
+		return h.clock.Uptime()
+	}
+	return time.Duration(h.sweptAt.Load())
 }
 
 // longestWait outlasts a handler that hangs ahead of a request.
