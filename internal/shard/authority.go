@@ -115,6 +115,7 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
 	m.register(entry.Run, entry.Begin.Host)
+	m.retryOnNewHolder(h, entry.Run)
 	h.Epoch, h.Run, h.Ouster = entry.Epoch, entry.Run, nil
 	h.pin(now.PinnedTo)
 	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
@@ -131,7 +132,7 @@ func (h *head) pin(to string) {
 func (m *Machine) vacate(h *head, pinTo string) {
 	h.Run = 0
 	h.pin(strings.Clone(pinTo))
-	m.retryNow(h.subject)
+	m.retryAfterMove(h)
 	if h.pending() || pinTo != "" {
 		m.stir(h.subject)
 	}
