@@ -41,8 +41,19 @@ so a request with a minute to live ran an hour later. A replica now counts an ou
 
 ## Results
 
-Seed 42268 failed 2 runs of 18 before, and 0 of 40 after this change alone. The test of wrong clocks has eight cases: a year either way; before or after
+Seed 42268 failed 2 runs of 18 before. With the site's time alone it passed 40 runs, which misled us: of the next 100, 4 failed. The test of wrong clocks has eight cases: a year either way; before or after
 the timers are set; with a server down; and across a restart of the site.
+
+## A gap that a replica has timed
+
+That seed has two or three wrong clocks at once, so the median is wrong too. It mattered only because a leader restarted, was elected again, and called the
+gap an outage, though both other replicas had stayed up. Such a leader now asks them. It takes the reading of one that has applied the same last batch, since one
+that lags may not know that a later leader's clock lost time, and a clock that runs ahead would cut a lease short. It waits 300 ms at most, and one round trip if all restarted.
+
+The test for this showed the opposite fault. A follower has a leader's last batches before it hears that they are committed. If two servers then go off for a minute,
+it applies those batches a minute late, and its stopwatch started again from their readings: the minute was lost, and a stale request ran. Within one term the
+stopwatch now never goes back. It credits 98% of the time that it carries over, so that a quick clock cannot gain over a long term. If the late batch is from another term,
+the replica counts the gap as untimed, and the site's time decides. Four of the test's six cases failed before.
 
 ## A wrong guess
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/jury"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
+	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/store"
 	"github.com/tessel-freight/tessel/internal/twins"
 )
@@ -51,6 +52,11 @@ func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
 	g.guardAgainstTwins()
 	g.compareReplicas()
 	g.offerBackups()
+	g.node.mesh.Handle(roster.ShardClockChannel, func(from string, frame []byte) {
+		if answer := g.shards.HearClock(frame); answer != nil {
+			g.node.mesh.Send(from, roster.ShardClockChannel, answer)
+		}
+	})
 	g.transport().deliverTo(&g.engine, g.backups.Serve)
 }
 
@@ -75,6 +81,9 @@ func (g *groups) open() error {
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
 		Map: n.maps.Map, Wake: n.dispatcher.Wake, Reachable: n.reachable, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
+		AskClock: func(to consensus.NodeID, frame []byte) bool {
+			return n.mesh.Send(g.transport().name(to), roster.ShardClockChannel, frame)
+		},
 	}
 	return g.reportSetAside()
 }

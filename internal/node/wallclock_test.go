@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
@@ -145,6 +146,52 @@ func TestOneWrongClockExpiresNoRequestAcrossAnOutage(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// A replica that stays up times the gap, whichever one leads next. So no wall clock counts, even if all are wrong.
+func TestAGapIsTimedByTheReplicaThatStaysUp(t *testing.T) {
+	const subject = "s/log/waiting"
+	for _, by := range []time.Duration{year, -year} {
+		for staying := range 3 {
+			t.Run(fmt.Sprint(by, " ", staying), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					s, clock := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), fault.NewClock(fault.NewFakeClock())
+					s.Adjust = func(cfg *node.Config) {
+						if cfg.Shards, cfg.Env.Clock = 1, clock; cfg.Name != "s4" {
+							cfg.Kinds = []kind.Hosted{}
+						}
+					}
+					caller := s.Found().Client()
+					earlier := nodetest.Append("s/log/other", "earlier")
+					earlier.QueueSeconds = 1
+					_, err := caller.Send(t.Context(), earlier)
+					require.NoError(t, err)
+					var sent sync.WaitGroup
+					for event, seconds := range map[string]uint32{"stale": 30, "fresh": 600} {
+						sent.Go(func() {
+							req := nodetest.Append(subject, event)
+							req.QueueSeconds = seconds
+							receipt, err := caller.Send(t.Context(), req)
+							assert.NoError(t, err)
+							assert.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+						})
+					}
+					sent.Wait()
+					// The followers have the last batch, and have yet to hear that it is committed.
+					leaving := slices.Delete(s.Servers(), staying, staying+1)
+					s.Kill(leaving...)
+					clock.Jump(by)
+					time.Sleep(time.Minute)
+					s.Start(leaving...)
+					time.Sleep(3 * time.Second)
+					s.Start("s4")
+					time.Sleep(15 * time.Second)
+					require.Equal(t, []string{"fresh"}, slices.Collect(maps.Values(nodetest.Events(t, caller, subject))))
+				})
+			})
+		}
 	}
 }
 

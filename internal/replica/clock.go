@@ -3,8 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -48,37 +46,6 @@ func (t *tenure) takeOutage() uint64 {
 	}
 	t.logged = true
 	return t.outage
-}
-
-// stopwatch times how long ago a replica applied a reading of the shard's clock.
-// The reading was taken earlier, so a new leader may add that much to it.
-type stopwatch struct {
-	mu    sync.Mutex
-	since time.Time
-	// firstTerm is that of the first leader that this replica knew since it started.
-	firstTerm atomic.Uint64
-	// timed says that a reading from that term or a later one is applied. Its leader has accounted for any outage before it.
-	timed atomic.Bool
-}
-
-func (w *stopwatch) applied(term uint64) {
-	w.restart()
-	if first := w.firstTerm.Load(); first != 0 && term >= first {
-		w.timed.Store(true)
-	}
-}
-
-func (w *stopwatch) restart() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.since = time.Now()
-}
-
-// read returns milliseconds.
-func (w *stopwatch) read() uint64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return uint64(time.Since(w.since).Milliseconds())
 }
 
 // withExpiries says, of each queued request that is on its way to a host, how much of its time is left.

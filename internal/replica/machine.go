@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -25,12 +24,12 @@ func (m machine) Led(leadership consensus.Leadership) {
 		m.elected.Ring()
 	}
 	if leadership.Leader != 0 {
-		m.watch.firstTerm.CompareAndSwap(0, leadership.Term)
+		m.watch.led(leadership.Term)
 	}
 }
 
 func (m machine) NextProposal(term uint64) ([]byte, consensus.Waiter) {
-	if !m.knowsTime.Load() {
+	if !m.knowsTime.Load() || !m.gapIsKnown(term) {
 		return nil, nil
 	}
 	t := m.beginTenure(term)
@@ -76,10 +75,9 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	if err != nil {
 		return err
 	}
-	for i, batch := range slices.Backward(batches) {
+	for i, batch := range batches {
 		if batch.Compare == nil {
-			m.watch.applied(entries[i].Through.Term)
-			break
+			m.watch.applied(entries[i].Through.Term, batch.ClockMs, batch.OutageMs > 0)
 		}
 	}
 	for i, entry := range entries {
@@ -120,6 +118,6 @@ func (m machine) Export() (consensus.Mark, io.ReadCloser, error) {
 }
 
 func (m machine) Import(mark consensus.Mark, data io.Reader) error {
-	defer m.watch.restart()
+	defer func() { m.watch.set(m.state.Clock()) }()
 	return m.state.Import(store.Mark(mark), data)
 }

@@ -32,6 +32,11 @@ type Replica struct {
 	commands   atomic.Uint64
 	tasks      *wait.Group
 
+	// unsure rings for a term in which this replica must ask the others about a gap, and askedInTerm says that it has.
+	unsure                    wait.Bell
+	unsureInTerm, askedInTerm atomic.Uint64
+	clockReports              chan clockReport
+
 	mu          sync.Mutex
 	queue       proposal
 	queuedBytes int
@@ -68,7 +73,8 @@ type tenure struct {
 
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
 	r := &Replica{Config: cfg, shard: shard, state: state, tasks: wait.NewGroup(), elected: wait.NewBell(), ready: wait.NewBell()}
-	r.watch.restart()
+	r.unsure, r.clockReports = wait.NewBell(), make(chan clockReport, 4)
+	r.watch.set(state.Clock())
 	return r
 }
 
@@ -86,6 +92,8 @@ func (r *Replica) run(ctx context.Context) {
 			return
 		case <-r.elected:
 			r.group.Notify()
+		case <-r.unsure:
+			r.askAboutGap(ctx)
 		case <-r.ready:
 			if t := r.tenure.Load(); t != nil {
 				r.lead(ctx, t)
@@ -115,12 +123,13 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 		return t
 	}
 	r.endTenure()
+	reading, timed := r.watch.read()
 	t := &tenure{
 		term: term, ended: make(chan struct{}),
-		clockAtStart: r.state.Clock() + r.watch.read(), uptimeAtStart: r.Clock.Uptime(),
+		clockAtStart: max(r.state.Clock(), reading), uptimeAtStart: r.Clock.Uptime(),
 		dueChanged: wait.NewBell(), outgoing: wait.NewBell(),
 	}
-	if !r.watch.timed.Load() && r.state.Clock() > 0 {
+	if !timed && r.state.Clock() > 0 {
 		t.outage = r.state.Clock()
 		// What is queued from now on has not sat through the outage, and its stamp must say so.
 		t.clockAtStart = max(t.clockAtStart, t.outage+1)

@@ -29,6 +29,8 @@ type Config struct {
 	Clock        env.Clock
 	ClockChecked <-chan struct{}
 	Log          *slog.Logger
+	// AskClock sends a frame to another server's HearClock, or reports false if that server is silent.
+	AskClock func(to consensus.NodeID, frame []byte) bool
 	// Map returns the newest site map.
 	Map func() *pb.SiteMap
 	// Wake finds a host for a subject that has work pending. It must not block for long.

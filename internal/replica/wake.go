@@ -50,7 +50,7 @@ func (r *Replica) wakePending(ctx context.Context, t *tenure) {
 		for _, subject := range subjects {
 			r.Wake(subject)
 		}
-		if len(subjects) > 0 && time.Duration(r.watch.read())*time.Millisecond >= logClockEvery {
+		if len(subjects) > 0 && r.watch.idle() >= logClockEvery {
 			t.tick.Store(true)
 			r.group.Notify()
 		}

@@ -27,6 +27,8 @@ const (
 	// These two carry an Inquiry, there and back.
 	InquiryChannel
 	InquiryAnswerChannel
+	// ShardClockChannel carries a question for a replica's reading of its shard's clock, and the answer.
+	ShardClockChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.
