@@ -118,6 +118,9 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	m.retryOnNewHolder(h, entry.Run)
 	h.Epoch, h.Run, h.Ouster = entry.Epoch, entry.Run, nil
 	h.pin(now.PinnedTo)
+	if !m.firstRules && m.heldByFirstRelease(h) {
+		m.shelveTries(h)
+	}
 	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
 }
 

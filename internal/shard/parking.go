@@ -128,7 +128,15 @@ func (m *Machine) offer(h *head, sender Sender, after uint64, room page) {
 		row := decode[tesselv1.Parked](value)
 		return row.InboxSequence == 0 && gather(&room, &rows, row)
 	})
-	for _, row := range rows {
+	for i, row := range rows {
+		if row.Item.Discard != nil {
+			// Its discard had to wait; see shelveTries.
+			if m.evict(h, sender, row); i == 0 {
+				m.offer(h, sender, row.Id, catchUp)
+				return
+			}
+			continue
+		}
 		item := row.Item.CloneVT()
 		item.ParkedId = row.Id
 		m.enqueue(h, item)

@@ -26,6 +26,8 @@ type link struct {
 	wire *Wire
 	// lively says that the server has spoken and has not fallen silent since.
 	lively, everLively bool
+	// introduced says that the server has been told the tractor's code.
+	introduced bool
 	// owed says that nothing has come since owedBytes were sent.
 	owed             bool
 	owedBytes        int
@@ -53,8 +55,8 @@ func (l *link) stamp(up *pb.Up) {
 	if s := l.client.session; l.inUse() {
 		up.Link, up.WantsCredit = l.client.cfg.Standing(), s.wantsCredit
 		up.Link.Attachment, up.Link.Version = s.attachment, version.Current
-		if !s.introduced {
-			up.Link.Code, s.introduced = l.client.cfg.Code, true
+		if !l.introduced {
+			up.Link.Code, l.introduced = l.client.cfg.Code, true
 		}
 		l.client.leader = ""
 	}

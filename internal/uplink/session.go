@@ -30,8 +30,6 @@ type Session struct {
 	bytes       int
 	wantsCredit bool
 	credit      uint32
-	// introduced says that the server has been told the tractor's code.
-	introduced bool
 	// lastLarge is the tag of the newest call that has several pieces, until it is answered.
 	lastLarge uint64
 }
