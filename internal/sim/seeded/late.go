@@ -21,7 +21,9 @@ import (
 
 const (
 	// A long cut's requests have lived out their time twice over before it heals.
-	timeToLive      = 2 * time.Second
+	timeToLive = 2 * time.Second
+	// lastAttempt is how long their callers may go on trying.
+	lastAttempt     = time.Second
 	shortestLongCut = 7 * time.Second
 	// lookUpTime is the end of a long cut, in which its requests are looked up.
 	lookUpTime = time.Second
@@ -92,7 +94,7 @@ func (m *meddler) cutLong(day context.Context, d dice, victim *machine, lasts ti
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	for i := range 4 {
-		request, delay, patience := probe(pick(d, m.sites...).name, i, fmt.Sprint("short-lived-", d.Uint32())), d.upTo(time.Second), d.upTo(time.Second)
+		request, delay, patience := probe(pick(d, m.sites...).name, i, fmt.Sprint("short-lived-", d.Uint32())), d.upTo(time.Second), d.upTo(lastAttempt)
 		request.QueueSeconds = uint32(timeToLive / time.Second)
 		callers.Go(func() {
 			time.Sleep(delay)
@@ -111,12 +113,18 @@ func (m *meddler) cutLong(day context.Context, d dice, victim *machine, lasts ti
 	}
 }
 
-// demandExpiry fails if a stale request ran after all.
+// demandExpiry fails if a stale request ran after all. One that its holder decided in time may be
+// saved late, if the shard had no leader to fence that holder meanwhile.
 func (m *meddler) demandExpiry(ctx context.Context) (err error) {
 	for _, stale := range m.stale {
-		if receipt, _ := m.cluster.Sites[0].Client.API().GetOutcome(ctx, stale.GetOutcomeRequest); receipt.GetStatus() == tesselv1.Status_SAVED {
-			err = errors.Join(err, fmt.Errorf("a request to %s with %v to live ran, though its shard had not heard of it %v after it was sent",
-				stale.Subject, timeToLive, stale.missed.Sub(stale.sent)))
+		receipt, _ := m.cluster.Sites[0].Client.API().GetOutcome(ctx, stale.GetOutcomeRequest)
+		if receipt.GetStatus() != tesselv1.Status_SAVED {
+			continue
+		}
+		found, unread := m.entryAt(ctx, stale.Subject, receipt.Position)
+		if age := found.GetEntry().GetTime().AsTime().Sub(stale.sent); unread != nil || age.Abs() > lastAttempt+timeToLive {
+			err = errors.Join(err, unread, fmt.Errorf("a request to %s with %v to live ran %v after it was sent, though its shard had not heard of it after %v",
+				stale.Subject, timeToLive, age, stale.missed.Sub(stale.sent)))
 		}
 	}
 	return err
