@@ -1,6 +1,6 @@
 # Reboots, outages and damaged spools
 
-A review found ways in which a tractor stuck or lost a step for no good reason. Tests on the in-memory rig showed the first four. The rest had only been read.
+A review found ways in which a tractor stuck or lost a step for no good reason. Its tests showed the reboot, the outage and the unreadable spool. The other faults below had only been read.
 
 ## A reboot stopped actions for a lease
 

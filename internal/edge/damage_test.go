@@ -25,7 +25,7 @@ func (tr *tractor) requireSalvage(cfg edge.Config, want []string) {
 
 // A bad sector of a flash card reaches a process as EIO, and not as wrong bytes.
 func TestATractorSalvagesASpoolWithAnUnreadableSegment(t *testing.T) {
-	inYard(t, 10, func(t *testing.T, y *yard) {
+	inYard(t, 10, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.recordMany(saved, "synced", 3)
 		tr.reboot()

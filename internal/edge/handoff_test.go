@@ -91,9 +91,9 @@ func (f *terminal) tractor(name string) *tractor {
 	return tr.startWith(f.hosted...).awaitHolding()
 }
 
-func (f *terminal) dispatch(drive, deadline time.Duration, to string, spares ...string) (by time.Time) {
+func (f *terminal) dispatch(drive, deadline time.Duration, spares ...string) (by time.Time) {
 	f.quay.opensAt, by = time.Now().Add(drive), time.Now().Add(deadline)
-	order := freight.Order{Move: freight.Move{Container: "K-1", Crane: "14", By: by}, Assignment: freight.Assignment{Tractor: to}, Spares: spares}
+	order := freight.Order{Move: freight.Move{Container: "K-1", Crane: "14", By: by}, Assignment: freight.Assignment{Tractor: "first"}, Spares: spares}
 	_, _, err := freight.Dispatch.Send(f.ctx, f.client, freightJob, order)
 	require.NoError(f.T, err)
 	return by
@@ -116,7 +116,7 @@ func TestAJobOutlivesItsTractorAndRunsOnce(t *testing.T) {
 				first, dead := f.tractor("first"), f.tractor("dead")
 				f.tractor("spare")
 				dead.kill()
-				by := f.dispatch(within(4*time.Second), 6*time.Second, "first", "dead", "spare")
+				by := f.dispatch(within(4*time.Second), 6*time.Second, "dead", "spare")
 				// Half of the faults come while the offer, the key and the release are on their way.
 				time.Sleep(within([]time.Duration{20 * time.Millisecond, 5 * time.Second}[random.IntN(2)]))
 				first.cut()
@@ -150,7 +150,7 @@ func TestATractorThatIsInALaneForTenMinutesKeepsItsJob(t *testing.T) {
 	inTerminal(t, 1, func(t *testing.T, f *terminal) {
 		first := f.tractor("first")
 		f.tractor("spare")
-		f.dispatch(9*time.Minute, 11*time.Minute, "first", "spare")
+		f.dispatch(9*time.Minute, 11*time.Minute, "spare")
 		f.await("the haul is released", func() bool { owes := first.describe().Owes; return len(owes) > 0 && owes[0].Release != nil })
 		epoch := first.awaitHolding().describe().Epoch
 		first.cut()
@@ -167,7 +167,7 @@ func TestATractorThatIsInALaneForTenMinutesKeepsItsJob(t *testing.T) {
 func TestAnOverdueTractorThatIsHeardIsLeftToFinish(t *testing.T) {
 	inTerminal(t, 1, func(t *testing.T, f *terminal) {
 		first := f.tractor("first")
-		f.dispatch(30*time.Second, 5*time.Second, "first", "spare")
+		f.dispatch(30*time.Second, 5*time.Second, "spare")
 		f.awaitStatus(freight.Done)
 		lifts, lookups := f.quay.record()
 		require.Equal(t, []string{first.subject}, lifts)
@@ -178,7 +178,7 @@ func TestAnOverdueTractorThatIsHeardIsLeftToFinish(t *testing.T) {
 func TestNoServerHaulsForATractor(t *testing.T) {
 	inTerminal(t, 1, func(t *testing.T, f *terminal) {
 		first := f.tractor("first")
-		f.dispatch(10*time.Second, time.Hour, "first")
+		f.dispatch(10*time.Second, time.Hour)
 		f.awaitStatus(freight.Accepted)
 		first.dock()
 		first.awaitAshore()
@@ -195,7 +195,7 @@ func TestAnOverdueHaulIsCheckedThoughAnEarlierRunMayStillAct(t *testing.T) {
 	inTerminal(t, 1, func(t *testing.T, f *terminal) {
 		first := f.tractor("first")
 		spare := f.tractor("spare")
-		by := f.dispatch(5*time.Second, 20*time.Second, "first", "spare")
+		by := f.dispatch(5*time.Second, 20*time.Second, "spare")
 		time.Sleep(2 * time.Second)
 		first.kill()
 		first.disk = vfs.NewCrashableMem()
