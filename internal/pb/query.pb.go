@@ -44,7 +44,6 @@ type Query struct {
 	//	*Query_Needs
 	//	*Query_Parked
 	//	*Query_Run
-	//	*Query_Owed
 	//	*Query_SiteStatus
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
@@ -248,15 +247,6 @@ func (x *Query) GetRun() uint64 {
 	return 0
 }
 
-func (x *Query) GetOwed() *CountOwed {
-	if x != nil {
-		if x, ok := x.Query.(*Query_Owed); ok {
-			return x.Owed
-		}
-	}
-	return nil
-}
-
 func (x *Query) GetSiteStatus() uint64 {
 	if x != nil {
 		if x, ok := x.Query.(*Query_SiteStatus); ok {
@@ -363,10 +353,6 @@ type Query_Run struct {
 	Run uint64 `protobuf:"fixed64,50,opt,name=run,proto3,oneof"`
 }
 
-type Query_Owed struct {
-	Owed *CountOwed `protobuf:"bytes,51,opt,name=owed,proto3,oneof"`
-}
-
 type Query_SiteStatus struct {
 	// Any shard's leader answers, once it has this version of the site map.
 	SiteStatus uint64 `protobuf:"varint,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
@@ -406,8 +392,6 @@ func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
 
-func (*Query_Owed) isQuery_Query() {}
-
 func (*Query_SiteStatus) isQuery_Query() {}
 
 type Answer struct {
@@ -432,7 +416,6 @@ type Answer struct {
 	//	*Answer_Needs
 	//	*Answer_Parked
 	//	*Answer_Run
-	//	*Answer_Owed
 	//	*Answer_SiteStatus
 	Answer isAnswer_Answer `protobuf_oneof:"answer"`
 	// For a command that the asker will send now.
@@ -640,15 +623,6 @@ func (x *Answer) GetRun() *Run {
 	return nil
 }
 
-func (x *Answer) GetOwed() *Owed {
-	if x != nil {
-		if x, ok := x.Answer.(*Answer_Owed); ok {
-			return x.Owed
-		}
-	}
-	return nil
-}
-
 func (x *Answer) GetSiteStatus() *tesselv1.SiteStatus {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_SiteStatus); ok {
@@ -741,10 +715,6 @@ type Answer_Run struct {
 	Run *Run `protobuf:"bytes,50,opt,name=run,proto3,oneof"`
 }
 
-type Answer_Owed struct {
-	Owed *Owed `protobuf:"bytes,51,opt,name=owed,proto3,oneof"`
-}
-
 type Answer_SiteStatus struct {
 	SiteStatus *tesselv1.SiteStatus `protobuf:"bytes,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
 }
@@ -784,8 +754,6 @@ func (*Answer_Needs) isAnswer_Answer() {}
 func (*Answer_Parked) isAnswer_Answer() {}
 
 func (*Answer_Run) isAnswer_Answer() {}
-
-func (*Answer_Owed) isAnswer_Answer() {}
 
 func (*Answer_SiteStatus) isAnswer_Answer() {}
 
@@ -2060,117 +2028,11 @@ func (x *Remembered) GetAgeSeconds() uint32 {
 	return 0
 }
 
-// CountOwed counts a shard's unsettled commitments.
-type CountOwed struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those with a deadline up to this are overdue.
-	NowUnixMs     int64 `protobuf:"varint,1,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CountOwed) Reset() {
-	*x = CountOwed{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CountOwed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CountOwed) ProtoMessage() {}
-
-func (x *CountOwed) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CountOwed.ProtoReflect.Descriptor instead.
-func (*CountOwed) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *CountOwed) GetNowUnixMs() int64 {
-	if x != nil {
-		return x.NowUnixMs
-	}
-	return 0
-}
-
-type Owed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Open          int64                  `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
-	InDoubt       int64                  `protobuf:"varint,2,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	Overdue       int64                  `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Owed) Reset() {
-	*x = Owed{}
-	mi := &file_tessel_cluster_query_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Owed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Owed) ProtoMessage() {}
-
-func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_query_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Owed.ProtoReflect.Descriptor instead.
-func (*Owed) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Owed) GetOpen() int64 {
-	if x != nil {
-		return x.Open
-	}
-	return 0
-}
-
-func (x *Owed) GetInDoubt() int64 {
-	if x != nil {
-		return x.InDoubt
-	}
-	return 0
-}
-
-func (x *Owed) GetOverdue() int64 {
-	if x != nil {
-		return x.Overdue
-	}
-	return 0
-}
-
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xcc\b\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x9b\b\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2190,14 +2052,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x120\n" +
 	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
-	"\x03run\x182 \x01(\x06H\x00R\x03run\x12/\n" +
-	"\x04owed\x183 \x01(\v2\x19.tessel.cluster.CountOwedH\x00R\x04owed\x12!\n" +
+	"\x03run\x182 \x01(\x06H\x00R\x03run\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidityB\a\n" +
-	"\x05query\"\xc7\b\n" +
+	"\x05query\"\x9b\b\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2218,8 +2079,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12-\n" +
 	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
-	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12*\n" +
-	"\x04owed\x183 \x01(\v2\x14.tessel.cluster.OwedH\x00R\x04owed\x128\n" +
+	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
@@ -2326,13 +2186,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
-	"ageSeconds\"+\n" +
-	"\tCountOwed\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"O\n" +
-	"\x04Owed\x12\x12\n" +
-	"\x04open\x18\x01 \x01(\x03R\x04open\x12\x19\n" +
-	"\bin_doubt\x18\x02 \x01(\x03R\ainDoubt\x12\x18\n" +
-	"\aoverdue\x18\x03 \x01(\x03R\aoverdueB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"ageSecondsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -2346,7 +2200,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -2368,107 +2222,103 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Recall)(nil),                          // 17: tessel.cluster.Recall
 	(*Recalled)(nil),                        // 18: tessel.cluster.Recalled
 	(*Remembered)(nil),                      // 19: tessel.cluster.Remembered
-	(*CountOwed)(nil),                       // 20: tessel.cluster.CountOwed
-	(*Owed)(nil),                            // 21: tessel.cluster.Owed
-	(*tesselv1.DescribeRequest)(nil),        // 22: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 23: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 24: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 25: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 26: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 27: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 28: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 29: tessel.cluster.ReadFeed
-	(*tesselv1.ListParkedRequest)(nil),      // 30: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 31: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 32: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 33: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 34: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 35: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 36: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 37: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 38: tessel.cluster.FeedPart
-	(*tesselv1.ParkedPage)(nil),             // 39: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 40: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 41: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 42: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 43: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 44: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 45: tessel.v1.SetTimer
-	(*Trial)(nil),                           // 46: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 47: tessel.v1.Form
-	(*tesselv1.Host)(nil),                   // 48: tessel.v1.Host
-	(*tesselv1.InboxItem)(nil),              // 49: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 50: tessel.v1.RequestID
+	(*tesselv1.DescribeRequest)(nil),        // 20: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 21: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 22: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 23: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 24: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 25: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 26: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 27: tessel.cluster.ReadFeed
+	(*tesselv1.ListParkedRequest)(nil),      // 28: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 29: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 30: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 31: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 32: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 33: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 34: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 35: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 36: tessel.cluster.FeedPart
+	(*tesselv1.ParkedPage)(nil),             // 37: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 38: tessel.v1.SiteStatus
+	(*Validity)(nil),                        // 39: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 40: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 41: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 42: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 43: tessel.v1.SetTimer
+	(*Trial)(nil),                           // 44: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 45: tessel.v1.Form
+	(*tesselv1.Host)(nil),                   // 46: tessel.v1.Host
+	(*tesselv1.InboxItem)(nil),              // 47: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 48: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	22, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	23, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	24, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	25, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	26, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	21, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	22, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	23, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	24, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	27, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	25, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	15, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	17, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	28, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	29, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	26, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	27, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
-	30, // 15: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	20, // 16: tessel.cluster.Query.owed:type_name -> tessel.cluster.CountOwed
-	31, // 17: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	32, // 18: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	33, // 19: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 20: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	34, // 21: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	35, // 22: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 23: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 24: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 25: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	36, // 26: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 27: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 28: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 29: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	37, // 30: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	38, // 31: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 32: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	39, // 33: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 34: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	21, // 35: tessel.cluster.Answer.owed:type_name -> tessel.cluster.Owed
-	40, // 36: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	41, // 37: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	42, // 38: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	31, // 39: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 40: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	43, // 41: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	44, // 42: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	34, // 43: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	45, // 44: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 45: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	46, // 46: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	47, // 47: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 48: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	48, // 49: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	49, // 50: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 51: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 52: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	34, // 53: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 54: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	47, // 55: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 56: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 57: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 58: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	50, // 59: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 60: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	50, // 61: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	42, // 62: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	28, // 15: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	29, // 16: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	30, // 17: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	31, // 18: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 19: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	32, // 20: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	33, // 21: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 22: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 23: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 24: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	34, // 25: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 26: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 27: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 28: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	35, // 29: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	36, // 30: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 31: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	37, // 32: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 33: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	38, // 34: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	39, // 35: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	40, // 36: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	29, // 37: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 38: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	41, // 39: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	42, // 40: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	32, // 41: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	43, // 42: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 43: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	44, // 44: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	45, // 45: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 46: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	46, // 47: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	47, // 48: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 49: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 50: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	32, // 51: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 52: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	45, // 53: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 54: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 55: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 56: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	48, // 57: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 58: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	48, // 59: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	40, // 60: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2497,7 +2347,6 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Needs)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
-		(*Query_Owed)(nil),
 		(*Query_SiteStatus)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
@@ -2519,7 +2368,6 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Needs)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
-		(*Answer_Owed)(nil),
 		(*Answer_SiteStatus)(nil),
 	}
 	type x struct{}
@@ -2528,7 +2376,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
