@@ -76,7 +76,7 @@ func TestATimerOutlivesAReleaseThatFailsOnIt(t *testing.T) {
 	s.play(toy("clock"), "tick", nil)
 	s.deploy(buggyRelease, s.Servers...)
 	s.awaitWarning(t, toy("clock"))
-	require.NotContains(t, s.command(t, "status"), "all is well")
+	require.NotContains(t, s.command(t, "status", local.Site), "all is well")
 	require.Regexp(t, `timer next fired; try \d+ failed: handler_failed: panic: a bug in tick`, s.command(t, "parked", "list"))
 	require.Contains(t, s.fetch("/v1/parked?subject="+toy("clock")), "a bug in tick")
 	require.Regexp(t, `a bug in tick.*application_long_test.go`, s.allLogs())

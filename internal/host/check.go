@@ -140,7 +140,7 @@ func (a *incarnation) stepFinding() bool {
 	f := a.draftStep(found)
 	f.finding = found
 	if a.draft.Evidence(c, found.evidence); !a.draft.Empty() {
-		a.takeOffOwn(f)
+		a.takeOff(f)
 	}
 	return true
 }

@@ -61,7 +61,7 @@ func (a *incarnation) stepChores() {
 	a.handBackOrphans()
 	a.draft.Tidy()
 	if !a.draft.Empty() {
-		a.takeOffOwn(f)
+		a.takeOff(f)
 		// One step settles only so many.
 		step := a.draft.Step()
 		a.choresDue = a.choresDue || len(step.Released) < len(step.Entry.Commitments)

@@ -69,9 +69,8 @@ type setbacks struct {
 	broken bool
 	// refusals is keyed by the cause of a step that the shard refused.
 	refusals map[any]refusals
-	// Until outboxFullUntil, steps that send are not tried. If the subject's own
-	// work needs such a step, it is paused.
-	outboxFullUntil, pausedUntil time.Duration
+	// Until outboxFullUntil, steps that send are not tried.
+	outboxFullUntil time.Duration
 }
 
 type refusals struct {
@@ -81,14 +80,6 @@ type refusals struct {
 
 func (a *incarnation) flightsFull() bool {
 	return a.inFlight.Len() >= maxFlights || a.inFlight.bytes >= maxFlightBytes
-}
-
-func (a *incarnation) paused() bool {
-	if !a.before(a.pausedUntil) {
-		return false
-	}
-	a.setAlarm(a.pausedUntil)
-	return true
 }
 
 // draftStep begins the draft of a step. If the shard has refused this cause's step
@@ -106,32 +97,17 @@ func (a *incarnation) draftStep(cause any) *flight {
 	return f
 }
 
-// takeOff seals the draft and submits it, or says why it must wait.
-func (a *incarnation) takeOff(f *flight) (postponed *tesselv1.Refusal) {
-	postponed = a.draft.Seal()
+// takeOff seals the draft and submits it.
+func (a *incarnation) takeOff(f *flight) {
+	a.draft.Seal()
 	step := a.draft.Step()
 	a.noteReleases(f, step.Released)
-	if postponed == nil {
-		a.submit(f, step)
-	} else {
-		a.undo(f)
-	}
+	a.submit(f, step)
 	if a.view.Spoiled() {
 		a.discard()
-	} else if postponed == nil && step.Entry.HandOver == nil {
+	} else if step.Entry.HandOver == nil {
 		a.grow(step)
 	}
-	return postponed
-}
-
-// takeOffOwn is takeOff for the subject's own work, which has no caller to try again.
-func (a *incarnation) takeOffOwn(f *flight) bool {
-	if a.takeOff(f) == nil {
-		return true
-	}
-	a.pausedUntil = a.outboxFullUntil
-	a.discard()
-	return false
 }
 
 func (a *incarnation) submit(f *flight, step *decide.Step) {
@@ -165,7 +141,7 @@ func (f *flight) answered(result *pb.Result) {
 // that is left is the answer, which runs no handler. Anything more gets a turn of its own.
 func (a *incarnation) landAlone() ending {
 	a.land()
-	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes && a.pausedUntil == 0
+	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes
 	return a.rest(!settled || a.busyOnGround())
 }
 
@@ -280,6 +256,6 @@ func (a *incarnation) stepBegin() bool {
 	if a.woken = false; !a.view.Begins() || a.saved == 0 {
 		return false
 	}
-	a.takeOffOwn(a.draftStep(nil))
+	a.takeOff(a.draftStep(nil))
 	return true
 }

@@ -75,7 +75,7 @@ func (a *incarnation) leave() {
 			return true
 		})
 		a.draft.HandOver(a.leaving.to, a.leaving.reason)
-		a.takeOffOwn(f)
+		a.takeOff(f)
 		a.discard()
 	}
 }

@@ -102,6 +102,8 @@ type Host struct {
 	sweptAt  atomic.Int64
 	failures failureLog
 	hung     atomic.Pointer[tesselv1.Stalled]
+	// slowRestores has a subject for each restore that has lasted too long.
+	slowRestores sync.Map
 	// soleTrial is full while a trial runs that must run alone.
 	soleTrial chan struct{}
 	startedAt time.Duration

@@ -47,8 +47,29 @@ func (h *Host) watchHandlers() {
 		for _, t := range h.tables {
 			named = append(named, t.watchMembers(stalled)...)
 		}
+		h.slowRestores.Range(func(_, subject any) bool {
+			stalled.HungHandlers++
+			stalled.HungHandlerExample = fmt.Sprintf("%s, as its state is rebuilt on %s", subject, h.self.Name)
+			return true
+		})
 		h.hung.Store(stalled)
 		h.logHung(named)
+	}
+}
+
+// watchRestore names a subject whose state is not rebuilt in good time, until it is told that this has ended.
+func (h *Host) watchRestore(subject string) (ended func()) {
+	named := make(chan struct{})
+	timer := time.AfterFunc(hungAfter, func() {
+		h.log.Error("a subject's state is still being rebuilt, so one of its event handlers may hang", "subject", subject, "after", hungAfter)
+		h.slowRestores.Store(named, subject)
+		close(named)
+	})
+	return func() {
+		if fired := !timer.Stop(); fired {
+			<-named
+			h.slowRestores.Delete(named)
+		}
 	}
 }
 

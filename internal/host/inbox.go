@@ -129,7 +129,8 @@ func (a *incarnation) stepInbox() bool {
 			digest: handled.GetDigest(), submitted: true,
 		}
 	}
-	if a.takeOffOwn(f) && f.request != nil {
+	a.takeOff(f)
+	if f.request != nil {
 		a.byID.replace(f.request)
 	}
 	return true

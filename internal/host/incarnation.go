@@ -110,8 +110,6 @@ func (a *incarnation) advance() bool {
 // step sees to the most pressing thing, and reports whether there was one that could be.
 func (a *incarnation) step() bool {
 	switch {
-	case a.paused():
-		return a.stepRequest()
 	case len(a.ended) > 0:
 		return a.stepOutcome()
 	case a.items.Len() > 0:

@@ -30,6 +30,8 @@ type load struct {
 	strict, bare bool
 	wakes        uint32
 	urgent       bool
+	// repeats means that it is for work which may have been tried on another host.
+	repeats bool
 	// started guards a load that was queued again as urgent.
 	started atomic.Bool
 
@@ -70,6 +72,7 @@ func (a *incarnation) load(bare bool) {
 	l := a.loading
 	if l == nil {
 		l = &load{a: a, strict: bare || a.failures > 1, bare: bare, wakes: a.wakes}
+		l.repeats = a.woken || a.waiting.first != nil && a.waiting.first.send.Retry
 		a.loading = l
 		if !urgent {
 			a.table.loads.submitBackground(l)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -244,7 +245,7 @@ func TestASubjectThatOnlyDiedBesideAnotherIsCleared(t *testing.T) {
 				require.True(t, s.dieOnTrial())
 			}
 			a := s.start("a")
-			pass(4 * time.Second)
+			pass(6 * time.Second) // Rebuilding its state may be on trial too.
 			require.Len(t, s.notes(box), round+1)
 			a.Close()
 			s.fence(a, true)
@@ -272,5 +273,65 @@ func TestHostsThatOvertakeEachOtherCondemnNoSubject(t *testing.T) {
 		require.NoError(t, slow[0].HandOver(t.Context(), box, "", ""))
 		require.Empty(t, s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials)
 		require.Equal(t, []string{"innocent"}, s.notes(box))
+	})
+}
+
+// stalling is a kind whose events take an hour to apply.
+type stalling struct{ scripted }
+
+type stallingState struct{ kind.State }
+
+func (k stalling) New() kind.State { return stallingState{k.scripted.New()} }
+
+func (s stallingState) Apply(position uint64, event *tesselv1.Event) error {
+	time.Sleep(time.Hour)
+	return s.State.Apply(position, event)
+}
+
+func TestASubjectWhoseEventsHangOrKillItsHostsIsNamedAndSetAside(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{Note: "deadly"})
+		require.NoError(t, a.HandOver(t.Context(), box, "", "a deploy"))
+		s.chosen.Store(nil)
+		s.post(queued("q", script{Note: "next"}, 2*time.Hour))
+		stall := func(cfg *host.Config) { cfg.Kinds[0].Kind = stalling{} }
+		for range limits.Trials {
+			n := s.start("doomed", stall)
+			pass(15 * time.Second)
+			require.Contains(t, n.Stalled().HungHandlerExample, box)
+			n.commands.shut()
+			n.Close()
+		}
+		s.start("spared", stall)
+		pass(2 * time.Second)
+		require.Contains(t, s.describe(box).Parked[0].Failure.Reason, "its snapshot and events")
+
+		s.start("mended", func(cfg *host.Config) { cfg.Build = "next" })
+		pass(4 * time.Second)
+		require.Equal(t, []string{"deadly", "next"}, s.notes(box))
+		require.Empty(t, s.describe(box).Parked)
+		pass(time.Hour)
+	})
+}
+
+func TestAnOutcomeHandlerThatFindsTheOutboxFullHoldsUpNothing(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.setRefuse(func(c *pb.Command) *pb.Result {
+			if len(entryOf(c).Messages) == 0 {
+				return nil
+			}
+			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Overloaded, "full")}
+		})
+		sends := script{Messages: []*tesselv1.Message{message(script{Note: "told"})}}
+		id := a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: sends.data()}}}).Commitments[0]
+		s.post(queued("q", script{Note: "past"}, time.Hour))
+		pass(5 * time.Second)
+		require.Equal(t, tesselv1.CommitmentState_FULFILLED, s.commitment(box, id).State)
+		require.Equal(t, []string{"past"}, s.notes(box))
+		a.refuse.Store(nil)
+		pass(10 * time.Second)
+		require.Equal(t, []string{"told from " + box}, s.notes(other))
 	})
 }

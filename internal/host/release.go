@@ -227,7 +227,7 @@ func (a *incarnation) stepOutcome() bool {
 	if len(a.offeredSlots) > 0 {
 		a.draft.ReleaseWaiting(at.commitment.Promise.Action)
 	}
-	a.takeOffOwn(f)
+	a.takeOff(f)
 	return true
 }
 

@@ -140,10 +140,7 @@ func (a *incarnation) stepRequest() bool {
 		return false
 	}
 	behindInbox := a.items.Len() > 0 || a.moreItems || a.wakesRead < r.wakes
-	if r.known == nil && behindInbox && !a.paused() {
-		return false
-	}
-	if r.known == nil && !behindInbox && !a.mayDecideRequest(r) {
+	if r.known == nil && (behindInbox || !a.mayDecideRequest(r)) {
 		return false
 	}
 	a.waiting.pop()
@@ -152,8 +149,6 @@ func (a *incarnation) stepRequest() bool {
 		a.finish(r, r.known)
 	case a.outlived(r):
 		a.refuse(r, refusal.New(refusal.Overloaded, "the request waited on host %s for over %v", a.table.host.self.Name, r.patience()))
-	case behindInbox:
-		a.refuse(r, refusal.New(refusal.Overloaded, "the inbox of %s waits for room in its outbox", a.id))
 	case !a.join(r):
 		a.decideRequest(r)
 	}
@@ -188,13 +183,14 @@ func (r *request) patience() time.Duration {
 func (a *incarnation) decideRequest(r *request) {
 	f := a.draftStep(r)
 	f.request = r
-	a.draft.Request(decide.Request{
+	postponed := a.draft.Request(decide.Request{
 		ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data,
 	})
-	if postponed := a.takeOff(f); postponed != nil {
+	if postponed != nil {
 		a.refuse(r, postponed)
 		return
 	}
+	a.takeOff(f)
 	r.submitted = true
 }
 

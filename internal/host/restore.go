@@ -36,6 +36,14 @@ func (l *load) fetch() error {
 		if a.kind.code != nil {
 			l.view.MarkNewForms(l.image.Forms)
 		}
+		if before == 0 {
+			endTrial := l.restoreOnTrial()
+			if endTrial == nil {
+				return a.table.host.ctx.Err()
+			}
+			defer endTrial()
+			defer a.table.host.watchRestore(a.id)()
+		}
 		snapshot := l.image.Snapshot
 		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
 			return l.replay()

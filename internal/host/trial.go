@@ -78,21 +78,21 @@ func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
 // suspect looks at a subject that this host is about to take up. A tractor runs no other subject that it could spare.
 func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
-	if a.trial == nil && h.provisional == nil && (image.Fenced || len(image.Trials) > 0 || a.uptime() < h.startedAt+youngFor) {
+	if a.trial == nil && h.provisional == nil && (image.Fenced || len(image.Trials) > 0 || h.young()) {
 		a.suspected, a.unended = everyInput, image.Trials
 	}
 }
 
-func (a *incarnation) unendedTrial(input pb.TrialInput) *pb.Trial {
-	if i := slices.IndexFunc(a.unended, func(t *pb.Trial) bool { return t.Input == input }); i >= 0 {
-		return a.unended[i]
+func unendedTrial(trials []*pb.Trial, input pb.TrialInput) *pb.Trial {
+	if i := slices.IndexFunc(trials, func(t *pb.Trial) bool { return t.Input == input }); i >= 0 {
+		return trials[i]
 	}
 	return nil
 }
 
 // mayDecideRequest spares a request's first attempt the trial, since that cannot have killed anything yet.
 func (a *incarnation) mayDecideRequest(r *request) bool {
-	return a.suspected == 0 || !r.send.Retry && a.unendedTrial(pb.TrialInput_REQUEST_INPUT) == nil || a.mayDecide(pb.TrialInput_REQUEST_INPUT)
+	return a.suspected == 0 || !r.send.Retry && unendedTrial(a.unended, pb.TrialInput_REQUEST_INPUT) == nil || a.mayDecide(pb.TrialInput_REQUEST_INPUT)
 }
 
 // mayDecide reports whether handlers may run on an input now. If not, it arranges for a turn in which they may.
@@ -101,7 +101,7 @@ func (a *incarnation) mayDecide(input pb.TrialInput) bool {
 	case a.suspected&(1<<input) == 0:
 		return true
 	case t == nil:
-		a.beginTrial(input)
+		a.trial = a.table.beginTrial(a.id, input, unendedTrial(a.unended, input), func(t *trial) { a.tell(func() { t.saved = true }) })
 	case t.saved && t.note.Input == input:
 		t.used = true
 		return true
@@ -109,27 +109,47 @@ func (a *incarnation) mayDecide(input pb.TrialInput) bool {
 	return false
 }
 
-func (a *incarnation) beginTrial(input pb.TrialInput) {
-	h, last := a.table.host, a.unendedTrial(input)
-	t := &trial{note: &pb.Trial{Subject: a.id, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}}
-	a.trial = t
-	begin := func() {
-		a.table.noteTrial(t.note, pb.TrialStage_TRIAL_BEGUN, func() { a.tell(func() { t.saved = true }) })
-	}
+// beginTrial follows the last trial, which may be nil. It calls saved once the handlers may run, unless the host closes first.
+func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, saved func(*trial)) *trial {
+	h := t.host
+	begun := &trial{note: &pb.Trial{Subject: subject, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}}
+	begin := func() { t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) }) }
 	if last == nil {
 		begin()
-		return
+		return begun
 	}
 	builds := append(without(slices.Clone(last.Builds), h.build), h.build)
-	t.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
+	begun.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
 	h.goroutines.Go(func() {
-		t.makeWay = a.table.awaitSoleTrial(a.id, trialBackoff.After(int(last.Count)))
-		if t.makeWay != nil {
-			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", a.id, "deaths", last.Count)
+		begun.makeWay = t.awaitSoleTrial(subject, trialBackoff.After(int(last.Count)))
+		if begun.makeWay != nil {
+			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", last.Count)
 			begin()
 		}
 	})
+	return begun
 }
+
+// restoreOnTrial waits until the state may be rebuilt, and returns what to call when it has been, or nil if the host closes.
+// Only a young host suspects that: all hosts are young once a subject keeps killing them, and an ordinary failover then pays nothing.
+func (l *load) restoreOnTrial() (end func()) {
+	t, h := l.a.table, l.a.table.host
+	last := unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT)
+	suspected := last != nil || l.repeats && h.young() && l.view.Begins() && l.image.Position > 0
+	if !suspected || h.provisional != nil {
+		return func() {}
+	}
+	saved := make(chan *trial, 1)
+	t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, last, func(begun *trial) { saved <- begun })
+	select {
+	case begun := <-saved:
+		return func() { t.noteTrial(begun.note, pb.TrialStage_TRIAL_ENDED, begun.makeWay) }
+	case <-h.ctx.Done():
+		return nil
+	}
+}
+
+func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 
 // awaitSoleTrial returns once a pause has passed, no other trial runs, and a majority of the shard has just answered.
 // It returns nil if the host closes first.
@@ -162,7 +182,7 @@ func (a *incarnation) endTrial() {
 	if t.used && t.note.Input != pb.TrialInput_CHECK_INPUT {
 		a.suspected &^= 1 << t.note.Input
 	}
-	a.trial, a.unended = nil, without(a.unended, a.unendedTrial(t.note.Input))
+	a.trial, a.unended = nil, without(a.unended, unendedTrial(a.unended, t.note.Input))
 	a.table.noteTrial(t.note, pb.TrialStage_TRIAL_ENDED, t.makeWay)
 	a.tell(nil) // Another input may have waited for this.
 }

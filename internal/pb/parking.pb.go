@@ -28,6 +28,8 @@ const (
 	TrialInput_INBOX_INPUT   TrialInput = 0
 	TrialInput_REQUEST_INPUT TrialInput = 1
 	TrialInput_CHECK_INPUT   TrialInput = 2
+	// The snapshot and the events from which the state is rebuilt.
+	TrialInput_JOURNAL_INPUT TrialInput = 3
 )
 
 // Enum value maps for TrialInput.
@@ -36,11 +38,13 @@ var (
 		0: "INBOX_INPUT",
 		1: "REQUEST_INPUT",
 		2: "CHECK_INPUT",
+		3: "JOURNAL_INPUT",
 	}
 	TrialInput_value = map[string]int32{
 		"INBOX_INPUT":   0,
 		"REQUEST_INPUT": 1,
 		"CHECK_INPUT":   2,
+		"JOURNAL_INPUT": 3,
 	}
 )
 
@@ -220,12 +224,13 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x16\n" +
 	"\x06builds\x18\x05 \x03(\tR\x06builds\x120\n" +
-	"\x05stage\x18\x06 \x01(\x0e2\x1a.tessel.cluster.TrialStageR\x05stage*A\n" +
+	"\x05stage\x18\x06 \x01(\x0e2\x1a.tessel.cluster.TrialStageR\x05stage*T\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +
 	"\rREQUEST_INPUT\x10\x01\x12\x0f\n" +
-	"\vCHECK_INPUT\x10\x02*C\n" +
+	"\vCHECK_INPUT\x10\x02\x12\x11\n" +
+	"\rJOURNAL_INPUT\x10\x03*C\n" +
 	"\n" +
 	"TrialStage\x12\x0f\n" +
 	"\vTRIAL_BEGUN\x10\x00\x12\x0f\n" +

@@ -92,6 +92,8 @@ func SetAside(t *pb.Trial) *tesselv1.Refusal {
 		input = "a request"
 	case pb.TrialInput_CHECK_INPUT:
 		input = "the result of a check"
+	case pb.TrialInput_JOURNAL_INPUT:
+		input = "its snapshot and events"
 	default:
 	}
 	return refusal.New(refusal.Stopped, "%s is set aside, because its process died %d times in a row while it handled %s", t.Subject, t.Count, input)

@@ -38,8 +38,7 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
 	if (claims || len(out.Messages) > 0) && d.host.OutboxFull() {
-		d.postponed = refusal.New(refusal.Overloaded, "%s has too many messages that are not yet delivered", d.view.subject)
-		return d.postponed
+		return refusal.New(refusal.Overloaded, "%s has too many messages that are not yet delivered", d.view.subject)
 	}
 	d.bytes = bytes
 	return nil
@@ -142,10 +141,9 @@ func (d *Draft) checkOpens(opens []kind.Open) *tesselv1.Refusal {
 		return nil
 	}
 	const reason = "the step leaves %d unsettled commitments of %d bytes; the limits are %d and %d"
-	// A command can be tried again once some have settled. Anything else would hold up the reports that settle them.
-	if d.in.Command != "" && len(opens) <= limits.Unsettled {
-		d.postponed = refusal.New(refusal.Overloaded, reason, count, bytes, limits.Unsettled, limits.UnsettledBytes)
-		return d.postponed
+	// It can be tried again once some have settled.
+	if len(opens) <= limits.Unsettled {
+		return refusal.New(refusal.Overloaded, reason, count, bytes, limits.Unsettled, limits.UnsettledBytes)
 	}
 	return refusal.New(refusal.TooLarge, reason, count, bytes, limits.Unsettled, limits.UnsettledBytes)
 }

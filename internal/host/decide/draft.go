@@ -65,8 +65,6 @@ type Draft struct {
 
 	// bytes is an upper bound on the entry's size.
 	bytes int
-	// postponed says why the step cannot be taken now.
-	postponed *tesselv1.Refusal
 	// cancels and releasable hold the commitments that Seal must see to.
 	cancels, releasable []string
 
@@ -106,17 +104,10 @@ func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }
 
-// Seal completes the step and moves the view past it. If it returns a refusal
-// there is no step, and the input may be tried again later. Either way, the
-// view may now be spoiled.
-func (d *Draft) Seal() *tesselv1.Refusal {
+// Seal completes the step and moves the view past it. The view may now be spoiled.
+func (d *Draft) Seal() {
 	d.cancelUnwanted()
 	view, step := d.view, &d.step
-	if d.postponed != nil {
-		entry := &step.Entry
-		view.spoiled = view.spoiled || entry.Takes != 0 || len(entry.Commitments)+len(entry.Events)+len(entry.Timers) > 0
-		return d.postponed
-	}
 	for _, id := range d.releasable {
 		d.release(view.owed[id])
 	}
@@ -125,7 +116,6 @@ func (d *Draft) Seal() *tesselv1.Refusal {
 	}
 	d.encode()
 	view.position, view.hash, view.begins = step.Entry.Position, chain.Next(view.hash, step.Raw), nil
-	return nil
 }
 
 func (d *Draft) encode() {

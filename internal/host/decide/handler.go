@@ -20,14 +20,17 @@ type Request struct {
 	Data     []byte
 }
 
-// Request decides a request.
-func (d *Draft) Request(r Request) {
+// Request decides a request. If there is no room for its step now, it says why, and the draft must not be sealed.
+func (d *Draft) Request(r Request) (postponed *tesselv1.Refusal) {
 	handled := d.record(r)
 	d.in = kind.Input{Command: r.Command, Data: r.Data}
 	handled.Refusal, _ = d.handle()
 	if handled.Refusal == nil {
 		handled.Data = d.out.Reply
+	} else if handled.Refusal.Retryable() {
+		return handled.Refusal
 	}
+	return nil
 }
 
 func (d *Draft) record(r Request) *tesselv1.Handled {
@@ -50,7 +53,7 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	}
 	d.echo(shard.EchoOf(c, change))
 	refused, _ := d.handle()
-	if refused == nil || d.postponed != nil {
+	if refused == nil {
 		return
 	}
 	change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
@@ -85,7 +88,7 @@ func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {
 func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 	switch {
 	case d.in.Settled != nil, d.in.Overdue != nil:
-		return d.postponed == nil
+		return true
 	case d.step.Entry.Takes != 0:
 		return !own
 	default:

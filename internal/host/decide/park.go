@@ -16,8 +16,6 @@ func (d *Draft) accepted(in kind.Input, parking *tesselv1.Parking, discard *tess
 	if refused == nil || own {
 		return refused
 	}
-	// The step goes ahead without the item, so it need not wait for room.
-	d.postponed = nil
 	parking.Failure, d.step.Entry.Parked = refused, parking
 	return nil
 }
