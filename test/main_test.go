@@ -30,6 +30,8 @@ func TestMain(m *testing.M) {
 		m.Run()
 	case os.Args[1] == workCommand:
 		work(os.Args[2:])
+	case os.Args[1] == "serve" && os.Getenv(serversHostPads) != "":
+		servePads(os.Args[2:])
 	default:
 		lowerFileLimit()
 		os.Exit(cli.Main(os.Args[1:]))

@@ -111,15 +111,22 @@ var oweOne = pb.Encode(&tesselv1.Append{
 
 // steadily sends requests at a rate for a while, and returns their waits in order, counted from when each was due.
 func (s *site) steadily(rate int, span time.Duration, next func() *tesselv1.SendRequest) []time.Duration {
-	waits := make([]time.Duration, int(span.Seconds()*float64(rate)))
+	return s.steadilyWhile(rate, func(sent int) bool { return sent < int(span.Seconds()*float64(rate)) }, next)
+}
+
+func (s *site) steadilyWhile(rate int, goOn func(sent int) bool, next func() *tesselv1.SendRequest) (waits []time.Duration) {
 	began := time.Now()
 	var all sync.WaitGroup
-	for i := range waits {
+	var mu sync.Mutex
+	for i := 0; goOn(i); i++ {
 		due, req := began.Add(time.Duration(i)*time.Second/time.Duration(rate)), next()
 		time.Sleep(time.Until(due))
 		all.Go(func() {
 			assert.NoError(s.t, s.sendOne(req))
-			waits[i] = time.Since(due)
+			wait := time.Since(due)
+			mu.Lock()
+			defer mu.Unlock()
+			waits = append(waits, wait)
 		})
 	}
 	all.Wait()
@@ -129,9 +136,31 @@ func (s *site) steadily(rate int, span time.Duration, next func() *tesselv1.Send
 
 // bystanders returns the p99 of subjects that owe nothing.
 func (s *site) bystanders(span time.Duration) time.Duration {
-	data := eventOf(smallEvent)
-	waits := s.steadily(bystanderRate, span, func() *tesselv1.SendRequest { return binaryAppend(-1-rand.IntN(warm), data) })
-	return waits[len(waits)*99/100]
+	return p99(s.steadily(bystanderRate, span, bystander))
+}
+
+var bystanderEvent = eventOf(smallEvent)
+
+func bystander() *tesselv1.SendRequest { return binaryAppend(-1-rand.IntN(warm), bystanderEvent) }
+
+func p99(waits []time.Duration) time.Duration { return waits[len(waits)*99/100] }
+
+// bystandersUntil returns their p99 from now until something has happened, which it asks twice a second.
+func (s *site) bystandersUntil(happened func(sent int) bool) time.Duration {
+	var sent atomic.Int64
+	var over atomic.Bool
+	waits := make(chan []time.Duration, 1)
+	go func() {
+		waits <- s.steadilyWhile(bystanderRate, func(n int) bool {
+			sent.Store(int64(n))
+			return !over.Load()
+		}, bystander)
+	}()
+	inTime := assert.Eventually(s.t, func() bool { return happened(int(sent.Load())) }, 15*patience, 500*time.Millisecond)
+	over.Store(true)
+	result := p99(<-waits)
+	require.True(s.t, inTime)
+	return result
 }
 
 // metric sums a gauge over the servers that run, and returns the longest that one took to answer.
@@ -245,7 +274,8 @@ func TestATargetsOutageLosesAndRepeatsNothing(t *testing.T) {
 }
 
 // BenchmarkBacklog opens b.N commitments while their target refuses connections, as with -benchtime 1000000x -owing 200000.
-// It times other subjects and /metrics beside them, through a failover, and then until all have run.
+// It times other subjects and /metrics beside them, through a failover and the server's return, and then until all have run.
+// With -benchtime 2x it gives the same figures with no backlog.
 func BenchmarkBacklog(b *testing.B) {
 	const span = 15 * time.Second
 	if b.N == 1 {
@@ -273,10 +303,12 @@ func BenchmarkBacklog(b *testing.B) {
 	both.Wait()
 	report(waits[len(waits)-1], "owing-longest")
 	require.NoError(b, s.Servers[0].Start())
+	report(s.bystanders(span), "return-p99")
 
 	target.answerWith(b, http.StatusOK)
 	returned := time.Now()
-	report(s.bystanders(3*span), "catching-up-p99")
+	// The last few may be in doubt.
+	report(s.bystandersUntil(func(int) bool { return target.carriedOut() >= b.N*98/100 }), "catching-up-p99")
 	require.Eventually(b, func() bool {
 		doubted, _ := s.metric("tessel_commitments_in_doubt")
 		b.ReportMetric(float64(doubted), "in-doubt")

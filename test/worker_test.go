@@ -18,10 +18,14 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/crane"
 	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/server"
 	"github.com/tessel-freight/tessel/worker"
 )
 
 const workCommand = "work"
+
+// serversHostPads names an environment variable. If it is set, servers run pads, though not their action.
+const serversHostPads = "SERVERS_HOST_PADS"
 
 // A pad is a subject that writes down all that happens to it.
 type pad struct{ Notes []string }
@@ -41,6 +45,10 @@ var (
 	})
 	remind = tessel.Command(pads, "remind", func(d *tessel.Decision, _ pad, after time.Duration) error {
 		note.Schedule(d, "reminder", d.Now().Add(after), "after "+after.String())
+		return nil
+	})
+	remindAt = tessel.Command(pads, "remind-at", func(d *tessel.Decision, _ pad, due time.Time) error {
+		note.Schedule(d, "reminder", due, "due")
 		return nil
 	})
 	handOff = tessel.Action(pads, "hand-off", func(d *tessel.Decision, _ pad, o tessel.Outcome[string]) {
@@ -65,6 +73,18 @@ func work(args []string) {
 		log.Fatal(err)
 	}
 	log.Fatal(worker.Run(context.Background(), settings, kind))
+}
+
+// servePads is a server's main function. Its arguments are: --config PATH.
+func servePads(args []string) {
+	settings, loadErr := server.LoadConfig(args[1])
+	kind, bindErr := pads.Bind(handOff.With(tessel.Performer[string]{
+		Do: func(context.Context, tessel.Call[string]) ([]byte, error) { return nil, errors.ErrUnsupported },
+	}))
+	if err := errors.Join(loadErr, bindErr); err != nil {
+		log.Fatal(err)
+	}
+	log.Fatal(server.Run(context.Background(), settings, kind))
 }
 
 func askCrane(ctx context.Context, url, key, proof string) error {

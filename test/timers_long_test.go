@@ -1,0 +1,52 @@
+//go:build long
+
+package test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/local"
+)
+
+// BenchmarkTimersDueTogether sets a timer for the same moment on each of b.N subjects, as with -benchtime 100000x.
+// It times other subjects before that moment, and from then until all have fired.
+func BenchmarkTimersDueTogether(b *testing.B) {
+	const calmTime, slowestSetting = 15 * time.Second, 100 * time.Microsecond
+	if b.N == 1 {
+		return
+	}
+	b.Setenv(serversHostPads, "yes")
+	s := startSiteWith(b, nil)
+	s.bystanders(3 * time.Second)
+	padNumber := func(n int) string { return pads.Subject(local.Site, fmt.Sprint(n)) }
+	due := time.Now().Add(time.Duration(b.N)*slowestSetting + calmTime + 2*time.Second)
+	s.spread(b.N, 1024, func(n int) error {
+		_, _, err := remindAt.Send(b.Context(), s.client, padNumber(n), due)
+		return err
+	})
+	require.Greater(b, time.Until(due), calmTime+time.Second, "setting the timers took too long")
+	time.Sleep(time.Until(due) - calmTime - time.Second)
+	b.ReportMetric(s.bystanders(calmTime).Seconds()*1e3, "calm-p99-ms")
+
+	before, _ := s.metric("tessel_steps_total")
+	time.Sleep(time.Until(due))
+	firing := s.bystandersUntil(func(sent int) bool {
+		steps, _ := s.metric("tessel_steps_total")
+		return steps-before-sent >= b.N*999/1000
+	})
+	b.ReportMetric(firing.Seconds()*1e3, "firing-p99-ms")
+	b.ReportMetric(time.Since(due).Seconds(), "all-fired-s")
+
+	time.Sleep(time.Second)
+	s.spread(b.N, 64, func(n int) error {
+		state, _, err := pads.Load(b.Context(), s.client, padNumber(n))
+		if err == nil && len(state.Notes) != 1 {
+			err = fmt.Errorf("the timer of %s fired %d times", padNumber(n), len(state.Notes))
+		}
+		return err
+	})
+}
