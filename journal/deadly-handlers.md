@@ -1,0 +1,34 @@
+# Handlers that hang, or kill their process
+
+## Hanging
+
+A handler that never returned held its subject for good, and nothing named it. One that called `runtime.Goexit` also cost its shard a
+goroutine's place for good.
+
+Starting a second incarnation beside the stuck one was rejected by reading: both would be the same run, and the new one would hand back
+releases whose actions the old one was still running. Instead another goroutine takes over the same incarnation. The draft counts its calls
+into the application, and whoever ends a call by compare-and-swap owns the subject; a handler that returns too late ends its goroutine.
+`Goexit` takes the same way out.
+
+That is four atomic operations a step. `BenchmarkHandle` with 200,000 subjects took 1,457 to 1,609 ns before and 1,447 to 1,569 after, and with one
+subject 2,406 to 3,173 before and 2,687 to 3,074 after, in three alternating runs on a busy machine. A stop of a real server with a hung handler took 0.44 s.
+
+## Killing
+
+A timer whose handler overflowed the stack killed each server that took its subject up, without end.
+
+| Option | Verdict |
+| --- | --- |
+| Read the crash report at the next start | Workers have no disk, and the kernel leaves no report for want of memory. Not built. |
+| Count the fences of a subject's holders | A successor dies before its first step is saved, so the shard never hears of it. Not built. |
+| Save a note before suspect handlers run, and take it back after | Chosen. It is a command, so journals gain no entry. |
+
+A note costs a round, so only suspects get one: a subject whose holder was fenced, or any that a process takes up in its first 30 s. A request's
+first attempt never does. On real servers the timer now costs five deaths, and then none.
+
+The first version condemned a sound subject in a seeded day of ordinary kills (seed 1212). I had expected that to need four kills, each within a round trip.
+The log showed counts rising 100 ms apart on different servers: during a run of failovers, hosts overtook each other's notes, and the end of an
+overtaken one was ignored. Now any end clears the count. From the second trial on, a host also waits 0.5 to 2 s, runs one trial at a time, and begins
+only when a majority has just answered.
+
+A subject that is set aside is not tried again on a timer. Each try of a deadly one kills a server and puts its actions in doubt, so only a new build or an operator asks for one.
