@@ -95,6 +95,8 @@ type Batch struct {
 	ClockMs uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The leader's wall clock. Timers and deadlines up to here fire.
 	WallUnixMs int64 `protobuf:"varint,3,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
+	// How many of those may fire, and as many retries, up to 512. Unset means 512.
+	MostAlarms *uint32 `protobuf:"varint,12,opt,name=most_alarms,json=mostAlarms,proto3,oneof" json:"most_alarms,omitempty"`
 	// Each is an encoded Command, so that a leader passes them on unread.
 	Commands [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Where the shard's clock stood when this leader began, if it has known no other
@@ -155,6 +157,13 @@ func (x *Batch) GetClockMs() uint64 {
 func (x *Batch) GetWallUnixMs() int64 {
 	if x != nil {
 		return x.WallUnixMs
+	}
+	return 0
+}
+
+func (x *Batch) GetMostAlarms() uint32 {
+	if x != nil && x.MostAlarms != nil {
+		return *x.MostAlarms
 	}
 	return 0
 }
@@ -1774,17 +1783,20 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfd\x01\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb3\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
-	"wallUnixMs\x12\x1a\n" +
+	"wallUnixMs\x12$\n" +
+	"\vmost_alarms\x18\f \x01(\rH\x00R\n" +
+	"mostAlarms\x88\x01\x01\x12\x1a\n" +
 	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1b\n" +
 	"\toutage_ms\x18\v \x01(\x04R\boutageMs\x12/\n" +
 	"\acompare\x18\n" +
 	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\"v\n" +
+	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestoreB\x0e\n" +
+	"\f_most_alarms\"v\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
@@ -2007,6 +2019,7 @@ func file_tessel_cluster_command_proto_init() {
 	file_tessel_cluster_compare_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
+	file_tessel_cluster_command_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tessel_cluster_command_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Step)(nil),
 		(*Command_Snapshot)(nil),

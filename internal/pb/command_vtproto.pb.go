@@ -33,6 +33,10 @@ func (m *Batch) CloneVT() *Batch {
 	r.OutageMs = m.OutageMs
 	r.Compare = m.Compare.CloneVT()
 	r.Restore = m.Restore.CloneVT()
+	if rhs := m.MostAlarms; rhs != nil {
+		tmpVal := *rhs
+		r.MostAlarms = &tmpVal
+	}
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -732,6 +736,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.MostAlarms != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MostAlarms))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.OutageMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
@@ -2466,6 +2475,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.OutageMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
+	if m.MostAlarms != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MostAlarms))
+	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3413,6 +3425,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostAlarms", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MostAlarms = &v
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
@@ -7205,6 +7237,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostAlarms", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MostAlarms = &v
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
