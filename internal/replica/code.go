@@ -60,9 +60,13 @@ func (r *Replica) hasReader(id string) bool {
 	return r.Roster.View().Readers(parsed.Kind, r.needs(id)).Choose(id, parsed.Kind, "") != ""
 }
 
-// addCannotRead brings up to date what a docked tractor last said.
+// addCannotRead brings up to date what a docked tractor last said. By itself it looks only as often as it would renew a lease.
 func (r *Replica) addCannotRead(d *tesselv1.Description) {
 	if tractor := d.Tractor; tractor != nil && !d.Holder.IsTractor() {
-		tractor.CannotRead = cmp.Or(cannotRead(r.Fleet.CodeOf(tractor.Name), d.Subject, r.needs(d.Subject)), tractor.CannotRead)
+		why := cannotRead(r.Fleet.CodeOf(tractor.Name), d.Subject, r.needs(d.Subject))
+		if why != tractor.CannotRead {
+			r.Fleet.Wake(d.Subject)
+		}
+		tractor.CannotRead = cmp.Or(why, tractor.CannotRead)
 	}
 }
