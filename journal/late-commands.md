@@ -29,7 +29,7 @@ Only the options marked as built or chosen were built.
 
 A post bears a stretch of its shard's clock, read from the leader just before, and the shard's rules check it. A request that goes straight to a host bears
 the last uptime that its receiver told the sender. That works alike between servers, from a tractor and from the Go client. Between servers, a link that was idle for 10 s costs one
-more round trip. A request that stays in one process reads no clock: it is dated by the last patrol or sweep.
+more round trip. A plain request that stays in one process reads no clock: it is dated by the last patrol or sweep.
 
 Parcels got no bound. A receiver keeps each sender's last parcel, and each lost claim, for good, so a copy changes nothing however late it is.
 
@@ -52,11 +52,28 @@ Nine tests of late commands were run twice with parts taken out.
 
 Seeds 32480, 700132 and 700532 then passed 25 runs each. The last two had failed rarely, so that says little about them.
 
-## A wrong guess
+## Wrong guesses
 
 The first limit on a request's wait on its host was 10 s, like that of a hop. A handler that hangs is left behind only after 30 s, so the request behind it was refused, and a test of that
 failed. The limit is now a minute, or `queue_seconds` if that is less.
 
+Then 1 of 60 seeded days with long cuts (910011) ran a request with 2 s to live over 9 s late. It took three tries.
+
+| Change | Runs of 12 that failed | What it was |
+| --- | --- | --- |
+| None | 9 | |
+| The host times such a request by the real clock | 8 | Its sweep had timed the wait only to 5 s. That was loose, and not the cause. |
+| A step bears a validity until its epoch is known to have begun | 9 | Steps were thought safe, since a host that is cut off is fenced. But a shard can fence only a run that it knows, so a run's first step waited out any cut. A new test showed it. |
+| A validity holds only in its leader's term, and the shard's clock counts a gap with no majority | 0 | The step was judged at 1,540 ms on a shard that was 12 s old. |
+
+A new leader went on from the last reading that it applied, plus the time since it applied it. A batch that had waited in the log for a majority was applied late, so the whole gap was lost. Queued requests
+outlived their time the same way, in 4 runs of 4 of a new test. The last row was measured with a first mend of that; [site-time.md](site-time.md) has the one that was kept.
+A restart can still take time from the clock, which is why a validity names its term. That also replaced two special cases, for outages and for readings from the future.
+
+A host works out a step's validity from its load's reading plus its own time since, so that a slow restore does not use it up.
+
 ## What remains
 
 A single HTTP or gRPC call has no earlier answer to take a reading from, so its time counts from when the server reads it. A caller that needs order there takes a token.
+
+A step that was decided in time may be saved late, if its shard has no majority meanwhile. No lookup can deny it during that time.

@@ -735,7 +735,7 @@ func (x *BeginDecisionRequest) GetPrevious() uint64 {
 
 type DecisionToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Good for 10 s, or until the next is given for the same server or subject.
+	// Good for up to 10 s, and until the next is given for the same server or subject.
 	Token uint64 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
 	// In place of a token: the earlier attempt took effect. If not, it never will.
 	PreviousUsed  bool `protobuf:"varint,2,opt,name=previous_used,json=previousUsed,proto3" json:"previous_used,omitempty"`

@@ -122,6 +122,7 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 	if len(f.releases) > 0 {
 		f.asked = a.uptime()
 	}
+	step.Command.GetStep().Validity = a.validity(f)
 	a.table.airborne.add(f)
 	a.table.submit(&step.Command, f.answered)
 }

@@ -18,6 +18,7 @@ type loader struct {
 	// failures counts loads and steps since the last saved step.
 	failures         int
 	loadAt, loadedAt time.Duration
+	shardClock       shardClock
 	// Until haltedUntil, the subject refuses everything with haltedBy.
 	haltedUntil time.Duration
 	haltedBy    *tesselv1.Refusal
@@ -37,6 +38,7 @@ type load struct {
 
 	run   uint64
 	image *pb.Image
+	clock shardClock
 	// view is nil if the subject is neither this run's nor free for it.
 	view *decide.View
 	tail tail
@@ -128,7 +130,7 @@ func (a *incarnation) loaded(l *load, err error) {
 
 func (a *incarnation) install(l *load, held bool) {
 	a.view, a.tail, a.run, a.saved = l.view, l.tail, l.run, l.image.Position
-	a.stale, a.loadedAt, a.choresDue = false, a.uptime(), true
+	a.stale, a.loadedAt, a.choresDue, a.shardClock = false, a.uptime(), true, l.clock
 	a.quietUntil = a.quietFor(l.image.QuietMs)
 	a.inboxRead = 0
 	a.stock(l.image.Inbox, l.wakes)

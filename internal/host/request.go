@@ -155,31 +155,6 @@ func (a *incarnation) stepRequest() bool {
 	return true
 }
 
-// outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
-func (a *incarnation) outlived(r *request) bool {
-	waited := max(a.table.host.timeFor(r), a.loadedAt) - r.since
-	return waited > r.patience() && a.refusals[r].count == 0 // One that was tried is refused in the journal.
-}
-
-// timeFor is the uptime, to within a sweep. Only a request with a time to live is worth a system call.
-func (h *Host) timeFor(r *request) time.Duration {
-	if r.send.QueueSeconds > 0 {
-		return h.clock.Uptime()
-	}
-	return time.Duration(h.sweptAt.Load())
-}
-
-// longestWait outlasts a handler that hangs ahead of a request.
-const longestWait = time.Minute
-
-// patience is how long a request may wait to be decided.
-func (r *request) patience() time.Duration {
-	if seconds := r.send.QueueSeconds; seconds > 0 {
-		return min(time.Duration(seconds)*time.Second, longestWait)
-	}
-	return longestWait
-}
-
 func (a *incarnation) decideRequest(r *request) {
 	f := a.draftStep(r)
 	f.request = r

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
@@ -14,13 +15,16 @@ func (l *load) fetch() error {
 	a := l.a
 	for before := uint64(0); ; {
 		l.run, l.image, l.view = a.table.run.Load(), nil, nil
-		answer, err := a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Load{Load: &pb.Load{Subject: a.id, SnapshotBefore: before}}})
+		answer, err := a.table.query(&pb.Query{
+			Relaxed: !l.strict, WantsValidity: a.table.host.provisional == nil, Query: &pb.Query_Load{Load: &pb.Load{Subject: a.id, SnapshotBefore: before}},
+		})
 		if err != nil {
 			return err
 		}
 		if l.image = answer.GetImage(); l.image == nil {
 			return refusal.New(refusal.Internal, "the shard gave no image of %s", a.id)
 		}
+		l.clock = a.readShardClock(answer.Validity)
 		if !l.usable() {
 			return nil
 		}

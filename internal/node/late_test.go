@@ -278,3 +278,62 @@ func TestAServerRefusesABatchThatMayBeOld(t *testing.T) {
 		require.Len(t, nodetest.Events(t, s.Client(), "s/log/a"), 1)
 	})
 }
+
+// The server leads the shard as it is cut off, so it can still load the subject and decide the step. No fence knows its run.
+func TestTheFirstStepOfARunDoesNotLandAfterALongCut(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		subject := subjectLedBy(s, "s3")
+		cutOff, well := clientOf(t, s, "c1", "s3"), clientOf(t, s, "c2", "s1", "s2")
+		s.Net.CutBoth("s3", "s1")
+		s.Net.CutBoth("s3", "s2")
+		receipt, _ := cutOff.Send(within(t, 200*time.Millisecond), nodetest.Append(subject, "open the gate"))
+		require.Equal(t, tesselv1.Status_UNKNOWN, receipt.Status)
+
+		time.Sleep(2 * time.Minute)
+		s.Net.HealAll()
+		time.Sleep(15 * time.Second)
+		require.Empty(t, nodetest.Events(t, well, subject))
+		save(t, cutOff, "e", subject)
+	})
+}
+
+// The last batch before the gap is committed only after it, so its reading of the shard's clock is old.
+func TestAQueuedRequestExpiresThoughItsShardHadNoMajority(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const subject = "s/log/waiting"
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Shards = 1; cfg.Name != "s4" {
+				cfg.Kinds = []kind.Hosted{}
+			}
+		}
+		leader := s.Found().AwaitHealth().Shards[0].Leader
+		caller := clientOf(t, s, "c", leader)
+		req := nodetest.Append(subject, "stale")
+		req.QueueSeconds = 20
+		receipt, err := caller.Send(t.Context(), req)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+
+		for _, from := range s.Servers() {
+			for _, to := range s.Servers() {
+				s.Net.Cut(from, to)
+			}
+		}
+		_, err = caller.Send(within(t, 200*time.Millisecond), req)
+		require.Error(t, err)
+		time.Sleep(time.Minute)
+		for _, other := range s.Servers() {
+			if other != leader { // With only these two, the batch cannot be lost.
+				s.Net.HealBoth(leader, other)
+				break
+			}
+		}
+		time.Sleep(3 * time.Second)
+		s.Net.HealAll()
+		s.Start("s4")
+		s.Await("the inbox to empty", func(*tesselv1.SiteStatus) bool { return describe(t, caller, subject).InboxCount == 0 })
+		require.Empty(t, nodetest.Events(t, caller, subject), "it had 20 s to live, a minute ago")
+	})
+}

@@ -105,7 +105,9 @@ type Batch struct {
 	// Asks each replica for a digest of this slice of its state, just after this batch.
 	Compare *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Never in a log: it is applied to a copy from a backup, before any replica runs.
-	Restore       *Restoration `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restoration `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The leader's Raft term. Within one, the shard's clock misses no time.
+	Term          uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *Batch) GetRestore() *Restoration {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Batch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Restoration cuts a shard off from the site whose backup it comes from.
@@ -545,7 +554,10 @@ type Step struct {
 	Subject      string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	PreviousHash []byte                 `protobuf:"bytes,2,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// An encoded tessel.v1.Entry, which is hashed and stored as it is.
-	Entry         []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Set until the writer knows that its epoch has begun. A run that the shard has never
+	// heard of cannot be fenced, so nothing else keeps its step from landing after a long cut.
+	Validity      *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +609,13 @@ func (x *Step) GetPreviousHash() []byte {
 func (x *Step) GetEntry() []byte {
 	if x != nil {
 		return x.Entry
+	}
+	return nil
+}
+
+func (x *Step) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
 	}
 	return nil
 }
@@ -895,8 +914,10 @@ func (x *Unpark) GetValidity() *Validity {
 type Validity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the shard's leader read, while the command's caller was waiting.
-	FromMs        uint64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	UntilMs       uint64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	FromMs  uint64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs uint64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// That leader's term. Another cannot tell how old the command is.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +962,13 @@ func (x *Validity) GetFromMs() uint64 {
 func (x *Validity) GetUntilMs() uint64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Validity) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1783,7 +1811,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb3\x02\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc7\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -1795,7 +1823,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\toutage_ms\x18\v \x01(\x04R\boutageMs\x12/\n" +
 	"\acompare\x18\n" +
 	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestoreB\x0e\n" +
+	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\x12\x12\n" +
+	"\x04term\x18\x0e \x01(\x04R\x04termB\x0e\n" +
 	"\f_most_alarms\"v\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
@@ -1818,11 +1847,12 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimerB\t\n" +
-	"\acommand\"[\n" +
+	"\acommand\"\x91\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"\xf5\x01\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\x124\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\"\xf5\x01\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
@@ -1843,10 +1873,11 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
 	"\adiscard\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\adiscard\x124\n" +
-	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\">\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\"R\n" +
 	"\bValidity\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\"\xab\x01\n" +
+	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xab\x01\n" +
 	"\aConfirm\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
@@ -1988,27 +2019,28 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	8,  // 13: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
 	21, // 14: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	12, // 15: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	22, // 16: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	23, // 17: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	22, // 18: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	24, // 19: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	9,  // 20: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	25, // 21: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	9,  // 22: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	26, // 23: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	15, // 24: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	27, // 25: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	28, // 26: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 27: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	25, // 28: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	29, // 29: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	16, // 30: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	30, // 31: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 16: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	22, // 17: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	23, // 18: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	22, // 19: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	24, // 20: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	9,  // 21: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	25, // 22: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	9,  // 23: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	26, // 24: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	15, // 25: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	27, // 26: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	28, // 27: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 28: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	25, // 29: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	29, // 30: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	16, // 31: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	30, // 32: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

@@ -339,8 +339,9 @@ func (x *Ouster) GetReason() string {
 type DecisionRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tokens *Tokens                `protobuf:"bytes,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	// The shard's clock when the latest token was issued.
-	IssuedMs uint64 `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	// The shard's clock and term when the latest token was issued.
+	IssuedMs   uint64 `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	IssuedTerm uint64 `protobuf:"varint,5,opt,name=issued_term,json=issuedTerm,proto3" json:"issued_term,omitempty"`
 	// A digest of the last takeover that named neither an epoch nor a token, and the shard's clock then.
 	UnnamedTakeover   uint64 `protobuf:"fixed64,3,opt,name=unnamed_takeover,json=unnamedTakeover,proto3" json:"unnamed_takeover,omitempty"`
 	UnnamedTakeoverMs uint64 `protobuf:"varint,4,opt,name=unnamed_takeover_ms,json=unnamedTakeoverMs,proto3" json:"unnamed_takeover_ms,omitempty"`
@@ -388,6 +389,13 @@ func (x *DecisionRow) GetTokens() *Tokens {
 func (x *DecisionRow) GetIssuedMs() uint64 {
 	if x != nil {
 		return x.IssuedMs
+	}
+	return 0
+}
+
+func (x *DecisionRow) GetIssuedTerm() uint64 {
+	if x != nil {
+		return x.IssuedTerm
 	}
 	return 0
 }
@@ -804,10 +812,12 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
 	"\ttakeovers\x18\x03 \x03(\x06R\ttakeovers\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb5\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd6\x01\n" +
 	"\vDecisionRow\x12.\n" +
 	"\x06tokens\x18\x01 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\x12\x1b\n" +
-	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12)\n" +
+	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12\x1f\n" +
+	"\vissued_term\x18\x05 \x01(\x04R\n" +
+	"issuedTerm\x12)\n" +
 	"\x10unnamed_takeover\x18\x03 \x01(\x06R\x0funnamedTakeover\x12.\n" +
 	"\x13unnamed_takeover_ms\x18\x04 \x01(\x04R\x11unnamedTakeoverMs\"h\n" +
 	"\aBarrier\x12\x10\n" +

@@ -103,6 +103,7 @@ func (m *DecisionRow) CloneVT() *DecisionRow {
 	r := new(DecisionRow)
 	r.Tokens = m.Tokens.CloneVT()
 	r.IssuedMs = m.IssuedMs
+	r.IssuedTerm = m.IssuedTerm
 	r.UnnamedTakeover = m.UnnamedTakeover
 	r.UnnamedTakeoverMs = m.UnnamedTakeoverMs
 	if len(m.unknownFields) > 0 {
@@ -532,6 +533,11 @@ func (m *DecisionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IssuedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuedTerm))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UnnamedTakeoverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedTakeoverMs))
@@ -1049,6 +1055,9 @@ func (m *DecisionRow) SizeVT() (n int) {
 	}
 	if m.UnnamedTakeoverMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnnamedTakeoverMs))
+	}
+	if m.IssuedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2088,6 +2097,25 @@ func (m *DecisionRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnnamedTakeoverMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedTerm", wireType)
+			}
+			m.IssuedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3750,6 +3778,25 @@ func (m *DecisionRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnnamedTakeoverMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedTerm", wireType)
+			}
+			m.IssuedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

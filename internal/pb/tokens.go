@@ -10,8 +10,8 @@ import (
 const tokensRemembered = 64
 
 // ValidFrom returns the validity that begins at a reading of a shard's clock.
-func ValidFrom(ms uint64) *Validity {
-	return &Validity{FromMs: ms, UntilMs: ms + uint64(limits.CommandAge.Milliseconds())}
+func ValidFrom(term, ms uint64) *Validity {
+	return &Validity{Term: term, FromMs: ms, UntilMs: ms + uint64(limits.CommandAge.Milliseconds())}
 }
 
 // wasUsed reports whether a decision took effect under a token.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -82,6 +83,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	}
 	return pb.Encode(&pb.Batch{
 		Format:     t.format.Load(),
+		Term:       t.term,
 		ClockMs:    t.clock(r.Clock.Uptime()),
 		WallUnixMs: r.Clock.Now().UnixMilli(),
 		OutageMs:   t.takeOutage(),

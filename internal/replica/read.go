@@ -43,7 +43,7 @@ func (r *Replica) withValidity(ctx context.Context, q *pb.Query) *pb.Answer {
 	if t == nil {
 		return nil
 	}
-	validity := pb.ValidFrom(t.clock(r.Clock.Uptime()))
+	validity := pb.ValidFrom(t.term, t.clock(r.Clock.Uptime()))
 	if q.Query != nil {
 		answer = r.query(ctx, q)
 	}

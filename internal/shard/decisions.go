@@ -6,14 +6,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// inTime reports whether the shard's clock is within a validity.
-func (v *view) inTime(valid *pb.Validity) bool {
-	// The clock stood still during an outage, so nothing says how old a command from before it is.
-	if outage, found := v.get(outageTable.key()); found && valid.FromMs <= decodeNumber(outage) {
-		return false
-	}
-	// A new leader's clock starts a little behind the last one's.
-	return v.clock <= valid.UntilMs && valid.FromMs <= v.clock+(valid.UntilMs-valid.FromMs)
+// inTime reports whether the batch that is being applied is within a validity.
+func (m *Machine) inTime(valid *pb.Validity) bool {
+	return m.term == valid.Term && m.clock <= valid.UntilMs
 }
 
 // bounded is a Post or an Unpark.
@@ -23,9 +18,9 @@ type bounded interface {
 }
 
 // checkInTime refuses a command whose caller may be long gone.
-func (v *view) checkInTime(p bounded) *tesselv1.Refusal {
-	if p.GetValidity() != nil && !v.inTime(p.GetValidity()) {
-		return refusal.New(refusal.Unavailable, "the call took too long to reach the shard of %s", p.GetSubject())
+func (m *Machine) checkInTime(p bounded) *tesselv1.Refusal {
+	if p.GetValidity() != nil && !m.inTime(p.GetValidity()) {
+		return refusal.New(refusal.Unavailable, "the call did not reach the shard of %s in time, or its leader changed", p.GetSubject())
 	}
 	return nil
 }
@@ -49,7 +44,7 @@ func (m *Machine) beginDecision(q *tesselv1.BeginDecisionRequest) *pb.Result {
 	row := m.decisionRow(q.Subject)
 	next, result := row.Tokens.Begin(q.Previous)
 	if next != nil {
-		row.Tokens, row.IssuedMs = next, m.clock
+		row.Tokens, row.IssuedTerm, row.IssuedMs = next, m.term, m.clock
 		m.write(decisionKey(q.Subject), row)
 	}
 	return result
@@ -65,7 +60,7 @@ func (h *head) checkExists() *tesselv1.Refusal {
 // underToken carries out an operator's decision once, and only while its token is the latest and in time.
 func (m *Machine) underToken(subject string, token uint64, decide func(*pb.DecisionRow) *tesselv1.Refusal) *tesselv1.Refusal {
 	row := m.decisionRow(subject)
-	if repeat, refused := row.Tokens.Check(token, m.inTime(pb.ValidFrom(row.IssuedMs))); repeat || refused != nil {
+	if repeat, refused := row.Tokens.Check(token, m.inTime(pb.ValidFrom(row.IssuedTerm, row.IssuedMs))); repeat || refused != nil {
 		return refused
 	}
 	if refused := decide(row); refused != nil {

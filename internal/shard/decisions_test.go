@@ -34,7 +34,7 @@ func moveUnder(token uint64, to string) *pb.Command {
 }
 
 func validFrom(ms uint64, post *pb.Command) *pb.Command {
-	post.GetPost().Validity = pb.ValidFrom(ms)
+	post.GetPost().Validity = pb.ValidFrom(0, ms)
 	return post
 }
 
@@ -49,13 +49,11 @@ func TestAPostLandsOnlyWithinItsValidity(t *testing.T) {
 			r.ok(r.begin(job, runA, plain("c"), st.Release("c"), st.Doubt("c")))
 			r.clock = 100 + commandAgeMS + 1
 			r.refused(refusal.Unavailable, validFrom(100, post()))
-			r.refused(refusal.Unavailable, validFrom(r.clock+commandAgeMS+1, post()))
 
-			// The clock stands still during an outage, however long that is.
-			before := r.clock
-			r.clock++
-			r.apply(&pb.Batch{Format: shard.BatchFormat, ClockMs: r.clock, OutageMs: before})
-			r.refused(refusal.Unavailable, validFrom(before, post()))
+			// The clock may have stood still between two leaders, for any time.
+			next := st.Batch(r.clock, r.wall, validFrom(r.clock, post()))
+			next.Term = 1
+			require.EqualValues(t, refusal.Unavailable, r.apply(next)[0].GetRefusal().GetCode())
 			require.Empty(t, r.inbox(job))
 
 			asked := r.clock

@@ -47,6 +47,8 @@ type Machine struct {
 	nextRetry uint64
 	// wallUnixMS is the leader's clock at the batch that is being applied.
 	wallUnixMS int64
+	// term is that batch's.
+	term uint64
 	// firstRules says that the batch that is being applied must get the first release's verdicts.
 	firstRules bool
 	rules      uint32
@@ -110,7 +112,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
 	}
-	m.wallUnixMS = batch.GetWallUnixMs()
+	m.wallUnixMS, m.term = batch.GetWallUnixMs(), batch.GetTerm()
 	if batch.GetRestore() != nil {
 		m.restore(batch.Restore)
 	}

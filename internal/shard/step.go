@@ -57,6 +57,9 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	if link.Position != h.position+1 || previous != h.hash {
 		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
 	}
+	if step.Validity != nil && !m.inTime(step.Validity) {
+		return brokenChain("entry %d did not reach the shard of %s in time, or its leader changed", link.Position, h.subject)
+	}
 	d := draft{head: h, entry: entry, mayWait: mayWait, live: m.live, firstRules: m.firstRules, byTractor: m.live[entry.Run].GetHost().IsTractor()}
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
