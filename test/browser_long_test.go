@@ -135,11 +135,11 @@ func (b *browser) eval(statements string) {
 	act(b, chromedp.Evaluate[bool]("{"+statements+"; true}"))
 }
 
-// click has the mouse make the nth click of a series, on the middle of what a selector matches.
-func (b *browser) click(selector string, nth int) {
+// clickPrimary has the mouse make the nth click of a series, on the middle of the dialog's main button.
+func (b *browser) clickPrimary(nth int) {
 	b.t.Helper()
-	at := act(b, chromedp.Evaluate[[]float64](fmt.Sprintf(
-		`{ const box = document.querySelector(%q).getBoundingClientRect(); [box.x + box.width / 2, box.y + box.height / 2] }`, selector)))
+	at := act(b, chromedp.Evaluate[[]float64](
+		`{ const box = document.querySelector('dialog .primary').getBoundingClientRect(); [box.x + box.width / 2, box.y + box.height / 2] }`))
 	act(b, chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(nth)))
 }
 

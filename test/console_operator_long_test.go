@@ -100,17 +100,17 @@ func TestConsoleMakesNoRulingOfADoubleClick(t *testing.T) {
 	act(b, chromedp.EmulateViewport(1280, 800))
 	b.open(s.Servers[0].API, subjectPage(subject))
 	b.rule(card("What it owes"), strings.Repeat("long reason ", 22)[:260], "kim")
-	b.click("dialog .primary", 1)
+	b.clickPrimary(1)
 	// The second click goes to the final button wherever that is: at once, as two taps, and as slowly as a double click may be set.
-	b.click("dialog .primary", 2)
-	b.click("dialog .primary", 1)
+	b.clickPrimary(2)
+	b.clickPrimary(1)
 	await(t, "the final button is ready", func() bool { return b.count("dialog .primary:enabled") == 1 })
-	b.click("dialog .primary", 2)
+	b.clickPrimary(2)
 	time.Sleep(time.Second)
 	b.awaitText("dialog", "Record it as cancelled?")
 	require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, s.describe(subject).Owes[0].State)
 
-	b.click("dialog .primary", 1)
+	b.clickPrimary(1)
 	s.awaitCommitment(subject, id, settled)
 }
 

@@ -101,6 +101,9 @@ func TestConsoleWithAWholeFleetsSubjects(t *testing.T) {
 	s.populate(subjects)
 	for i := range doubts {
 		s.jam(containerID(i*2000), fmt.Sprint("move-", i))
+		// With nothing but jams, its host would hold the crane's calls back.
+		moved := s.append(containerID(i*2000), `{"commitments":[{"target":"crane","data":{}}]}`).Commitments[0]
+		s.awaitCommitment(containerID(i*2000), moved, settled)
 	}
 
 	began, listed := time.Now(), []*tesselv1.SubjectSummary{}

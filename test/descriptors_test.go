@@ -52,7 +52,7 @@ func TestServersGoOnSavingUnderALowLimitOfOpenFiles(t *testing.T) {
 	t.Setenv(fileLimitVariable, fmt.Sprint(limit))
 	var called atomic.Int64
 	answer := make(chan struct{})
-	target := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	target := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		called.Add(1)
 		select {
 		case <-answer:
