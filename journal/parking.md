@@ -38,6 +38,7 @@ would have heard `QUEUED` for a typo, so the server that waits for it discards t
 - Parked work was first a *problem* in status. The rolling deploy script then failed: it waits for `tessel status` between servers, and the messages
   parked on the last old server could clear only after that server's upgrade. They are now warnings.
 - A move retries at once, so undocking handed parked items to a tractor of the first release, which would have used them up. A test showed it.
+  Holding the retry back for 10 s after a move mended that case. Parking the copies again when such a tractor begins mends every case, and replaced it.
 - A step that found its outbox full used to pause its whole subject. With parking nothing needs that, and the pause is gone.
 
 ## The courier

@@ -98,7 +98,7 @@ func (r release) kind() (tessel.Hostable, error) {
 		tick.Schedule(d, "next", d.Now().Add(100*time.Millisecond), nothing{})
 		return count(d, n, nothing{})
 	})
-	for name, handler := range map[string]func(){"hang": func() { select {} }, "overflow": func() { endless(0) }} {
+	for name, handler := range map[string]func(){"hang": func() { select {} }, "overflow": func() { log.Print(endless(0)) }} {
 		bad := tessel.Command(toys, name, func(*tessel.Decision, int, nothing) error {
 			handler()
 			return nil

@@ -115,7 +115,6 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
 	m.register(entry.Run, entry.Begin.Host)
-	m.retryOnNewHolder(h, entry.Run)
 	h.Epoch, h.Run, h.Ouster = entry.Epoch, entry.Run, nil
 	h.pin(now.PinnedTo)
 	if !m.firstRules && m.heldByFirstRelease(h) {
@@ -135,7 +134,7 @@ func (h *head) pin(to string) {
 func (m *Machine) vacate(h *head, pinTo string) {
 	h.Run = 0
 	h.pin(strings.Clone(pinTo))
-	m.retryAfterMove(h)
+	m.retryNow(h.subject)
 	if h.pending() || pinTo != "" {
 		m.stir(h.subject)
 	}

@@ -131,7 +131,8 @@ func (m *Machine) offer(h *head, sender Sender, after uint64, room page) {
 	for i, row := range rows {
 		if row.Item.Discard != nil {
 			// Its discard had to wait; see shelveTries.
-			if m.evict(h, sender, row); i == 0 {
+			m.evict(h, sender, row)
+			if i == 0 {
 				m.offer(h, sender, row.Id, catchUp)
 				return
 			}

@@ -14,8 +14,6 @@ import (
 const (
 	firstRetry = time.Second
 	lastRetry  = 10 * time.Minute
-	// pinnedRetry is how long parked items wait for the host that their subject is moving to.
-	pinnedRetry = 10 * time.Second
 	// noRetry is the time of a retry that waits for another holder, or for an operator.
 	noRetry = math.MaxUint64
 )
@@ -71,35 +69,17 @@ func (v *view) retryIn(r retry) (ms uint64) {
 
 // retryNow makes all of a subject's retries due.
 func (m *Machine) retryNow(subject string) {
-	m.reschedule(retriesOf(parkedAlarm, subject), anyRun, m.clock)
-	m.reschedule(retriesOf(retryAlarm, subject), anyRun, m.clock)
-}
-
-// retryAfterMove is retryNow, except that parked items give a host that the subject is
-// pinned to the time to begin. Only then is it known whether that host can park them.
-func (m *Machine) retryAfterMove(h *head) {
-	m.retryNow(h.subject)
-	if h.PinnedTo != "" {
-		m.reschedule(retriesOf(parkedAlarm, h.subject), anyRun, m.clock+uint64(pinnedRetry.Milliseconds()))
+	for _, alarm := range []byte{parkedAlarm, retryAlarm} {
+		m.hasten(retryTable.key().tag(alarm).text(subject), func(uint64) bool { return true })
 	}
 }
-
-func (m *Machine) retryOnNewHolder(h *head, run uint64) {
-	if h.ParkedItems > 0 {
-		m.reschedule(retriesOf(parkedAlarm, h.subject), func(failed uint64) bool { return failed != run }, m.clock)
-	}
-}
-
-func retriesOf(alarm byte, subject string) rowKey { return retryTable.key().tag(alarm).text(subject) }
-
-func anyRun(uint64) bool { return true }
 
 // retryFailuresOf makes the retries of all that failed on a run due.
 func (m *Machine) retryFailuresOf(run uint64) {
-	m.reschedule(retryTable.key(), func(failed uint64) bool { return failed == run }, m.clock)
+	m.hasten(retryTable.key(), func(failed uint64) bool { return failed == run })
 }
 
-func (m *Machine) reschedule(prefix rowKey, failedOn func(run uint64) bool, at uint64) {
+func (m *Machine) hasten(prefix rowKey, failedOn func(run uint64) bool) {
 	var due []retry
 	m.scan(prefix, prefix.end(), func(key, value []byte) bool {
 		if failedOn(decodeNumber(value[numberBytes:])) {
@@ -108,7 +88,7 @@ func (m *Machine) reschedule(prefix rowKey, failedOn func(run uint64) bool, at u
 		return true
 	})
 	for _, r := range due {
-		m.setRetry(r, at, 0)
+		m.setRetry(r, m.clock, 0)
 	}
 }
 

@@ -1,9 +1,10 @@
 package shard
 
 import (
+	"strings"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"strings"
 )
 
 // countedParcels bounds the work of describing one queue.

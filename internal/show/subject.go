@@ -98,13 +98,14 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	if e.Cause != nil {
 		facts = append(facts, cause(e.Cause))
 	}
-	if refused := e.Request.GetRefusal(); refused != nil {
+	switch refused := e.Request.GetRefusal(); {
+	case refused != nil:
 		facts = append(facts, because("refused "+Text(e.Request.Command), refused.Error()))
-	} else if e.Request != nil {
+	case e.Request != nil:
 		facts = append(facts, "request "+Text(e.Request.Command))
-	} else if e.Parked != nil {
+	case e.Parked != nil:
 		facts = append(facts, parking(e.Parked))
-	} else if e.Takes != 0 && e.Cause == nil {
+	case e.Takes != 0 && e.Cause == nil:
 		facts = append(facts, fmt.Sprintf("took item %d from the inbox", e.Takes))
 	}
 	for _, event := range e.Events {

@@ -103,7 +103,7 @@ func (d *Draft) requestCancel(c *tesselv1.Commitment, by string) {
 // cancelUnwanted carries out the handlers' cancels. If no more handlers can run
 // in this step it only marks the rest, and a later Tidy settles them.
 func (d *Draft) cancelUnwanted() {
-	for i := 0; i < len(d.cancels); i++ {
+	for i := 0; i < len(d.cancels); i++ { //nolint:intrange // Handlers add to the list as it is read.
 		c := d.view.owed[d.cancels[i]]
 		if d.view.spoiled || i >= maxCancels {
 			d.requestCancel(c, d.host.Self().Name)

@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"fmt"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
