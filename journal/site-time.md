@@ -55,6 +55,16 @@ it applies those batches a minute late, and its stopwatch started again from the
 stopwatch now never goes back. It credits 98% of the time that it carries over, so that a quick clock cannot gain over a long term. If the late batch is from another term,
 the replica counts the gap as untimed, and the site's time decides. Four of the test's six cases failed before.
 
+## Several wrong clocks
+
+We expected that to end the seed's failures. They rose, to 31 runs of 200 on one machine. Its last seconds restart two of four servers again and again, so some gaps are
+real outages, while one clock is a minute slow and another two days. The lower median of those four is the minute-slow one, and a request stamped then expired when the site's time came right.
+
+A site-wide monotonic clock in the log would take wall clocks out of every gap that some server outlives. It needs a new row and a second clock beside the one that times
+leases, since it can run ahead of that one, and was not built. What was built is what NTP calls holdover: the median counts only if a strict majority is within a second
+of it, and otherwise the last agreed time runs on. Clocks that are wrong by different amounts then cannot move the site's time, however many they are. A process that has just started
+takes that time from a peer. The seed then passed 128 runs of 128.
+
 ## A wrong guess
 
 Another site's status lacked its tractors, because a guest does not hear their reports. The first fix asked a shard's leader for the status, and its test

@@ -76,6 +76,13 @@ func TestOneWrongClockNeitherFiresTimersNorPutsThemOff(t *testing.T) {
 			jump()
 			set()
 		},
+		"another is wrong by more, and it restarts": func(s *nodetest.Site, jump, set func()) {
+			jump()
+			s.Kill("s1")
+			s.Start("s1")
+			time.Sleep(5 * time.Second)
+			set()
+		},
 		"it is wrong when the site starts again": func(s *nodetest.Site, jump, set func()) {
 			set()
 			all := s.Servers()
@@ -92,7 +99,11 @@ func TestOneWrongClockNeitherFiresTimersNorPutsThemOff(t *testing.T) {
 					s.Adjust = func(cfg *node.Config) { cfg.Env.Clock, cfg.Kinds = clocks.of(cfg.Name), []kind.Hosted{alarm.hosted} }
 					caller := s.Found().Client()
 					var began, ended time.Time
-					fail(s, func() { clocks["s1"].Jump(by) }, func() {
+					fail(s, func() {
+						if clocks["s1"].Jump(by); strings.HasPrefix(name, "another is wrong") {
+							clocks["s2"].Jump(2 * by)
+						}
+					}, func() {
 						began = time.Now()
 						for i := range subjects {
 							_, err := caller.Send(t.Context(), &tesselv1.SendRequest{Subject: fmt.Sprint("s/alarm/", i), Command: "set"})

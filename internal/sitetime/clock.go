@@ -6,10 +6,12 @@
 // median of the process's own clock and the servers', where each of those counts
 // as the point of its range that is nearest to the process's own. So a clock that
 // agrees with the others is used exactly as it is. A tie goes to the earlier time.
+//
+// The median counts only while most of those clocks are near it. Otherwise several are
+// wrong, and the last time that most agreed on runs on by the monotonic clock.
 package sitetime
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,16 @@ type Clock struct {
 
 // bounds say between which times a wall clock stood at Clock.began.
 type bounds struct{ earliest, latest time.Time }
+
+func (b bounds) clamp(t time.Time) time.Time {
+	if t.Before(b.earliest) {
+		return b.earliest
+	}
+	if t.After(b.latest) {
+		return b.latest
+	}
+	return t
+}
 
 func (b bounds) contains(inner bounds) bool {
 	return !inner.earliest.Before(b.earliest) && !inner.latest.After(b.latest)
@@ -62,19 +74,4 @@ func (c *Clock) read() (own, site time.Time) {
 		return own, latest
 	}
 	return own, own
-}
-
-// medianBounds returns the range within which a clock is the lower median of itself and at least one other.
-func medianBounds(others []bounds) *bounds {
-	var earliest, latest []time.Time
-	for _, other := range others {
-		earliest, latest = append(earliest, other.earliest), append(latest, other.latest)
-	}
-	slices.SortFunc(earliest, time.Time.Compare)
-	slices.SortFunc(latest, time.Time.Compare)
-	middle := len(others) / 2
-	if middle == 0 {
-		return &bounds{latest: latest[0]}
-	}
-	return &bounds{earliest[middle-1], latest[middle]}
 }

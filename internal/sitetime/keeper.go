@@ -22,6 +22,8 @@ const (
 	reportedSkew = time.Second
 	// fewestOthers can outvote a process's own clock. Silent servers make up the number, by their last answers.
 	fewestOthers = 2
+	// longestHoldover is how long the last agreed time runs on while the clocks disagree. After that their median is all there is.
+	longestHoldover = time.Hour
 )
 
 // Keeper keeps a Clock in step with the site's servers.
@@ -35,12 +37,17 @@ type Keeper struct {
 	mu       sync.Mutex
 	readings map[string]reading
 	asked    map[string]roster.Link
+	// agreed is the last time that most clocks agreed on, as of began. It holds until agreedUntil.
+	agreed      time.Time
+	agreedUntil time.Duration
 }
 
 // reading is what is known of one server's clock.
 type reading struct {
 	bounds
 	at time.Duration
+	// site is the agreed time as that server has it, or nil.
+	site *bounds
 }
 
 // New returns the keeper of a mesh that has not started.
@@ -114,6 +121,9 @@ type question struct {
 	Began, Asked int64
 	UnixSeconds  int64
 	Nanoseconds  int32
+	// If Agreed, that clock is Skew ahead of an agreed time.
+	Agreed bool
+	Skew   time.Duration
 }
 
 func (k *Keeper) send(to string, channel mesh.Channel, q question) {
@@ -130,7 +140,10 @@ func (k *Keeper) ask(name string, member roster.Member) {
 func (k *Keeper) answer(from string, frame []byte) {
 	var q question
 	if _, err := binary.Decode(frame, binary.LittleEndian, &q); err == nil {
-		own := k.Clock.Clock.Now()
+		own, site := k.read()
+		k.mu.Lock()
+		q.Agreed, q.Skew = time.Since(k.began) < k.agreedUntil, own.Sub(site)
+		k.mu.Unlock()
 		q.UnixSeconds, q.Nanoseconds = own.Unix(), int32(own.Nanosecond())
 		k.send(from, roster.TimeChannel, q)
 	}
@@ -142,7 +155,10 @@ func (k *Keeper) hear(from string, frame []byte) {
 		return
 	}
 	now, theirs := time.Since(k.began), time.Unix(q.UnixSeconds, int64(q.Nanoseconds))
-	latest := reading{bounds{theirs.Add(-now), theirs.Add(-time.Duration(q.Asked))}, now}
+	latest := reading{bounds{theirs.Add(-now), theirs.Add(-time.Duration(q.Asked))}, now, nil}
+	if q.Agreed {
+		latest.site = &bounds{latest.earliest.Add(-q.Skew), latest.latest.Add(-q.Skew)}
+	}
 	k.mu.Lock()
 	earlier, known := k.readings[from]
 	// A slow round trip says less than a quick one that it agrees with.
@@ -161,12 +177,15 @@ func (k *Keeper) hear(from string, frame []byte) {
 func (k *Keeper) update() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	var others []bounds
+	var others, relayed []bounds
 	var silent []reading
 	heard := k.roster.View().Heard
 	for name, r := range k.readings {
 		if heard[name].Presence != nil {
 			others = append(others, r.bounds)
+			if r.site != nil {
+				relayed = append(relayed, *r.site)
+			}
 		} else {
 			silent = append(silent, r)
 		}
@@ -178,7 +197,19 @@ func (k *Keeper) update() {
 	if len(others) == 0 {
 		return
 	}
-	first := k.median.Swap(medianBounds(others)) == nil
+	own, now := k.Clock.Clock.Now(), time.Since(k.began)
+	median, agreed := vote(own.Add(-now), others)
+	switch {
+	case agreed:
+		k.agreed, k.agreedUntil = median.clamp(own.Add(-now)), now+longestHoldover
+	case now < k.agreedUntil:
+		median = bounds{k.agreed, k.agreed}
+	case len(relayed) > 0:
+		// A process that has just started takes the time from those that were there.
+		slices.SortFunc(relayed, func(a, b bounds) int { return a.earliest.Compare(b.earliest) })
+		median = relayed[(len(relayed)-1)/2]
+	}
+	first := k.median.Swap(&median) == nil
 	if first {
 		close(k.checked)
 	}
