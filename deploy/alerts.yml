@@ -77,6 +77,11 @@ groups:
         expr: max by (site) (tessel_subjects_set_aside) > 0
         labels: {severity: page}
         annotations: {summary: "A subject of {{ $labels.site }} kept killing its process, and is set aside"}
+      - alert: TesselSubjectUnreadable
+        expr: max by (site) (tessel_subjects_unreadable) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "A subject of {{ $labels.site }} needs newer code than any host runs"}
       - alert: TesselMessagesStuck
         expr: max by (site) (tessel_message_queues_stuck) > 0
         for: 5m

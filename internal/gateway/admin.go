@@ -108,7 +108,7 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 			return nil, refusal.New(refusal.Offline, "the tractor %s is offline", to)
 		}
 		if tractor.CannotRead != "" {
-			return nil, refusal.New(refusal.NoHost, "the tractor %s cannot run %s: %s", to, req.Subject, tractor.CannotRead)
+			return nil, refusal.New(refusal.WrongState, "the tractor %s cannot run %s: %s", to, req.Subject, tractor.CannotRead)
 		}
 	} else if err := checkHost(at, to, req.Subject, req.ToAnyServer); err != nil {
 		return nil, err

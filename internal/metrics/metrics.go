@@ -27,7 +27,9 @@ type Server struct {
 	Requests *Requests
 	Host     func() host.Stats
 	Skew     func() time.Duration
-	Status   func(context.Context) *tesselv1.SiteStatus
+	// Unreadable counts the subjects that no host can read.
+	Unreadable func() int64
+	Status     func(context.Context) *tesselv1.SiteStatus
 	// Owed counts nothing for a shard that the server does not lead.
 	Owed func(shard uint32) shard.Owed
 }
@@ -60,6 +62,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	s.hosts(out, status)
 	s.breakers(out, status)
 	stalled(out, status.Stalled)
+	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())
 }
 
 // stalled gives the whole site's counts, since workers and tractors have no metrics of their own.

@@ -70,23 +70,35 @@ func codeInUse(view *roster.View, tractors map[string]*tesselv1.Code) (groups []
 	return groups
 }
 
-// codeProblems names the subjects that are stopped, or kept from where they belong, by code that cannot read them.
-func codeProblems(view *roster.View, tractors []*tesselv1.TractorStatus) (problems []string) {
+// codeWarnings names the subjects that are stopped, or kept from where they belong, by code that cannot read them.
+func codeWarnings(view *roster.View, tractors []*tesselv1.TractorStatus) (warnings []string) {
 	for _, name := range slices.Sorted(maps.Keys(view.Heard)) {
 		member := view.Heard[name]
 		for _, u := range member.Unreadable {
 			if !u.ByOthers {
-				problems = append(problems, fmt.Sprintf("%s was asked to run %d subjects that it cannot read, such as %s: %s", name, u.Subjects, u.Subject, u.Reason))
+				warnings = append(warnings, fmt.Sprintf("%s was asked to run %d subjects that it cannot read, such as %s: %s", name, u.Subjects, u.Subject, u.Reason))
 			} else if member.Draining {
-				problems = append(problems, fmt.Sprintf("%s keeps %d subjects that no other host can read, such as %s (%s)", name, u.Subjects, u.Subject, u.Reason))
+				warnings = append(warnings, fmt.Sprintf("%s keeps %d subjects that no other host can read, such as %s (%s)", name, u.Subjects, u.Subject, u.Reason))
 			}
 		}
 	}
 	behind := slices.DeleteFunc(slices.Clone(tractors), func(t *tesselv1.TractorStatus) bool { return t.CannotRead == "" })
 	if len(behind) > 0 {
 		first := behind[0]
-		problems = append(problems, fmt.Sprintf("%d tractors cannot run their subjects until they get newer code, such as %s (%s): %s",
+		warnings = append(warnings, fmt.Sprintf("%d tractors cannot run their subjects until they get newer code, such as %s (%s): %s",
 			len(behind), first.Name, cmp.Or(first.Subject, "no subject"), first.CannotRead))
 	}
-	return problems
+	return warnings
+}
+
+// unreadable counts the site's subjects that are stopped for want of newer code.
+func (n *lifetime) unreadable() (count int64) {
+	for _, member := range n.roster.View().Heard {
+		for _, u := range member.Unreadable {
+			if !u.ByOthers {
+				count += int64(u.Subjects)
+			}
+		}
+	}
+	return count
 }

@@ -93,7 +93,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	}
 	view := n.roster.View()
 	status.Code = codeInUse(view, n.fleet.Code())
-	status.Problems = append(status.Problems, codeProblems(view, status.Tractors)...)
+	status.Warnings = append(status.Warnings, codeWarnings(view, status.Tractors)...)
 	status.OtherSites = slices.Sorted(maps.Keys(n.cfg.Others))
 	return status
 }

@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -48,5 +50,22 @@ func TestATryThatIsUnderWayIsKeptFromATractorOfTheFirstRelease(t *testing.T) {
 			require.Equal(t, []uint64{1, 2, 3}, append(discarded, run...))
 			require.Equal(t, c.discardBeforeTry || c.discardDuringTry, len(discarded) == 1)
 		})
+	}
+}
+
+func TestATractorOfTheFirstReleaseIsNotToldThatARepeatedActionNeverRan(t *testing.T) {
+	for _, ending := range []tesselv1.CommitmentState{open, cancelled} {
+		r := newRig(t)
+		unknownOutcome(&tesselv1.Promise{Repeat: tesselv1.Repeat_DEDUPLICATED})(r)
+		r.ok(r.change(job, st.Release("c")))
+		release := r.Query(st.Load(job)).GetImage().Commitments[0].Release
+		r.ok(r.handOver("tractor"))
+		r.ok(r.begin(job, firstBoot))
+		r.ok(st.Report(job, "c", release, ending))
+		standing := r.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: job}}}).GetStanding()
+		require.NotEmpty(t, standing.Inbox.Items[0].GetReport().GetUnknown())
+		// These are what it would write for the report as it was sent, and for the one that it is told.
+		r.refused(refusal.WrongState, r.take(job, map[tesselv1.CommitmentState]*st.Change{open: st.HandBack("c"), cancelled: st.Settle("c", cancelled, byReport)}[ending]))
+		r.ok(r.take(job, st.Doubt("c")))
 	}
 }

@@ -141,9 +141,10 @@ func (y *yard) status() *tesselv1.SiteStatus {
 	return status
 }
 
+// problems includes the warnings.
 func (y *yard) problems() string {
 	if status := y.status(); status != nil {
-		return strings.Join(status.Problems, "\n")
+		return strings.Join(append(status.Problems, status.Warnings...), "\n")
 	}
 	return "no answer"
 }

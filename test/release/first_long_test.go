@@ -142,6 +142,7 @@ func oldTractor(t *testing.T, old release) {
 
 	t.Log("A server parks a message and a timer, and they come up again while the tractor has the subject.")
 	dock()
+	onBoard(depot.Order{Note: "forwarded"})
 	parked := depot.Order{Note: "a bug ashore", To: id("t1"), After: time.Millisecond}
 	s.order("t1", parked)
 	s.await("both are parked", func() bool { return s.describe("t1").ParkedCount >= 2 })
@@ -166,7 +167,8 @@ func oldTractor(t *testing.T, old release) {
 	dock()
 	time.Sleep(time.Second)
 	undock()
-	s.tessel("", "commitment", "cancel", id("t1"), unwanted, "--reason", "not needed")
+	_, err := s.onBoard["t1"].API().CancelCommitment(t.Context(), &tesselv1.CancelCommitmentRequest{Subject: id("t1"), Id: unwanted, By: "the driver"})
+	require.NoError(t, err)
 	s.awaitNotes(names, "dropped wait in vain")
 
 	t.Log("An operator rules on a doubt, and it is killed while offline.")

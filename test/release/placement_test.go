@@ -58,7 +58,9 @@ func TestASubjectStaysWithTheOnlyServerThatReadsIt(t *testing.T) {
 		s.requireServedBy("s1", "draining ", names)
 
 		s.deploy("1", "s3")
-		s.Await("the drain", func(status *tesselv1.SiteStatus) bool { return status.Hosts[0].Drained && len(status.Problems) == 0 })
+		s.Await("the drain", func(status *tesselv1.SiteStatus) bool {
+			return status.Hosts[0].Drained && len(status.Problems)+len(status.Warnings) == 0
+		})
 		s.requireServedBy("s3", "drained ", names)
 	})
 }
@@ -77,7 +79,7 @@ func TestARollbackThatGoesTooFarIsNamedAndLosesNothing(t *testing.T) {
 		s.deploy("1", "s2")
 		s.awaitNotes(names, "rang later")
 		s.requireServedBy("s2", "mended ", names)
-		s.AwaitHealth()
+		s.await("all is well", func() bool { return s.problems() == "" })
 	})
 }
 
@@ -106,7 +108,7 @@ func (s *memorySite) requireKeptAshore() {
 	s.awaitOnBoard("t1")
 	s.order("t1", depot.Order{Note: "back"})
 	require.Zero(s.t, s.describe("t1").RejectedCount)
-	s.AwaitHealth()
+	s.await("all is well", func() bool { return s.problems() == "" })
 }
 
 func TestATractorIsNotGivenBackWhatItCannotRead(t *testing.T) {
