@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -19,16 +20,22 @@ import (
 // ordinaryFile is the mode of output that is no secret, before the umask.
 const ordinaryFile = 0o666
 
-// report gives a script the refusal, if there is one, as JSON too. A request's comes with the rest of its receipt.
+// report gives a script the refusal, if there is one, as JSON too. The rest of a request's receipt follows it.
 func (r *remote) report(err error) error {
-	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok && r.json {
-		receipt := &tesselv1.Receipt{Refusal: refused}
-		if failed, ok := errors.AsType[apiwire.Failure](err); ok {
-			receipt = failed.Receipt
-		}
-		if text, err := show.JSON(receipt); err == nil {
-			fmt.Fprintln(r.out, text)
-		}
+	refused, ok := errors.AsType[*tesselv1.Refusal](err)
+	if !ok || !r.json {
+		return err
+	}
+	text, bad := show.JSON(refused)
+	rest := "}"
+	if failed, ok := errors.AsType[apiwire.Failure](err); ok && bad == nil {
+		receipt := failed.Receipt.CloneVT()
+		receipt.Refusal = nil
+		rest, bad = show.JSON(receipt) // It has a status at least.
+		rest = strings.Replace(rest, "{", ",", 1)
+	}
+	if bad == nil {
+		fmt.Fprintf(r.out, "{\"refusal\":%s%s\n", text, rest)
 	}
 	return err
 }
