@@ -49,7 +49,9 @@ type InboxItem struct {
 	// Set if this is a parked item, back for another try: its id.
 	ParkedId uint64 `protobuf:"varint,50,opt,name=parked_id,json=parkedId,proto3" json:"parked_id,omitempty"`
 	// Set if the item is to leave without running. The journal gives this refusal for it.
-	Discard       *Refusal `protobuf:"bytes,51,opt,name=discard,proto3" json:"discard,omitempty"`
+	Discard *Refusal `protobuf:"bytes,51,opt,name=discard,proto3" json:"discard,omitempty"`
+	// Set on a request whose caller did not ask to queue it, until someone is told that it is queued. For a moment, a failure may refuse it.
+	Refusable     bool `protobuf:"varint,52,opt,name=refusable,proto3" json:"refusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *InboxItem) GetDiscard() *Refusal {
 		return x.Discard
 	}
 	return nil
+}
+
+func (x *InboxItem) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
+	}
+	return false
 }
 
 type isInboxItem_Item interface {
@@ -1050,7 +1059,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc3\x05\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe1\x05\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1069,7 +1078,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
 	"answeredAt\x12\x1b\n" +
 	"\tparked_id\x182 \x01(\x04R\bparkedId\x12,\n" +
-	"\adiscard\x183 \x01(\v2\x12.tessel.v1.RefusalR\adiscardB\x06\n" +
+	"\adiscard\x183 \x01(\v2\x12.tessel.v1.RefusalR\adiscard\x12\x1c\n" +
+	"\trefusable\x184 \x01(\bR\trefusableB\x06\n" +
 	"\x04item\"J\n" +
 	"\fHandlerRetry\x12\x1e\n" +
 	"\n" +

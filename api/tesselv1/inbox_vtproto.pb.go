@@ -33,6 +33,7 @@ func (m *InboxItem) CloneVT() *InboxItem {
 	r.AnsweredAt = m.AnsweredAt
 	r.ParkedId = m.ParkedId
 	r.Discard = m.Discard.CloneVT()
+	r.Refusable = m.Refusable
 	if m.Item != nil {
 		r.Item = m.Item.(interface{ CloneVT() isInboxItem_Item }).CloneVT()
 	}
@@ -432,6 +433,18 @@ func (m *InboxItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Refusable {
+		i--
+		if m.Refusable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Discard != nil {
 		size, err := m.Discard.MarshalToSizedBufferVT(dAtA[:i])
@@ -1408,6 +1421,9 @@ func (m *InboxItem) SizeVT() (n int) {
 	if m.Discard != nil {
 		l = m.Discard.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Refusable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2417,6 +2433,26 @@ func (m *InboxItem) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refusable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refusable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4646,6 +4682,26 @@ func (m *InboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refusable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refusable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

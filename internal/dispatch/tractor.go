@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -30,8 +31,8 @@ type Fleet interface {
 // answer even if the link dies under it.
 func (d *Dispatcher) sendToTractor(req *tesselv1.SendRequest, at spot, done func(*tesselv1.Receipt)) {
 	arrived := d.Clock.Uptime()
-	d.tasks.Go(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, queueTime)
+	d.tasks.Go(func(life context.Context) {
+		ctx, cancel := context.WithTimeout(life, queueTime)
 		defer cancel()
 		if at.silent && req.QueueSeconds == 0 {
 			done(d.refuseOffline(ctx, req, at.host))
@@ -40,29 +41,46 @@ func (d *Dispatcher) sendToTractor(req *tesselv1.SendRequest, at spot, done func
 		receipt, sequence := d.post(ctx, req, arrived)
 		if receipt.Status == tesselv1.Status_QUEUED && !at.silent {
 			outcome := d.outcome(ctx, req, tractorWait)
-			if failure := outcome.GetFailure(); failure != nil && !failure.Retryable() && sequence != 0 && req.QueueSeconds == 0 {
+			refusable := sequence != 0 && req.QueueSeconds == 0
+			if failure := outcome.GetFailure(); refusable && failure != nil && !failure.Retryable() {
 				outcome = d.refuseParked(ctx, req, sequence, failure)
 			}
 			receipt = cmp.Or(outcome.GetReceipt(), receipt)
+			if refusable && receipt.Status == tesselv1.Status_QUEUED {
+				receipt = d.keepQueued(life, req, arrived)
+			}
 		}
 		done(receipt)
 	})
 }
 
-// refuseParked makes a request's failure final. Its caller did not ask to queue it and has
-// not been told that it is queued, so it is refused as it would be by a subject on a server.
+// refuseParked makes a request's failure final, if nobody has been told that it is queued.
 func (d *Dispatcher) refuseParked(ctx context.Context, req *tesselv1.SendRequest, id uint64, failure *tesselv1.Refusal) *pb.Outcome {
-	discard := &pb.Command{Command: &pb.Command_Unpark{Unpark: &pb.Unpark{Subject: req.Subject, Id: id, Discard: failure}}}
-	if _, err := d.Shards.Command(ctx, subject.Shard(req.Subject, len(d.desks)), discard); err != nil {
+	discard := &pb.Command{Command: &pb.Command_Unpark{Unpark: &pb.Unpark{Subject: req.Subject, Id: id, Discard: failure, IfRefusable: true}}}
+	if result, err := d.Shards.Command(ctx, subject.Shard(req.Subject, len(d.desks)), discard); err != nil || result.Refusal != nil {
 		return nil
 	}
 	return d.outcome(ctx, req, tractorWait)
 }
 
+// keepQueued posts a request again, after which no failure refuses it.
+func (d *Dispatcher) keepQueued(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) *tesselv1.Receipt {
+	ctx, cancel := context.WithTimeout(ctx, queueTime)
+	defer cancel()
+	receipt, _ := d.post(ctx, req, arrived)
+	if receipt.Position == 0 && receipt.Refusal != nil { // The first post stands, so the request may run.
+		return refusal.Receipt(shard.ErrRefusable)
+	}
+	return receipt
+}
+
 // refuseOffline still gives a retry its first result.
 func (d *Dispatcher) refuseOffline(ctx context.Context, req *tesselv1.SendRequest, tractor string) *tesselv1.Receipt {
-	if receipt := d.outcome(ctx, req, 0).GetReceipt(); receipt != nil {
-		return receipt
+	switch outcome := d.outcome(ctx, req, 0); {
+	case outcome.GetRefusable():
+		return refusal.Receipt(shard.ErrRefusable)
+	case outcome.GetReceipt() != nil:
+		return outcome.Receipt
 	}
 	return refusal.Receipt(refusal.New(refusal.Offline, "%s is on the tractor %s, which is offline; set queue_seconds to queue the request", req.Subject, tractor))
 }

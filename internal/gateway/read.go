@@ -18,12 +18,14 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 	if refused = cmp.Or(refused, checkName("request_id", req.RequestId)); refused != nil {
 		return nil, refused
 	}
-	answer, err := site.shardOf(req.Subject).query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
+	answer, err := site.shardOf(req.Subject).settledOutcome(ctx, req)
 	switch outcome := answer.GetOutcome(); {
 	case err != nil:
 		return nil, err
 	case outcome.GetSuperseded():
 		return nil, refusal.New(refusal.Superseded, "lane %q has gone on past request %d, whose outcome is forgotten", req.RequestId, req.Sequence)
+	case outcome.GetRefusable():
+		return nil, refusal.New(refusal.Unavailable, "request %q is on its way to a tractor, whose answer is not known yet", req.RequestId)
 	case outcome.GetContested():
 		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
 			req.RequestId, outcome.Receipt.GetPosition())
@@ -31,6 +33,16 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 		return nil, cmp.Or(checkEra(site, req.RequestId), refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId))
 	default:
 		return outcome.Receipt, nil
+	}
+}
+
+// settledOutcome waits briefly for a request that is refusable to be decided or kept.
+func (s shard) settledOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*pb.Answer, error) {
+	for pause := 2 * time.Millisecond; ; pause *= 2 {
+		answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
+		if !answer.GetOutcome().GetRefusable() || pause > time.Second || !wait.Sleep(ctx, pause) {
+			return answer, err
+		}
 	}
 }
 

@@ -845,9 +845,11 @@ type Unpark struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The item to discard, and the refusal that the journal will give for it.
-	Id            uint64            `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Discard       *tesselv1.Refusal `protobuf:"bytes,3,opt,name=discard,proto3" json:"discard,omitempty"`
-	Validity      *Validity         `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	Id       uint64            `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Discard  *tesselv1.Refusal `protobuf:"bytes,3,opt,name=discard,proto3" json:"discard,omitempty"`
+	Validity *Validity         `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	// No operator asks for this discard, so it applies only to a request that is still refusable.
+	IfRefusable   bool `protobuf:"varint,5,opt,name=if_refusable,json=ifRefusable,proto3" json:"if_refusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +910,13 @@ func (x *Unpark) GetValidity() *Validity {
 		return x.Validity
 	}
 	return nil
+}
+
+func (x *Unpark) GetIfRefusable() bool {
+	if x != nil {
+		return x.IfRefusable
+	}
+	return false
 }
 
 // Validity is the stretch of a shard's clock in which a command may take effect.
@@ -1868,12 +1877,13 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
 	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
 	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\"\x96\x01\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\"\xb9\x01\n" +
 	"\x06Unpark\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
 	"\adiscard\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\adiscard\x124\n" +
-	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\"R\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12!\n" +
+	"\fif_refusable\x18\x05 \x01(\bR\vifRefusable\"R\n" +
 	"\bValidity\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x12\n" +

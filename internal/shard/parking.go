@@ -221,12 +221,17 @@ func (v *view) heldByFirstRelease(h *head) bool {
 	return host.IsTractor() && version.Of(host.Version) == version.First
 }
 
-// unpark is an operator's command.
+// unpark is an operator's command, or that of a server whose caller waits; see refusable.go.
 func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
 	if refused := cmp.Or(checkSubject(u.Subject), m.checkInTime(u), checkName("a refusal's code", u.Discard.GetCode()), checkReason(u.Discard.GetReason())); refused != nil {
 		return refuse(refused)
 	}
 	h := m.head(u.Subject)
+	if u.IfRefusable {
+		if refused := m.checkRefusable(h, u.Id); refused != nil {
+			return refuse(refused)
+		}
+	}
 	if u.Discard != nil {
 		return m.discard(h, u.Id, u.Discard)
 	}

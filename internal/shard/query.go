@@ -147,11 +147,12 @@ func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
 	if q.RequestId == "" {
 		return Refused(invalid("the request id is missing"))
 	}
-	known := v.remember(h, &tesselv1.RequestID{Name: q.RequestId, Sequence: q.Sequence})
+	id := &tesselv1.RequestID{Name: q.RequestId, Sequence: q.Sequence}
+	known := v.remember(h, id)
 	if known.row == known.anothers {
 		known.row = nil // It only serves to refuse a sender. This subject never had the request.
 	}
-	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: v.outcome(h, known)}}
+	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: v.outcome(h, id, known)}}
 }
 
 func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answer {

@@ -117,13 +117,13 @@ func answers(handled *tesselv1.Handled, subject string, queued *tesselv1.QueuedR
 	return id.GetName() == queued.Id.Name && id.Sequence == queued.Id.Sequence && handled.Digest == digestOf(subject, queued)
 }
 
-func (v *view) outcome(h *head, known memory) *pb.Outcome {
+func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcome {
 	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded, Contested: known.row.GetContested()}
 	switch {
 	case known.row == nil:
 	case known.row.Position == 0:
 		outcome.Receipt = &tesselv1.Receipt{Status: tesselv1.Status_QUEUED}
-		outcome.Failure = known.parked.GetFailure()
+		outcome.Failure, outcome.Refusable = known.parked.GetFailure(), v.refusable(v.queuedItem(h, id, known.parked))
 	default:
 		if known.row.Subject != "" && known.row.Subject != h.subject {
 			h = v.head(known.row.Subject)
@@ -145,7 +145,11 @@ func (v *view) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memo
 	case known.row.Digest != digest:
 		refused = refusal.New(refusal.IDConflict, "request id %q was used for another request", id.Name)
 	default:
-		return v.outcome(h, known).Receipt, nil
+		outcome := v.outcome(h, id, known)
+		if !outcome.Refusable {
+			return outcome.Receipt, nil
+		}
+		refused = ErrRefusable
 	}
 	return refusal.Receipt(refused), refused
 }
@@ -257,6 +261,9 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 	h, digest := m.head(subject), digestOf(subject, request)
 	known := m.remember(h, request.Id)
 	if known.any() {
+		if known.row.GetPosition() == 0 && known.row.GetDigest() == digest {
+			m.keepQueued(h, request.Id, known.parked)
+		}
 		return m.repeat(h, request.Id, digest, known)
 	}
 	if refused := m.checkInTime(p); refused != nil {
