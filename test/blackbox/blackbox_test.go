@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
 
 var (
@@ -86,7 +88,7 @@ func play(seeds *rand.Rand, length time.Duration, actors []actor) {
 }
 
 func (s *system) load() []actor {
-	all := append(s.feedReaders(), s.browse, s.browse, s.browse, s.decide, s.shuffleSubjects, s.useLibrary)
+	all := append(s.feedReaders(), s.browse, s.browse, s.browse, s.decide, s.tendParked, s.shuffleSubjects, s.changeMind, s.crane.haveOutages, s.useLibrary)
 	call := func(c caller) {
 		c.system = s
 		all = append(all, c.run)
@@ -119,11 +121,14 @@ func (s *system) load() []actor {
 func (s *system) summarize() *record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	answers, faults, ends := map[string]int{}, map[string]int{}, map[string]int{}
+	answers, calls, faults, ends := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
 	for _, a := range s.Attempts {
 		if a.Verb == send {
 			answers[a.Receipt.Status.String()+"/"+a.Receipt.Refusal.GetCode()]++
 		}
+	}
+	for _, c := range s.Calls {
+		calls[fmt.Sprint(c.Target, "/", c.Status)]++
 	}
 	for _, f := range s.Faults {
 		faults[f.Kind]++
@@ -137,9 +142,15 @@ func (s *system) summarize() *record {
 		ends["entries"] += len(e.Journal)
 		ends["rejected"] += len(e.Rejected)
 		for _, c := range e.Commitments {
+			ends["commitments"]++
+			ends["repeats"] += int(c.Repeats)
+			ends["fresh keys"] += int(c.FreshKeys)
 			ends[c.State.String()+"/"+c.Settlement.GetBasis().String()]++
 		}
 		for _, link := range e.Journal {
+			for _, name := range remarkable(link.Entry) {
+				ends[name]++
+			}
 			for _, event := range link.Entry.Events {
 				ends[event.Type]++
 			}
@@ -148,9 +159,32 @@ func (s *system) summarize() *record {
 			}
 		}
 	}
-	s.t.Logf("seed %d: %d requests, %d reads, %d crane calls, %d faults\nanswers: %v\nfaults: %v\nendings: %v", *seed,
-		len(s.Requests), len(s.Reads), len(s.Calls), len(s.Faults), answers, faults, ends)
+	s.t.Logf("seed %d: %d requests, %d reads, %d crane calls, %d faults\nanswers: %v\ncalls: %v\nfaults: %v\nendings: %v\n"+
+		"%d rulings, %d discards, %d requests through a server that was cut off, %d overtaken decisions, %d stays after a move, %d lookups under another subject", *seed,
+		len(s.Requests), len(s.Reads), len(s.Calls), len(s.Faults), answers, calls, faults, ends,
+		len(s.Rulings), len(s.Discards), len(s.HeldUp), len(s.Overtaken), len(s.Stays), len(s.Strays))
 	return s.copyToDoctor()
+}
+
+// remarkable names what an entry has that only a failing handler or an operator brings about.
+func remarkable(e *pb.Entry) []string {
+	var names []string
+	switch p := e.Parked; {
+	case p.GetRequest() != nil:
+		names = append(names, "parked requests")
+	case p.GetCause().GetTimer() != "":
+		names = append(names, "parked timers")
+	case p != nil:
+		names = append(names, "parked messages")
+	case discarded(e):
+		names = append(names, "discarded")
+	}
+	for _, change := range e.Commitments {
+		if change.HandlerFailure != "" {
+			names = append(names, "failed outcome handlers")
+		}
+	}
+	return names
 }
 
 func (s *system) report(r *record) {

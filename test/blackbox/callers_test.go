@@ -39,6 +39,9 @@ func (c *caller) run(ctx context.Context, rng *rand.Rand) {
 		c.noteRequest(q)
 		c.sent = append(c.sent, q)
 		c.deliver(ctx, q)
+		if c.onBoard == nil && c.rng.IntN(20) == 0 || c.lane != "" && c.rng.IntN(3) == 0 {
+			c.lookUpElsewhere(q)
+		}
 		if c.rng.IntN(3) == 0 {
 			c.revisit(c.sent[max(0, len(c.sent)-1-c.rng.IntN(1<<c.rng.IntN(9)))])
 		}
@@ -61,32 +64,46 @@ func (c *caller) invent(n uint64, subject string) request {
 	}
 	if kindOf(q.Subject) != "log" {
 		c.addLettersAndAlarms(&q)
+		if c.lane == "" {
+			q.Bug = c.perhapsBug(0)
+		}
 	} else if c.rng.IntN(5) == 0 {
 		q.Expected = new(c.seen[q.Subject])
 	}
 	if c.rng.IntN(4) == 0 {
-		q.Order = &order{Conduct: pick(c.rng, prompt, prompt, prompt, slow, slow, slow, decline, hangUp, crash, jam)}
-		if c.rng.IntN(3) == 0 { // Callers that are busy at the same time contend for a key.
+		q.Order = &order{Target: office.Crane, Conduct: pick(c.rng, prompt, prompt, prompt, slow, slow, slow, decline, hangUp, crash, jam, busy)}
+		if c.rng.IntN(3) == 0 {
+			q.Order.Target = pick(c.rng, office.Hoist, office.Ledger, office.Sensor)
+		}
+		if q.Order.Target != office.Sensor && c.rng.IntN(3) == 0 { // Callers that are busy at the same time contend for a key.
 			q.Order.Key = fmt.Sprint("key-", c.now().Milliseconds()/400)
 		}
 		if c.rng.IntN(3) == 0 {
-			q.Order.Deadline = time.Now().Add(between(c.rng, 0, 2000))
+			q.Order.Deadline, q.Order.Fussy = time.Now().Add(between(c.rng, 0, 2000)), c.rng.IntN(4) == 0
 		}
 	}
 	return q
+}
+
+// perhapsBug is mostly nil. Otherwise it lasts for a while beyond the given span.
+func (c *caller) perhapsBug(beyond time.Duration) *office.Bug {
+	if c.rng.IntN(12) > 0 {
+		return nil
+	}
+	return &office.Bug{Until: time.Now().Add(beyond + between(c.rng, 0, 3000)), Panics: c.rng.IntN(2) == 0}
 }
 
 func (c *caller) addLettersAndAlarms(q *request) {
 	hearers := slices.DeleteFunc(slices.Clone(c.subjects), func(subject string) bool { return kindOf(subject) == "log" })
 	to := pick(c.rng, hearers...)
 	for i := range pick(c.rng, 0, 0, 0, 0, 1, 3) {
-		q.Letters = append(q.Letters, office.Letter{To: to, Text: fmt.Sprint(q.Tag, "/", i)})
+		q.Letters = append(q.Letters, office.Letter{To: to, Text: fmt.Sprint(q.Tag, "/", i), Bug: c.perhapsBug(0)})
 	}
 	if c.rng.IntN(20) == 0 {
 		q.Letters = append(q.Letters, office.Letter{To: to, Text: office.Insult})
 	}
 	if c.rng.IntN(4) == 0 { // With few names, timers are often replaced or cancelled just as they fall due.
-		alarm := office.Alarm{Name: pick(c.rng, "a", "b", "c"), Text: q.Tag}
+		alarm := office.Alarm{Name: pick(c.rng, "a", "b", "c"), Text: q.Tag, Bug: c.perhapsBug(time.Second)}
 		if c.rng.IntN(5) > 0 {
 			alarm.Due = time.Now().Add(between(c.rng, 0, 1500))
 		}
@@ -119,6 +136,18 @@ func (c *caller) revisit(q request) {
 		q.Events++
 		c.try(q, misuse)
 	}
+}
+
+// lookUpElsewhere asks about a request under another subject of its site.
+func (c *caller) lookUpElsewhere(q request) {
+	other := pick(c.rng, c.boxes...)
+	if other == q.Subject || siteOf(other) != siteOf(q.Subject) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 300*time.Millisecond)
+	defer cancel()
+	q.Subject = other
+	note(c.recorder, &c.Strays, stray{q.Tag, other, c.route(q).call(ctx, q, lookUp)})
 }
 
 func (c *caller) route(q request) *node {
@@ -156,12 +185,12 @@ func (q request) message() *pb.SendRequest {
 }
 
 func (q request) payload() []byte {
-	all := office.Append{Expected: q.Expected, Letters: q.Letters, Alarms: q.Alarms}
+	all := office.Append{Expected: q.Expected, Letters: q.Letters, Alarms: q.Alarms, Bug: q.Bug}
 	for i := range q.Events {
 		all.Events = append(all.Events, office.Note{Type: office.Noted, Data: json.RawMessage(q.eventData(i))})
 	}
 	if o := q.Order; o != nil {
-		all.Commitments = []office.Order{{Target: "crane", Key: o.Key, Data: json.RawMessage(q.body()), Deadline: o.Deadline.UTC()}}
+		all.Commitments = []office.Order{{Target: o.Target, Key: o.Key, Data: json.RawMessage(q.body()), Deadline: o.Deadline.UTC()}}
 	}
 	data, err := json.Marshal(all)
 	must(err)

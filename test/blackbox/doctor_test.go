@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/test/blackbox/office"
@@ -103,17 +105,41 @@ var doctorings = map[rule]func(forgery){
 		e := f.entry(box, settles)
 		e.Commitments = append(e.Commitments, e.Commitments[0])
 	},
-	"an action runs at most once for each key":     func(f forgery) { f.Calls = append(f.Calls, f.Calls[0]) },
-	"an action is that of a saved release":         func(f forgery) { f.Calls[0].Epoch++ },
+	"an action runs at most once for each key":     func(f forgery) { f.Calls = append(f.Calls, *f.call(office.Crane, done)) },
+	"an action is that of a saved release":         func(f forgery) { f.Calls[0].Epoch += 1000 },
 	"a settlement is what the crane did":           func(f forgery) { f.Calls = nil },
 	"a commitment is listed as its journal has it": func(f forgery) { f.fulfilled().State = pb.CommitmentState_OPEN },
 	"a subject knows what it owes":                 func(f forgery) { f.Endings[box].Description.OwesCount++ },
 	"no commitment vanishes":                       func(f forgery) { e := f.Endings[box]; e.Commitments = e.Commitments[1:]; f.Endings[box] = e },
 	"nothing is given up unasked": func(f forgery) {
-		f.Cancels, f.Rulings = nil, nil
-		f.settlement().Basis = pb.Basis_RULING
+		turnedAway := f.call(office.Hoist, tryLater)
+		f.Cancels = nil
+		*f.settlementOf(turnedAway.Subject, turnedAway.ID) = pb.Settlement{State: pb.CommitmentState_CANCELLED, Basis: pb.Basis_REPORT}
+		f.Calls = []call{*turnedAway}
 	},
-	"an acknowledged ruling settles": func(f forgery) { f.Ruled = []string{"unheard of"} },
+	"what is owed is done, with no person": func(f forgery) {
+		f.Calls = slices.DeleteFunc(f.Calls, func(c call) bool { return c.Acted && strings.Contains(c.Key, "/c/"+c.ID+".") })
+	},
+	"a fresh key needs proof":                  func(f forgery) { f.Closed = nil },
+	"a commitment says why it has not started": func(f forgery) { f.Sights = []sight{{ID: f.fulfilled().Id, Commitment: waiting}} },
+	"an acknowledged ruling settles": func(f forgery) {
+		f.Rulings = []ruling{{ID: f.fulfilled().Id, State: pb.CommitmentState_CANCELLED, Answer: &pb.Decided{Commitment: waiting, Pending: true}}}
+	},
+	"a second ruling is refused": func(f forgery) {
+		second := find(f, f.Rulings, func(r ruling) bool { return strings.Contains(r.Refusal.GetReason(), "has ruled") })
+		second.Answer = &pb.Decided{Commitment: waiting, Pending: true}
+		f.Rulings = append(f.Rulings, *second)
+	},
+	"a decision that was overtaken is refused": func(f forgery) { f.Overtaken = []overtaken{{anyOf(f, f.Overtaken).What, true}} },
+	"the later decision stands": func(f forgery) {
+		e := f.Endings[wanderer].Journal[find(f, f.Stays, func(s stay) bool { return s.To > s.From }).From].Entry
+		e.HandOver, e.Takes = &pb.HandOver{To: "the first choice"}, 1
+	},
+	"a request that was held up does not run late": func(f forgery) {
+		h, e := anyOf(f, f.HeldUp), f.entry(box, ran)
+		e.Request.Id, e.Events, e.Time = &pb.RequestID{Name: h.Tag}, nil, timestamppb.New(h.Sent.Add(longCut))
+	},
+	"a lookup answers only for its subject": func(f forgery) { f.Strays = []stray{{Tag: anyOf(f, f.Strays).Tag, Receipt: f.saved().Receipt}} },
 	"a settlement is for good": func(f forgery) {
 		c := f.fulfilled()
 		f.Sights = []sight{{span: span{1, 2}, ID: c.Id, Commitment: c}, {span: span{3, 4}, ID: c.Id, Commitment: waiting}}
@@ -139,6 +165,14 @@ var doctorings = map[rule]func(forgery){
 		f.Endings[desk] = e
 	},
 	"a handler hears of each outcome once": func(f forgery) { f.having(office.Settled).Events = nil },
+	"a handler that fails uses nothing up": func(f forgery) {
+		e := f.entry(desk, func(e *pb.Entry) bool { return parks(e) && e.Parked.Request == nil })
+		e.Cause, e.Request, e.Parked = e.Parked.Cause, &pb.Handled{Refusal: e.Parked.Failure}, nil
+	},
+	"a handler that fails decides nothing": func(f forgery) { f.entry(desk, parks).Events = f.having(office.Rang).Events },
+	"what was discarded never runs": func(f forgery) {
+		f.Discards = []discard{{eventsOf[office.Hearing](f.having(office.Heard), office.Heard)[0].Text, true}}
+	},
 
 	"a rejected step is never merged": func(f forgery) { f.reject(rough) },
 	"cuts and docking reject nothing": func(f forgery) { f.reject(gentle) },
@@ -178,8 +212,12 @@ var restoreDoctorings = map[rule]func(forgery){
 		lost.Start, lost.Receipt = 1000*time.Hour, &pb.Receipt{Status: pb.Status_PROVISIONAL, Position: 1 << 40, Epoch: 1}
 		f.Attempts = append(f.Attempts, lost)
 	},
-	"a restored site starts only new work": func(f forgery) { f.Calls[0].At = 1000 * time.Hour },
-	"a restored site settles truthfully":   func(f forgery) { f.Calls = nil },
+	"a restored site starts only new work": func(f forgery) { f.call(office.Ledger, done).At = 1000 * time.Hour },
+	"harmless work starts again after a restore": func(f forgery) {
+		e := f.entry(box, ran)
+		e.Commitments = []*pb.CommitmentChange{{Id: "forged", Change: &pb.CommitmentChange_Open{Open: &pb.Promise{Action: office.Sensor}}}}
+	},
+	"a restored site settles truthfully": func(f forgery) { f.Calls = nil },
 }
 
 var waiting = &pb.Commitment{State: pb.CommitmentState_OPEN}
@@ -191,6 +229,28 @@ func find[T any](f forgery, all []T, suits func(T) bool) *T {
 	require.NotEqual(f.t, -1, i, "the run was too short to have a %T that suits a forgery", *new(T))
 	return &all[i]
 }
+
+func anyOf[T any](f forgery, all []T) T { return *find(f, all, func(T) bool { return true }) }
+
+func (f forgery) call(target string, status int) *call {
+	return find(f, f.Calls, func(c call) bool {
+		return c.Target == target && c.Status == status && !strings.Contains(c.Body, string(jam))
+	})
+}
+
+func (f forgery) settlementOf(subject, id string) (found *pb.Settlement) {
+	f.entry(subject, func(e *pb.Entry) bool {
+		for _, change := range e.Commitments {
+			if change.Id == id && change.GetSettle() != nil {
+				found = change.GetSettle()
+			}
+		}
+		return found != nil
+	})
+	return found
+}
+
+func parks(e *pb.Entry) bool { return e.Parked.GetFailure().GetCode() == handlerFailed }
 
 func (f forgery) entry(subject string, suits func(*pb.Entry) bool) *pb.Entry {
 	return (*find(f, f.Endings[subject].Journal, func(e *pb.JournalEntry) bool { return suits(e.Entry) })).Entry

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,7 +61,7 @@ func (s *system) bringAboard(tr *tractor) error {
 	return err
 }
 
-// unfinished is nil once messages have arrived, timers have fired, inboxes are empty, and all that is owed needs a ruling and has been told of its deadline.
+// unfinished is nil once messages have arrived, timers have fired, inboxes are empty, nothing is parked, and all that is owed needs a ruling and has been told of its deadline.
 func (s *system) unfinished() error {
 	sent, heard := s.post()
 	for way, texts := range sent {
@@ -75,12 +76,14 @@ func (s *system) unfinished() error {
 		if e.Description.InboxCount > 0 {
 			return fmt.Errorf("%s has an inbox: %v", subject, e.Description.Inbox[0])
 		}
+		if len(e.Description.Parked) > 0 || e.Description.UndeliveredCount > 0 {
+			return fmt.Errorf("%s has parked %v, and undelivered %v", subject, e.Description.Parked, e.Description.Undelivered)
+		}
 		for _, c := range e.Commitments {
 			if settled(c.State) {
 				continue
 			}
-			needsRuling := s.crane.isJammed(c.IdempotencyKey) || s.Restored != nil && (c.Reopened || c.AwaitingKey || c.EchoMs > 0 && c.Promise.Key == "" && !s.crane.hasActed(c.IdempotencyKey))
-			if c.State == pb.CommitmentState_OPEN || !needsRuling || c.Promise.Deadline != nil && !c.Overdue {
+			if c.State == pb.CommitmentState_OPEN || !s.needsRuling(c) || c.Promise.Deadline != nil && !c.Overdue {
 				return fmt.Errorf("unsettled: %v", c)
 			}
 		}
@@ -88,29 +91,34 @@ func (s *system) unfinished() error {
 	return nil
 }
 
-func (c *crane) hasActed(key string) bool {
-	c.keys.Lock()
-	defer c.keys.Unlock()
-	return c.acted[key]
-}
-
-func (c *crane) isJammed(key string) bool {
-	c.keys.Lock()
-	defer c.keys.Unlock()
-	return c.jammed[key]
+// needsRuling reports whether the docs leave a commitment in doubt to an operator.
+func (s *system) needsRuling(c *pb.Commitment) bool {
+	acted, jammed := s.crane.knows(c.IdempotencyKey)
+	switch restored := c.EchoMs > 0; {
+	case c.Promise.Repeat == pb.Repeat_HARMLESS:
+		return c.CancelRequested
+	case restored:
+		return jammed || c.Reopened || c.AwaitingKey || c.Promise.Key == "" && !acted
+	default:
+		return jammed && (c.Promise.Repeat == pb.Repeat_NEVER || c.CancelRequested)
+	}
 }
 
 // answerFrom makes one attempt, and fails if its answer asks for another.
 func (s *system) answerFrom(via *node, q request, v verb) error {
-	ctx, cancel := context.WithTimeout(context.Background(), callLimit)
+	if r := s.attempt(via, q, v, callLimit); r.Status == pb.Status_UNKNOWN || retryable(r) {
+		return fmt.Errorf("no outcome for %s: %v", q.Tag, r)
+	}
+	return nil
+}
+
+func (s *system) attempt(via *node, q request, v verb, limit time.Duration) *pb.Receipt {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	start := s.now()
 	r := via.call(ctx, q, v)
 	note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, via.name, v, r})
-	if r.Status == pb.Status_UNKNOWN || retryable(r) {
-		return fmt.Errorf("no outcome for %s: %v", q.Tag, r)
-	}
-	return nil
+	return r
 }
 
 func (s *system) collect(subject string) error {

@@ -13,7 +13,7 @@ const oldDisk, emptyDisk = "old disk", "empty disk"
 
 // harms are all who harm this machine's processes and links.
 func (m *machine) harms() []actor {
-	all := []actor{m.cutServers}
+	all := []actor{m.cutServers, m.cutForLong}
 	for _, at := range m.sites {
 		all = append(all, func(ctx context.Context, rng *rand.Rand) { m.harmServers(ctx, rng, at) })
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 // history is what the journal says of one commitment.
@@ -19,11 +20,22 @@ type history struct {
 	state      pb.CommitmentState
 	settlement *pb.Settlement
 	// release is the entry of its newest release, unless that was handed back.
-	release          *pb.Entry
-	doubted, overdue bool
-	freshKey         string
-	// spent has the epoch of each release that ended with its key.
-	spent map[string]uint64
+	release                    *pb.Entry
+	doubted, overdue, unwanted bool
+	freshKey                   string
+	// releases has every release that it ever had, and spent the keys that it has left.
+	releases map[release]bool
+	spent    []*pb.FreshKey
+}
+
+type release struct {
+	key   string
+	epoch uint64
+}
+
+// repeatable goes by the target, and not by what the journal says of it.
+func (h *history) repeatable() bool {
+	return h.promise.Action == office.Ledger || h.promise.Action == office.Sensor
 }
 
 func (h *history) key(id string) string {
@@ -40,16 +52,20 @@ func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, r *record) boo
 	case *pb.CommitmentChange_Open:
 		ok = false
 	case *pb.CommitmentChange_Release:
-		ok = h.state == pb.CommitmentState_OPEN && h.release == nil
-		h.release = e
+		ok = !h.unwanted && (h.state == pb.CommitmentState_OPEN && h.release == nil || h.state == pb.CommitmentState_IN_DOUBT && h.repeatable())
+		h.state, h.release, h.releases[release{h.key(change.Id), e.Epoch}] = pb.CommitmentState_OPEN, e, true
+	case *pb.CommitmentChange_CancelRequested:
+		h.unwanted = true
+	case *pb.CommitmentChange_HandlerRetried:
+		ok = settled(h.state)
 	case *pb.CommitmentChange_HandBack:
 		ok = ok && h.release != nil
 		h.state, h.release = pb.CommitmentState_OPEN, nil
 	case *pb.CommitmentChange_FreshKey:
 		old, restored := h.key(change.Id), r.inherited(h) && e.Epoch > r.Restored.Earlier[h.subject].Description.Epoch
-		_, used := h.spent[c.FreshKey.NewKey]
+		used := slices.ContainsFunc(h.spent, func(k *pb.FreshKey) bool { return k.OldKey == c.FreshKey.NewKey })
 		ok = h.state == pb.CommitmentState_IN_DOUBT && h.promise.Key == "" && !restored && c.FreshKey.OldKey == old && c.FreshKey.NewKey != old && !used
-		h.spent[old] = h.release.GetEpoch()
+		h.spent = append(h.spent, c.FreshKey)
 		h.state, h.release, h.freshKey = pb.CommitmentState_OPEN, nil, c.FreshKey.NewKey
 	case *pb.CommitmentChange_Doubt:
 		ok = ok && (h.release != nil || r.inherited(h))
@@ -73,7 +89,7 @@ func (j *judgement) histories() map[string]*history {
 			for _, change := range link.Entry.Commitments {
 				h := all[change.Id]
 				if h == nil && change.GetOpen() != nil {
-					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN, spent: map[string]uint64{}}
+					all[change.Id] = &history{subject: subject, opening: link.Entry, promise: change.GetOpen(), state: pb.CommitmentState_OPEN, releases: map[release]bool{}}
 					continue
 				}
 				j.holds(h != nil && h.apply(link.Entry, change, j.record), "a commitment changes only as allowed", "%s: %v in %v", subject, change, link.Entry)
@@ -99,58 +115,6 @@ func (j *judgement) commitments() {
 	} else {
 		j.actions(histories)
 	}
-}
-
-func (j *judgement) actions(histories map[string]*history) {
-	calls, byKey := map[string]call{}, map[string]call{}
-	for _, c := range j.Calls {
-		first, again := byKey[c.Key]
-		// A call that was refused leaves its key to another commitment.
-		j.holds(!again || first.Refused && first.ID != c.ID, "an action runs at most once for each key", "%+v and %+v", first, c)
-		j.holds(!c.Acted || !calls[c.ID].Acted, "an action runs at most once for each key", "%+v and %+v", calls[c.ID], c)
-		h := histories[c.ID]
-		current := h != nil && h.release != nil && h.release.Epoch == c.Epoch && h.key(c.ID) == c.Key
-		if byKey[c.Key] = c; current || c.Acted {
-			calls[c.ID] = c
-		}
-		allowed := h != nil && (current || !c.Acted && h.spent[c.Key] == c.Epoch) && h.subject == c.Subject && string(h.promise.Data) == c.Body
-		j.holds(allowed, "an action is that of a saved release", "%+v for %+v", c, h)
-	}
-	claims := claimsOf(histories)
-	for id, h := range histories {
-		c, called := calls[id]
-		basis := h.settlement.GetBasis()
-		truthful := !settled(h.state) || c.Acted == (h.state == pb.CommitmentState_FULFILLED) && (basis != pb.Basis_UNSTARTED || !called)
-		j.holds(truthful, "a settlement is what the crane did", "%s %+v, and %+v", id, h, c)
-		j.givenUp(id, h, claims)
-		j.holds(basis != pb.Basis_RULING || h.settlement.By == j.Signer, "a ruling bears its maker's name", "%s %+v", id, h)
-		j.undoubted(id, h)
-	}
-	for _, id := range j.Ruled {
-		j.holds(histories[id] != nil && settled(histories[id].state), "an acknowledged ruling settles", "%s %+v", id, histories[id])
-	}
-}
-
-func claimsOf(histories map[string]*history) map[string]int {
-	claims := map[string]int{}
-	for id, h := range histories {
-		claims[h.key(id)]++
-	}
-	return claims
-}
-
-func (j *judgement) givenUp(id string, h *history, claims map[string]int) {
-	basis := h.settlement.GetBasis()
-	wanted := basis != pb.Basis_RULING || slices.Contains(j.Rulings, id)
-	switch {
-	case basis == pb.Basis_UNSTARTED:
-		wanted = slices.Contains(j.Cancels, id) || claims[h.key(id)] > 1
-	case basis == pb.Basis_LOOKUP && h.state == pb.CommitmentState_CANCELLED:
-		wanted = slices.Contains(j.Cancels, id)
-	case basis == pb.Basis_KEY_CLOSED:
-		wanted = h.promise.Key != ""
-	}
-	j.holds(wanted, "nothing is given up unasked", "%s %+v", id, h)
 }
 
 func (j *judgement) listings(histories map[string]*history) {
@@ -192,6 +156,9 @@ func (j *judgement) sights(histories map[string]*history) {
 		if settled(state) || seen && at < s.Start {
 			j.holds(state == h.state, "a settlement is for good", "%+v against %+v", s, h)
 		}
-		j.holds(!s.ByCrane || s.Commitment.Release != nil || settled(state), "a release is saved before its action starts", "%+v", s)
+		unstarted := state == pb.CommitmentState_OPEN && s.Commitment.Release == nil
+		j.holds(!unstarted || s.Commitment.Wait.GetReason() != "", "a commitment says why it has not started", "%+v", s)
+		// A late repeat may find its commitment in doubt, or waiting under a fresh key.
+		j.holds(!s.ByCrane || h.repeatable() && len(h.releases) > 0 || s.Commitment.Release != nil || settled(state), "a release is saved before its action starts", "%+v", s)
 	}
 }

@@ -24,12 +24,16 @@ func eventsOf[E any](e *pb.Entry, eventType string) []E {
 	return all
 }
 
+const handlerFailed = "handler_failed"
+
 type route struct{ from, to string }
 
 // post lists, for each pair of subjects, the texts that saved steps were asked to send, and those that were applied.
 // The entry that refuses a message does not name its sender, so such messages are counted for their receiver alone.
+// A letter that the operator tried to discard is left out, if it was not applied and the journal shows a discard for it.
 func (r *record) post() (sent, heard map[route][]string) {
 	sent, heard = map[route][]string{}, map[route][]string{}
+	dropped := map[route]int{}
 	for subject, end := range r.Endings {
 		for _, link := range end.Journal {
 			if ran(link.Entry) {
@@ -41,6 +45,9 @@ func (r *record) post() (sent, heard map[route][]string) {
 					sent[way] = append(sent[way], l.Text)
 				}
 			}
+			if discarded(link.Entry) {
+				dropped[route{link.Entry.Cause.GetFrom(), subject}]++
+			}
 			hearings := eventsOf[office.Hearing](link.Entry, office.Heard)
 			if link.Entry.Request.GetRefusal().GetCode() == office.Insult {
 				hearings = append(hearings, office.Hearing{Text: office.Insult})
@@ -49,6 +56,15 @@ func (r *record) post() (sent, heard map[route][]string) {
 				heard[route{h.From, subject}] = append(heard[route{h.From, subject}], h.Text)
 			}
 		}
+	}
+	for way, count := range dropped {
+		sent[way] = slices.DeleteFunc(sent[way], func(text string) bool {
+			gone := count > 0 && slices.ContainsFunc(r.Discards, func(d discard) bool { return d.Text == text }) && !slices.Contains(heard[way], text)
+			if gone {
+				count--
+			}
+			return gone
+		})
 	}
 	if r.Restored != nil { // A backup is of one site, so only the messages within it are bound to agree.
 		beyond := func(way route, _ []string) bool { return siteOf(way.from) != home || siteOf(way.to) != home }
@@ -73,8 +89,26 @@ func (j *judgement) handlers() {
 	}
 	for subject, end := range j.Endings {
 		if kindOf(subject) != "log" {
+			j.parking(subject, end.Journal)
 			j.timers(subject, end.Journal)
 			j.outcomes(subject, end.Journal)
+		}
+	}
+}
+
+func (j *judgement) parking(subject string, journal []*pb.JournalEntry) {
+	final := map[string]bool{}
+	for _, d := range j.Discards {
+		final[d.Text] = final[d.Text] || d.Final
+	}
+	for _, link := range journal {
+		e := link.Entry
+		// A request to a tractor passes through the inbox though nobody asked. It counts as accepted only once it is said to be queued.
+		q, isRequest := j.Requests[tagOf(e)]
+		j.holds(e.Takes == 0 || isRequest && q.QueueSeconds == 0 || e.Request.GetRefusal().GetCode() != handlerFailed, "a handler that fails uses nothing up", "%s: %v", subject, e)
+		j.holds(e.Parked == nil || len(e.Events)+len(e.Messages)+len(e.Timers)+len(opened(e)) == 0, "a handler that fails decides nothing", "%s: %v", subject, e)
+		for _, h := range eventsOf[office.Hearing](e, office.Heard) {
+			j.holds(!final[h.Text], "what was discarded never runs", "%s: %v", subject, e)
 		}
 	}
 }
@@ -100,17 +134,25 @@ func (j *judgement) timers(subject string, journal []*pb.JournalEntry) {
 	j.holds(len(set) == 0, "no timer is lost", "%s: %+v", subject, set)
 }
 
+// outcomes checks that a handler runs in the step that settles or flags, or else in the first retry that does not fail.
 func (j *judgement) outcomes(subject string, journal []*pb.JournalEntry) {
+	const once = "a handler hears of each outcome once"
+	untold := map[string]office.Ending{}
 	for _, link := range journal {
 		var ended, late []office.Ending
 		for _, change := range link.Entry.Commitments {
 			if s := change.GetSettle(); s != nil {
-				ended = append(ended, office.Ending{ID: change.Id, Fulfilled: s.State == pb.CommitmentState_FULFILLED})
-			} else if change.GetOverdue() {
+				untold[change.Id] = office.Ending{ID: change.Id, Fulfilled: s.State == pb.CommitmentState_FULFILLED}
+			}
+			if change.GetOverdue() {
 				late = append(late, office.Ending{ID: change.Id})
+			} else if (change.GetSettle() != nil || change.GetHandlerRetried()) && change.HandlerFailure == "" {
+				ended = append(ended, untold[change.Id])
+				delete(untold, change.Id)
 			}
 		}
 		told := slices.Equal(ended, eventsOf[office.Ending](link.Entry, office.Settled)) && slices.Equal(late, eventsOf[office.Ending](link.Entry, office.Overdue))
-		j.holds(told, "a handler hears of each outcome once", "%s: %v", subject, link.Entry)
+		j.holds(told, once, "%s: %v", subject, link.Entry)
 	}
+	j.holds(len(untold) == 0, once, "%s: %v", subject, untold)
 }

@@ -27,6 +27,16 @@ func (j *judgement) requests() {
 		j.holds(mayHaveRun || !ran(e), "a refused attempt does not run", "%v after %v", e, j.attempts[tag])
 		j.memory(q)
 	}
+	for _, s := range j.Strays {
+		r, code := s.Receipt, s.Receipt.Refusal.GetCode()
+		nothing := r.Status == pb.Status_UNKNOWN || retryable(r) || code == "not_found" || code == "superseded" && j.Requests[s.Tag].Sequence > 0
+		j.holds(nothing && r.Position == 0, "a lookup answers only for its subject", "%+v", s)
+	}
+	for _, h := range j.HeldUp {
+		for _, e := range j.handled[h.Tag] {
+			j.holds(!ran(e) || e.Time.AsTime().Sub(h.Sent) <= shortLife+lateness, "a request that was held up does not run late", "%+v: %v", h, e)
+		}
+	}
 }
 
 // answer compares one answer with the entry that handled its request, if any did.
@@ -45,7 +55,8 @@ func (j *judgement) answer(q request, a attempt, e *pb.Entry) {
 			eventCount(e.Request.Data) == eventCount(r.Data) && slices.Equal(opened(e), r.Commitments)
 		j.holds(same, "a saved step is in the journal as acknowledged", "%s: %v, but the journal has %v", q.Subject, a, e)
 	case r.Status == pb.Status_QUEUED:
-		j.holds(e != nil && e.Request.GetRefusal().GetCode() != "wrong_state", "a queued request is handled", "%s: %v, and the journal has %v", q.Subject, a, e)
+		ended := e.GetRequest().GetRefusal().GetCode()
+		j.holds(e != nil && ended != "wrong_state" && ended != handlerFailed, "a queued request is handled", "%s: %v, and the journal has %v", q.Subject, a, e)
 	case code == "not_found":
 		j.holds(a.Verb != send && (a.Verb != lastAsk || e == nil), "an id is remembered", "%s: %v, but the journal has %v", q.Subject, a, e)
 	case code == "superseded" && q.Sequence > 0:

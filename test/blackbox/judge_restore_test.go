@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 // restoredJournals compares a restored site with the earlier one. That it has all that was saved before the backup
@@ -78,18 +79,21 @@ func (j *judgement) restoredActions(histories map[string]*history) {
 		}
 	}
 	for _, c := range j.Calls {
-		j.holds(c.At < j.Restored.At || isNew[c.Body], "a restored site starts only new work", "%+v", c)
+		repeat := isNew[c.Body] && actedOn[c.Body] && (c.Target != office.Ledger || c.Acted)
+		j.holds(c.At < j.Restored.At || c.Target == office.Sensor || isNew[c.Body] && !repeat, "a restored site starts only new work", "%+v", c)
 		if c.Acted {
-			isNew[c.Body] = false
 			actedOn[c.Body], actedOn[c.Key], actedOn[c.ID] = true, true, true
 		}
 	}
-	claims := claimsOf(histories)
+	known := j.evidence(histories)
 	for id, h := range histories {
 		if h.opening != nil && !j.inherited(h) {
-			j.givenUp(id, h, claims)
+			j.kept(id, h, known)
 		}
 		work := string(h.promise.Data)
+		if h.promise.Action == office.Sensor && h.opening != nil {
+			j.holds(settled(h.state) || h.unwanted, "harmless work starts again after a restore", "%s %+v", id, h)
+		}
 		if h.opening == nil { // Its step was rejected, so its request may have been sent again.
 			work = id
 		}

@@ -55,7 +55,7 @@ func judgeWith(r *record, chosen parts) *judgement {
 	if r.Restored != nil {
 		last = j.restoredJournals
 	}
-	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.feeds, j.handlers, j.commitments, j.exits, last} {
+	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.feeds, j.handlers, j.commitments, j.decisions, j.exits, last} {
 		if j.part = 1 << i; j.part&chosen != 0 {
 			part()
 		}
@@ -97,6 +97,8 @@ func tagOfID(id *pb.RequestID) string {
 }
 
 func ran(e *pb.Entry) bool { return e.GetRequest() != nil && e.Request.Refusal == nil }
+
+func discarded(e *pb.Entry) bool { return e.GetRequest().GetRefusal().GetCode() == "discarded" }
 
 func settled(s pb.CommitmentState) bool {
 	return s == pb.CommitmentState_FULFILLED || s == pb.CommitmentState_CANCELLED

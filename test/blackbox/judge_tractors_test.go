@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/test/blackbox/office"
 )
 
 // step names an entry of a tractor's own chain.
@@ -128,5 +129,5 @@ func (j *judgement) undoubted(id string, h *history) {
 		return e.Entry.Epoch == h.release.Epoch && e.Entry.Begin.GetHost().GetName() == gentle
 	})
 	q := j.Requests[tagOf(h.opening)]
-	j.holds(!onTractor || q.Order == nil || !q.Order.Conduct.answers(), "cuts and docking put nothing in doubt", "%s %+v", id, h)
+	j.holds(!onTractor || q.Order == nil || q.Order.Target != office.Crane || !q.Order.Conduct.answers(), "cuts and docking put nothing in doubt", "%s %+v", id, h)
 }

@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -35,6 +36,8 @@ type layout struct {
 	// Crane is the address at which the processes call this test. It listens there, or on CraneListen.
 	Crane       string
 	CraneListen string `yaml:"crane_listen"`
+	// shaky, if set, is an address of their own for the targets that have outages, so that they can refuse connections.
+	shaky string
 	// Skew bounds the difference between any two processes' wall clocks.
 	Skew     time.Duration
 	Sites    map[string][]place
@@ -84,7 +87,12 @@ func (l *layout) prepare(tessel, dir string) {
 	if l.TLS {
 		l.issueCredentials(tessel, dir)
 	}
-	targets := object{"crane": object{"url": "http://" + l.Crane + "/offer", "check_url": "http://" + l.Crane + "/check", "timeout": office.Patience.String()}}
+	at, targets := office.Addresses{Steady: l.Crane, Shaky: cmp.Or(l.shaky, l.Crane)}, map[string]object{}
+	for _, name := range office.Targets {
+		targets[name] = object{"url": at.URL(name, "offer"), "check_url": at.URL(name, "check"), "timeout": office.Patience.String()}
+	}
+	targets[office.Ledger]["repeat"], targets[office.Sensor]["repeat"] = "deduplicated", "harmless"
+	delete(targets[office.Sensor], "check_url")
 	write := func(name string, config object) {
 		config["name"] = name
 		if l.TLS {

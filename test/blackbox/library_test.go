@@ -40,7 +40,7 @@ func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
 			c.name = pick(rng, "library", unnamed)
 			q := c.invent(n, subject)
 			if n++; c.name == unnamed { // A final receipt does not name the id, so only its events can tie such a request to its entry.
-				q.ID, q.Expected, q.QueueSeconds = "", nil, 0
+				q.ID, q.Expected, q.Bug, q.QueueSeconds = "", nil, nil, 0
 			}
 			s.noteRequest(q)
 			all.Add(1)

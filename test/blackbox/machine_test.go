@@ -34,7 +34,7 @@ type machine struct {
 func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	at := newPorts(t)
 	crane := at.listen()
-	l := &layout{TLS: sh.full, Office: sh.full, Crane: crane.Addr().String(), Sites: map[string][]place{}}
+	l := &layout{TLS: sh.full, Office: sh.full, Crane: crane.Addr().String(), shaky: at.free(), Sites: map[string][]place{}}
 	sizes, program := map[string]int{home: sh.servers}, built.tessel
 	if sh.full {
 		sizes["north"], l.Workers, program = 3, []string{"worker1", "worker2"}, built.office
@@ -42,7 +42,7 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	m := &machine{programs: built, network: &network{}, processes: map[string]*process{}}
 	add := func(name, command string, env ...string) {
 		m.processes[name] = &process{machine: m, name: name, dir: dir + "/" + name, program: program, command: command,
-			env: append(env, "CRANE="+l.Crane, "GOMAXPROCS=2")}
+			env: append(env, "CRANE="+l.Crane, "SHAKY="+l.shaky, "GOMAXPROCS=2")}
 		t.Cleanup(m.processes[name].kill)
 	}
 	for site, size := range sizes {
@@ -68,6 +68,8 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	}
 	l.prepare(built.tessel, dir)
 	m.system = connect(t, l, dir, crane)
+	m.crane.openShaky()
+	t.Cleanup(m.crane.closeShaky)
 	for _, p := range m.processes {
 		p.start()
 	}

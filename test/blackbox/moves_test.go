@@ -33,6 +33,7 @@ func (s *system) deal(ctx context.Context, rng *rand.Rand, target func() string,
 
 func (s *system) drain(n *node, meanwhile func()) {
 	req := &pb.ServerRequest{Server: n.name}
+	early, _ := ask(s.site(n.site).anyServer().admin.BeginDecision, &pb.BeginDecisionRequest{Server: n.name})
 	s.expect("a drain to be decided", func() error {
 		_, err := ask(s.site(n.site).anyServer().admin.DrainServer, req)
 		return err
@@ -42,14 +43,20 @@ func (s *system) drain(n *node, meanwhile func()) {
 		_, err := ask(s.site(n.site).anyServer().admin.UndrainServer, req)
 		return err
 	})
+	if early != nil {
+		late := &pb.ServerRequest{Server: n.name, Token: early.Token}
+		_, err := ask(s.site(n.site).anyServer().admin.DrainServer, late)
+		note(s.recorder, &s.Overtaken, overtaken{"drain " + late.String(), err == nil})
+	}
 }
 
 func (s *system) drainUntilSafe(n *node) { s.drain(n, func() { s.expect("a drain", n.unsafeToStop) }) }
 
 func (s *system) shuffleSubjects(ctx context.Context, rng *rand.Rand) {
 	var subject string
+	others := slices.DeleteFunc(slices.Clone(s.boxes), func(box string) bool { return box == wanderer })
 	s.deal(ctx, rng, func() string {
-		subject = pick(rng, s.boxes...)
+		subject = pick(rng, others...)
 		return subject
 	}, []blow{
 		{"move", func() { _ = s.move(&pb.MoveSubjectRequest{Subject: subject, To: pick(rng, s.hostsFor(subject)...)}) }},

@@ -27,13 +27,16 @@ type request struct {
 	Order            *order
 	Letters          []office.Letter
 	Alarms           []office.Alarm
+	Bug              *office.Bug
 	// Forbidden says that its sender's role is not enough.
 	Forbidden bool
 }
 
-// order is a commitment to call the crane.
+// order is a commitment to call a target.
 type order struct {
-	Key      string
+	Target, Key string
+	// Fussy makes its outcome handler fail until its deadline.
+	Fussy    bool
 	Conduct  conduct
 	Deadline time.Time
 }
@@ -83,12 +86,51 @@ type sight struct {
 
 // call is one request that reached the crane.
 type call struct {
-	At                     time.Duration
-	Key, Subject, ID, Body string
-	Epoch                  uint64
-	Acted                  bool
-	// Refused means that the crane said that it did nothing.
-	Refused bool
+	At                             time.Duration
+	Target, Key, Subject, ID, Body string
+	Epoch                          uint64
+	Acted                          bool
+	// Status is 0 if the crane hung up.
+	Status int
+}
+
+// ruling is one attempt to settle a commitment in doubt. Its reason is unique.
+type ruling struct {
+	ID, Reason string
+	State      pb.CommitmentState
+	// Answer is nil unless it was acknowledged.
+	Answer  *pb.Decided
+	Refusal *pb.Refusal
+}
+
+// discard is an attempt to give up a parked letter. Final means that the site said that the letter will never run.
+type discard struct {
+	Text  string
+	Final bool
+}
+
+// heldUp is a request that was sent once, through a server that was then cut off for long.
+type heldUp struct {
+	Tag  string
+	Sent time.Time
+}
+
+// overtaken is a decision that was sent with its token after a later one had been acknowledged.
+type overtaken struct {
+	What         string
+	Acknowledged bool
+}
+
+// stay is a stretch of a journal, from when the last move that was asked for had been carried out until before the next was asked for.
+type stay struct {
+	At       string
+	From, To uint64
+}
+
+// stray is the answer to a lookup of a request's id under another subject.
+type stray struct {
+	Tag, Subject string
+	Receipt      *pb.Receipt
 }
 
 // fault is something done to a process or a subject.
@@ -121,8 +163,16 @@ type record struct {
 	Calls     []call
 	Faults    []fault
 	Takeovers []takeover
-	// Rulings and Cancels are the commitments that the operator tried to settle. Ruled were acknowledged.
-	Rulings, Cancels, Ruled []string
+	Rulings   []ruling
+	Discards  []discard
+	HeldUp    []heldUp
+	Overtaken []overtaken
+	Stays     []stay
+	Strays    []stray
+	// Cancels are the commitments that the operator tried to cancel.
+	Cancels []string
+	// Closed are the keys that the crane has closed.
+	Closed []string
 	// Exits are the processes that ended unasked, or badly after SIGTERM.
 	Exits   []string
 	Endings map[string]ending
@@ -170,7 +220,7 @@ func note[T any](r *recorder, list *[]T, item T) {
 }
 
 func (q request) body() string {
-	return fmt.Sprintf(`{"tag":%q,"conduct":%q}`, q.Tag, q.Order.Conduct)
+	return fmt.Sprintf(`{"tag":%q,"conduct":%q,"fussy":%t}`, q.Tag, q.Order.Conduct, q.Order.Fussy)
 }
 
 func (q request) eventData(i int) string { return fmt.Sprintf(`[%q,%d]`, q.Tag, i) }
@@ -180,6 +230,7 @@ func (r *record) copyToDoctor() *record {
 	c := *r
 	c.Attempts, c.Reads, c.Sights = slices.Clone(r.Attempts), slices.Clone(r.Reads), slices.Clone(r.Sights)
 	c.Calls, c.Faults, c.Takeovers = slices.Clone(r.Calls), slices.Clone(r.Faults), slices.Clone(r.Takeovers)
+	c.Rulings = slices.Clone(r.Rulings)
 	for i := range c.Attempts {
 		c.Attempts[i].Receipt = proto.CloneOf(c.Attempts[i].Receipt)
 	}

@@ -143,8 +143,11 @@ func (m *machine) rewind() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	old, away := m.record, func(subject string) bool { return siteOf(subject) != home }
-	m.record = record{Requests: map[string]request{}, Endings: map[string]ending{}, Calls: old.Calls, Signer: old.Signer, ClockSkew: old.ClockSkew,
+	m.record = record{Requests: map[string]request{}, Endings: map[string]ending{}, Calls: old.Calls, Closed: old.Closed, Signer: old.Signer, ClockSkew: old.ClockSkew,
 		Restored: &restoration{At: m.now(), Earlier: maps.Clone(old.Endings), LateCursors: map[string]string{}}}
+	for _, d := range old.Discards {
+		m.Discards = append(m.Discards, discard{Text: d.Text})
+	}
 	for _, a := range old.Attempts {
 		if q := old.Requests[a.Tag]; a.Start <= m.backup.End && !away(q.Subject) {
 			if a.End >= m.backup.Start {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tessel-freight/tessel"
@@ -22,24 +23,28 @@ var oneShot = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, 
 
 type call = tessel.Call[json.RawMessage]
 
-// performer speaks to the crane as the built-in kind does.
-func performer(crane string) tessel.Performer[json.RawMessage] {
-	return tessel.Performer[json.RawMessage]{
+// performer speaks to a target as the built-in kind does. Sensor cannot be asked.
+func performer(at Addresses, target string) tessel.Performer[json.RawMessage] {
+	p := tessel.Performer[json.RawMessage]{
 		Do: func(ctx context.Context, c call) ([]byte, error) {
-			_, err := post(ctx, "http://"+crane+"/offer", c, c.Payload)
+			_, err := post(ctx, at.URL(target, "offer"), c, c.Payload)
 			if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 				return nil, tessel.NotSent(err)
 			}
 			return nil, err
 		},
 		Check: func(ctx context.Context, c call) ([]byte, error) {
-			answer, err := post(ctx, "http://"+crane+"/check", c, nil)
+			answer, err := post(ctx, at.URL(target, "check"), c, nil)
 			if err == nil && !bytes.Contains(answer, []byte(`"done"`)) {
 				return nil, tessel.Failed(errors.New("the crane has closed the key"))
 			}
 			return nil, err
 		},
 	}
+	if target == Sensor {
+		p.Check = nil
+	}
+	return p
 }
 
 func post(ctx context.Context, url string, c call, body []byte) ([]byte, error) {
@@ -59,6 +64,9 @@ func post(ctx context.Context, url string, c call, body []byte) ([]byte, error) 
 		return io.ReadAll(resp.Body)
 	case http.StatusUnprocessableEntity:
 		return nil, tessel.Failed(errors.New(resp.Status))
+	case http.StatusTooManyRequests:
+		seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")) // None means no wait.
+		return nil, tessel.TryLater(errors.New(resp.Status), time.Duration(seconds)*time.Second)
 	default:
 		return nil, errors.New(resp.Status)
 	}

@@ -1,9 +1,12 @@
 // Command office runs a server, a worker or a tractor with the black-box check's kinds:
 //
 //	CRANE=HOST:PORT office serve|work|edge -c FILE
+//
+// SHAKY is the address of the targets other than the crane, if they have their own.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log"
@@ -46,7 +49,7 @@ func host[C any](ctx context.Context, path, kind string, load func(string) (C, e
 	if err != nil {
 		return err
 	}
-	hostable, err := office.Kind(kind, os.Getenv("CRANE"))
+	hostable, err := office.Kind(kind, office.Addresses{Steady: os.Getenv("CRANE"), Shaky: cmp.Or(os.Getenv("SHAKY"), os.Getenv("CRANE"))})
 	if err != nil {
 		return err
 	}
