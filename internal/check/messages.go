@@ -23,7 +23,8 @@ func file(by *map[string][]message, subject string, m message) {
 	if *by == nil {
 		*by = map[string][]message{}
 	}
-	(*by)[strings.Clone(subject)] = append((*by)[subject], m)
+	subject = strings.Clone(subject) // It is part of a page that is not kept.
+	(*by)[subject] = append((*by)[subject], m)
 }
 
 // checkMail compares a step's entry with the messages and the timer that its scenario gives it.

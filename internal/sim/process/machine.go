@@ -210,7 +210,8 @@ func (s *server) Leave(ctx context.Context) {
 	if s.change(func(told *steering) { told.Leave = true }) != nil {
 		return // Failure tells of a process that does not listen.
 	}
-	for leaving() && wait.Sleep(ctx, leavePoll) {
+	for leaving() && ctx.Err() == nil {
+		wait.Sleep(ctx, leavePoll)
 	}
 }
 
