@@ -27,9 +27,10 @@ const replyBytes = 64 << 10
 func newTransport() *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	network := env.Real().Net // Once, since Real reads many files.
 	return &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return env.Real().Net.Dial(ctx, address)
+			return network.Dial(ctx, address)
 		},
 		Protocols:              &protocols,
 		DisableCompression:     true,
