@@ -146,17 +146,13 @@ func bystander() *tesselv1.SendRequest { return binaryAppend(-1-rand.IntN(warm),
 func p99(waits []time.Duration) time.Duration { return waits[len(waits)*99/100] }
 
 // bystandersUntil returns their p99 from now until something has happened, which it asks twice a second.
-func (s *site) bystandersUntil(happened func(sent int) bool) time.Duration {
-	var sent atomic.Int64
+func (s *site) bystandersUntil(happened func() bool) time.Duration {
 	var over atomic.Bool
 	waits := make(chan []time.Duration, 1)
 	go func() {
-		waits <- s.steadilyWhile(bystanderRate, func(n int) bool {
-			sent.Store(int64(n))
-			return !over.Load()
-		}, bystander)
+		waits <- s.steadilyWhile(bystanderRate, func(int) bool { return !over.Load() }, bystander)
 	}()
-	inTime := assert.Eventually(s.t, func() bool { return happened(int(sent.Load())) }, 15*patience, 500*time.Millisecond)
+	inTime := assert.Eventually(s.t, happened, 15*patience, 500*time.Millisecond)
 	over.Store(true)
 	result := p99(<-waits)
 	require.True(s.t, inTime)
@@ -185,9 +181,10 @@ func (s *site) metric(name string) (sum int, longest time.Duration) {
 	return sum, longest
 }
 
-// written weighs the journals of the subjects that owe, before and after a moment.
-func (s *site) written(split time.Time) (entries, bytes [2]float64) {
+// written weighs the journals of the subjects that owe, before and after a moment. It also counts the later entries of each sort.
+func (s *site) written(split time.Time) (entries, bytes [2]float64, sorts map[string]int) {
 	var mu sync.Mutex
+	sorts = map[string]int{}
 	s.spread(*owing, 64, func(n int) error {
 		for entry, err := range s.reader.Journal(s.t.Context(), &tesselv1.ReadJournalRequest{Subject: subjectNumber(n), After: 1, Raw: true}) {
 			if err != nil {
@@ -199,12 +196,30 @@ func (s *site) written(split time.Time) (entries, bytes [2]float64) {
 			}
 			mu.Lock()
 			entries[side]++
+			sorts[sortOf(entry.Entry)] += side
 			bytes[side] += float64(len(entry.Raw))
 			mu.Unlock()
 		}
 		return nil
 	})
-	return entries, bytes
+	return entries, bytes, sorts
+}
+
+func sortOf(entry *tesselv1.Entry) string {
+	switch {
+	case entry.Request != nil:
+		return "request"
+	case entry.HandOver != nil:
+		return "hand-over"
+	case len(entry.Commitments) == 0:
+		return "begin"
+	case entry.Commitments[0].GetSettle() != nil:
+		return "settle"
+	case entry.Commitments[0].GetRelease():
+		return "release"
+	default:
+		return "setback"
+	}
 }
 
 func TestATargetsOutageLosesAndRepeatsNothing(t *testing.T) {
@@ -264,10 +279,10 @@ func TestATargetsOutageLosesAndRepeatsNothing(t *testing.T) {
 				require.Equal(t, len(target.unavailable), doubted)
 				require.LessOrEqual(t, doubted, <-underWay+100)
 			}
-			entries, bytes := s.written(began)
+			entries, bytes, sorts := s.written(began)
 			share := float64(calm) / float64(out+after)
-			t.Logf("%d commitments; %d in doubt; %d calls turned away; caught up within %v; journals grew by %.2f times the bytes of a calm run and %.2f times the entries; bystanders' p99 %v calm, %v in the outage, %v after",
-				all, doubted, target.turnedAway, caughtUp.Round(time.Second), bytes[1]/bytes[0]*share, entries[1]/entries[0]*share, calmP99, outP99, afterP99)
+			t.Logf("%d commitments; %d in doubt; %d calls turned away; caught up within %v; journals grew by %.2f times the bytes of a calm run and %.2f times the entries, %v; bystanders' p99 %v calm, %v in the outage, %v after",
+				all, doubted, target.turnedAway, caughtUp.Round(time.Second), bytes[1]/bytes[0]*share, entries[1]/entries[0]*share, sorts, calmP99, outP99, afterP99)
 			require.LessOrEqual(t, bytes[1]/bytes[0]*share, 1.1)
 		})
 	}
@@ -308,7 +323,7 @@ func BenchmarkBacklog(b *testing.B) {
 	target.answerWith(b, http.StatusOK)
 	returned := time.Now()
 	// The last few may be in doubt.
-	report(s.bystandersUntil(func(int) bool { return target.carriedOut() >= b.N*98/100 }), "catching-up-p99")
+	report(s.bystandersUntil(func() bool { return target.carriedOut() >= b.N*98/100 }), "catching-up-p99")
 	require.Eventually(b, func() bool {
 		doubted, _ := s.metric("tessel_commitments_in_doubt")
 		b.ReportMetric(float64(doubted), "in-doubt")

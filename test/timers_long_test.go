@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/local"
@@ -32,21 +33,28 @@ func BenchmarkTimersDueTogether(b *testing.B) {
 	time.Sleep(time.Until(due) - calmTime - time.Second)
 	b.ReportMetric(s.bystanders(calmTime).Seconds()*1e3, "calm-p99-ms")
 
-	before, _ := s.metric("tessel_steps_total")
+	notes := func(n int) int {
+		state, _, err := pads.Load(b.Context(), s.client, padNumber(n))
+		assert.NoError(b, err)
+		return len(state.Notes)
+	}
 	time.Sleep(time.Until(due))
-	firing := s.bystandersUntil(func(sent int) bool {
-		steps, _ := s.metric("tessel_steps_total")
-		return steps-before-sent >= b.N*999/1000
+	// A sample tells when it is over, since reading them all would be a load of its own.
+	sampled := 0
+	firing := s.bystandersUntil(func() bool {
+		for sampled < b.N && notes(sampled) > 0 {
+			sampled += b.N/200 + 1
+		}
+		return sampled >= b.N
 	})
 	b.ReportMetric(firing.Seconds()*1e3, "firing-p99-ms")
 	b.ReportMetric(time.Since(due).Seconds(), "all-fired-s")
 
-	time.Sleep(time.Second)
+	time.Sleep(3 * time.Second)
 	s.spread(b.N, 64, func(n int) error {
-		state, _, err := pads.Load(b.Context(), s.client, padNumber(n))
-		if err == nil && len(state.Notes) != 1 {
-			err = fmt.Errorf("the timer of %s fired %d times", padNumber(n), len(state.Notes))
+		if fired := notes(n); fired != 1 {
+			return fmt.Errorf("the timer of %s fired %d times", padNumber(n), fired)
 		}
-		return err
+		return nil
 	})
 }
