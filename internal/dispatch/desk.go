@@ -118,7 +118,10 @@ func (d *desk) send(l leg) {
 	case "":
 	case d.Roster.Name():
 		hop := l.hop
-		if next := d.arrive(l.req, l.placed, func(receipt *tesselv1.Receipt) { d.answered(hop, receipt) }); next != "" {
+		done := func(receipt *tesselv1.Receipt) { d.answered(hop, receipt) }
+		if next, later := d.arrive(l.req, l.placed, done); later {
+			d.arriveLater(l.req, done, func(next string) { d.redirected(hop, next) })
+		} else if next != "" {
 			d.redirected(hop, next)
 		}
 	default:

@@ -29,6 +29,7 @@ type Host interface {
 	Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
 	Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool
 	Wake(subject string)
+	Remind(subject string)
 	Expect(requests []*tesselv1.SendRequest)
 }
 
@@ -36,6 +37,8 @@ type Host interface {
 type Leader interface {
 	// Authority returns nil if this process does not lead the shard.
 	Authority(shard uint32, subject string) (*pb.Authority, error)
+	// CachedAuthority also returns nil if the answer is not in memory.
+	CachedAuthority(shard uint32, subject string) *pb.Authority
 	Submit(shard uint32, command []byte, done func(*pb.Result)) bool
 	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
 }
@@ -68,6 +71,7 @@ type Dispatcher struct {
 	// patrolled is the uptime at the last patrol. It dates requests without a system call.
 	patrolled atomic.Int64
 	readings  readings
+	lookups   lookups
 }
 
 // New starts a dispatcher.
@@ -76,10 +80,12 @@ func New(cfg Config) *Dispatcher {
 	for shard := range cfg.Roster.View().Shards() {
 		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), open: fifo.WindowFrom[journey](rand.Uint64() >> 1)})
 	}
+	d.lookups.tasks = d.tasks
 	d.patrolled.Store(int64(d.Clock.Uptime()))
 	cfg.Mesh.Handle(roster.ForwardChannel, d.forwarded)
 	cfg.Mesh.Handle(roster.ReturnChannel, d.returned)
 	cfg.Mesh.Handle(roster.WakeChannel, func(_ string, id []byte) { d.Host.Wake(string(id)) })
+	cfg.Mesh.Handle(roster.RemindChannel, func(_ string, id []byte) { d.Host.Remind(string(id)) })
 	d.tasks.Go(d.watch)
 	return d
 }
@@ -95,16 +101,36 @@ func (d *Dispatcher) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt
 // Expect says that these requests are about to be sent.
 func (d *Dispatcher) Expect(requests []*tesselv1.SendRequest) { d.Host.Expect(requests) }
 
-// Wake has a subject with work pending run somewhere, if this process leads its shard.
+// Wake has a subject with work pending run somewhere, if this process leads its shard. It never blocks.
 func (d *Dispatcher) Wake(id string) {
-	switch at, refused := d.place(id); {
-	case refused != nil:
+	if holder := d.cachedHolder(id); holder != nil {
+		at, _ := d.spotOf(holder)
+		d.signal(id, at, roster.WakeChannel, d.Host.Wake)
+		return
+	}
+	// If there is no room, the leader's sweep makes up for it.
+	d.lookups.add(id, func() {
+		at, _ := d.place(id)
+		d.signal(id, at, roster.WakeChannel, d.Host.Wake)
+	})
+}
+
+// Remind tells a holder that a subject has unsettled commitments. It never blocks.
+func (d *Dispatcher) Remind(id string, holder *tesselv1.Host) {
+	at, _ := d.spotOf(holder)
+	d.signal(id, at, roster.RemindChannel, d.Host.Remind)
+}
+
+// signal passes a subject's id to where it runs, if that is anywhere.
+func (d *Dispatcher) signal(id string, at spot, channel mesh.Channel, here func(string)) {
+	switch {
+	case at.host == "":
 	case at.tractor:
 		d.Fleet.Wake(id)
 	case at.host == d.Roster.Name():
-		d.Host.Wake(id)
+		here(id)
 	default:
-		d.Mesh.Send(at.host, roster.WakeChannel, []byte(id))
+		d.Mesh.Send(at.host, channel, []byte(id))
 	}
 }
 
@@ -137,25 +163,56 @@ func (d *Dispatcher) watch(ctx context.Context) {
 	}
 }
 
-// arrive is a request's arrival at a leader or a holder. It ends with a
-// receipt, or else with the host to go to next.
-func (d *Dispatcher) arrive(req *tesselv1.SendRequest, placed bool, done func(*tesselv1.Receipt)) (next string) {
-	if !placed {
-		if d.Host.Offer(req, done) {
-			return ""
-		}
-		switch at, refused := d.place(req.Subject); {
-		case refused != nil:
-			done(refusal.Receipt(refused))
-			return ""
-		case at.tractor:
-			d.sendToTractor(req, at, done)
-			return ""
-		case at.host != d.Roster.Name():
-			return at.host
-		}
+// arrive is a request's arrival at a leader or a holder. It ends with a receipt, or with
+// the host to go to next, or else the caller must give the request to arriveLater.
+func (d *Dispatcher) arrive(req *tesselv1.SendRequest, placed bool, done func(*tesselv1.Receipt)) (next string, later bool) {
+	switch {
+	case placed:
+		d.Host.Handle(req, done)
+		return "", false
+	case d.lookups.has(req.Subject):
+		return "", true // That may be a wake, and what is in the inbox goes first.
+	case d.Host.Offer(req, done):
+		return "", false
 	}
-	d.Host.Handle(req, done)
+	holder := d.cachedHolder(req.Subject)
+	if holder == nil {
+		return "", true
+	}
+	at, refused := d.spotOf(holder)
+	return d.goTo(at, refused, req, done), false
+}
+
+// arriveLater is arrive for a request whose place must be read from the disk. It calls either done or onward.
+func (d *Dispatcher) arriveLater(req *tesselv1.SendRequest, done func(*tesselv1.Receipt), onward func(next string)) {
+	arrived := d.Clock.Uptime()
+	queued := d.lookups.add(req.Subject, func() {
+		at, refused := spot{}, errSlowLookups
+		if d.Clock.Uptime()-arrived < workTime {
+			at, refused = d.place(req.Subject)
+		}
+		if next := d.goTo(at, refused, req, done); next != "" {
+			onward(next)
+		}
+	})
+	if !queued {
+		done(refusal.Receipt(errSlowLookups))
+	}
+}
+
+var errSlowLookups = refusal.New(refusal.Overloaded, "too many requests wait for their subjects' hosts to be looked up")
+
+func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (next string) {
+	switch {
+	case refused != nil:
+		done(refusal.Receipt(refused))
+	case at.tractor:
+		d.sendToTractor(req, at, done)
+	case at.host == d.Roster.Name():
+		d.Host.Handle(req, done)
+	default:
+		return at.host
+	}
 	return ""
 }
 
@@ -179,13 +236,22 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 		return
 	}
 	done := func(receipt *tesselv1.Receipt) { reply(receipt, "") }
-	switch next := d.arrive(forward.Request, forward.Placed, done); {
-	case next == "":
-	case next == from || slices.Contains(d.Roster.View().Heard[from].GetHears(), next):
-		reply(nil, next)
-	default:
-		// Workers and guests have links only to servers, so the leader takes the request on.
-		d.Send(forward.Request, done)
+	next, later := d.arrive(forward.Request, forward.Placed, done)
+	if next == "" && !later {
+		return
+	}
+	onward := func(next string) {
+		if next == from || slices.Contains(d.Roster.View().Heard[from].GetHears(), next) {
+			reply(nil, next)
+		} else {
+			// Workers and guests have links only to servers, so the leader takes the request on.
+			d.Send(forward.Request, done)
+		}
+	}
+	if later {
+		d.arriveLater(forward.Request, done, onward)
+	} else {
+		onward(next)
 	}
 }
 

@@ -14,8 +14,23 @@ type spot struct {
 	tractor, silent bool
 }
 
-// place is the leader's answer to where a subject runs. A wrong answer costs
-// an attempt: the shard lets only one host write.
+func (d *Dispatcher) spotOf(holder *tesselv1.Host) (spot, *tesselv1.Refusal) {
+	if holder.IsTractor() {
+		return spot{host: holder.Name, tractor: true, silent: d.Fleet.Silent(holder)}, nil
+	}
+	if !d.Roster.View().Hears(holder) {
+		return spot{}, refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)
+	}
+	return spot{host: holder.Name}, nil
+}
+
+// cachedHolder returns nil unless this process leads the subject's shard, and knows its holder without reading the disk.
+func (d *Dispatcher) cachedHolder(id string) *tesselv1.Host {
+	return d.Leader.CachedAuthority(subject.Shard(id, len(d.desks)), id).GetHolder().GetHost()
+}
+
+// place may read the disk. It is the leader's answer to where a subject runs.
+// A wrong answer costs an attempt: the shard lets only one host write.
 func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 	shard := subject.Shard(id, len(d.desks))
 	authority, err := d.Leader.Authority(shard, id)
@@ -25,21 +40,14 @@ func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 	if authority == nil {
 		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
 	}
-	view := d.Roster.View()
 	if holder := authority.Holder.GetHost(); holder != nil {
-		if holder.IsTractor() {
-			return spot{host: holder.Name, tractor: true, silent: d.Fleet.Silent(holder)}, nil
-		}
-		if !view.Hears(holder) {
-			return spot{}, refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)
-		}
-		return spot{host: holder.Name}, nil
+		return d.spotOf(holder)
 	}
 	parsed, err := subject.Parse(id)
 	if err != nil {
 		return spot{}, refusal.New(refusal.Invalid, "%v", err)
 	}
-	view, answered := view.For(id, parsed.Kind, func(q *pb.Query) *pb.Answer { return d.Leader.Query(d.tasks.Context(), shard, q) })
+	view, answered := d.Roster.View().For(id, parsed.Kind, func(q *pb.Query) *pb.Answer { return d.Leader.Query(d.tasks.Context(), shard, q) })
 	if !answered {
 		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pace"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 	waryWindow = 32
 	// gentleGrowth is what a success adds to a window that is past its threshold, and what a slow save takes from it.
 	gentleGrowth = 1.0 / 8
+	// However slow saves are, a backlog may go at leastRate calls a second. That grows by rateStep
+	// for each second in which its queue does not shrink at a pace that would end it in longestBacklog.
+	leastRate, rateStep = 200, 50
+	longestBacklog      = 5 * time.Minute
 )
 
 // breaker decides how many calls of one action a host may have under way. It has no clock or lock.
@@ -34,10 +39,12 @@ type breaker struct {
 	// era changes as it opens or closes, so that calls from before say nothing.
 	era int
 
-	strikes               int
-	succeededAt, closedAt time.Duration
-	// usualSave and recentSave are moving averages of how long releases took to save.
-	usualSave, recentSave time.Duration
+	strikes     int
+	succeededAt time.Duration
+	// saves times the releases, and spacing is the average time between successes.
+	saves   pace.Gauge
+	spacing time.Duration
+	floor   floor
 
 	open, probeDue bool
 	// untriedMayProbe means that since the last success only commitments that had failed before have failed.
@@ -45,6 +52,27 @@ type breaker struct {
 	failedProbes    int
 	reason          string
 	since           time.Time
+}
+
+// floor is the rate below which a backlog does not yield to callers, so that it cannot starve.
+type floor struct {
+	rate float64
+	// waiting is how many subjects waited at reviewedAt, and peak the most that have.
+	waiting, peak int
+	reviewedAt    time.Duration
+}
+
+func (f *floor) review(waiting int, now time.Duration) {
+	span := now - f.reviewedAt
+	if span < time.Second {
+		return
+	}
+	if gained := float64(f.waiting - waiting); gained > float64(f.peak)*span.Seconds()/longestBacklog.Seconds() {
+		f.rate = max(f.rate-rateStep, leastRate)
+	} else {
+		f.rate += rateStep
+	}
+	f.waiting, f.peak, f.reviewedAt = waiting, max(f.peak, waiting), now
 }
 
 // ticket is a breaker's leave for one call.
@@ -94,22 +122,21 @@ func (b *breaker) failed(t ticket, result kind.Result, now time.Duration) (gap t
 	return max(actionBackoff.After(b.failedProbes+1), min(result.RetryAfter, longestRetryAfter))
 }
 
-// answered counts a call that its target carried out or refused for good. save is how long its release took.
-func (b *breaker) answered(t ticket, save, now time.Duration) {
+// answered counts a call that its target carried out or refused for good, while some subjects wait for a slot.
+func (b *breaker) answered(t ticket, waiting int, now time.Duration) {
 	if t.era != b.era {
 		return
 	}
-	b.strikes, b.untriedMayProbe, b.succeededAt, b.usualSave = 0, true, now, cmp.Or(b.usualSave, save)
-	b.recentSave += (save - b.recentSave) / 32
+	b.spacing += (min(now-b.succeededAt, time.Second) - b.spacing) / 32
+	b.strikes, b.untriedMayProbe, b.succeededAt = 0, true, now
+	b.floor.review(waiting, now)
 	switch {
 	case b.open:
-		b.open, b.era, b.closedAt, b.window, b.recentSave = false, b.era+1, now, min(firstWindow, b.most), b.usualSave
+		b.open, b.era, b.window = false, b.era+1, min(firstWindow, b.most)
+		b.spacing, b.floor = 0, floor{leastRate, waiting, waiting, now}
 	case !b.backlog:
-		b.usualSave += (save - b.usualSave) / 256
-	case b.recentSave > b.usualSave*3/2+2*time.Millisecond:
-		// The floor rises, since the site may have slowed for another reason.
-		floor := firstWindow + (now - b.closedAt).Seconds()
-		b.window = min(max(b.window-gentleGrowth, floor), b.most)
+	case b.saves.Slow() && b.spacing.Seconds()*b.floor.rate < 1:
+		b.window = max(b.window-gentleGrowth, 1)
 		b.threshold = min(b.threshold, b.window)
 	case b.window < b.threshold:
 		b.window = min(b.window+1, b.most)

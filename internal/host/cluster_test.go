@@ -84,6 +84,9 @@ func (s *site) apply(commands ...*pb.Command) []*pb.Result {
 	applied, err := s.shard.Apply([]*pb.Batch{batch}, store.Mark{Index: s.index, Term: 1})
 	assert.NoError(s.t, err)
 	s.wake(applied.Stirred)
+	if applied.RunEnded {
+		s.sweep()
+	}
 	return applied.Results[0]
 }
 
@@ -91,6 +94,21 @@ func (s *site) wake(subjects []string) {
 	if n := s.chosen.Load(); n != nil {
 		for _, id := range subjects {
 			n.Wake(id)
+		}
+	}
+}
+
+func (s *site) sweep() {
+	pending, err := s.shard.Sweep("", 1000, true)
+	assert.NoError(s.t, err)
+	n := s.chosen.Load()
+	for _, p := range pending {
+		switch {
+		case n == nil:
+		case p.Holder == nil || p.HasInbox:
+			n.Wake(p.Subject)
+		default:
+			n.Remind(p.Subject)
 		}
 	}
 }
@@ -110,9 +128,7 @@ func (s *site) lead() {
 			}
 		}
 		if tick%10 == 0 {
-			pending, err := s.shard.Pending("", 1000)
-			assert.NoError(s.t, err)
-			s.wake(pending)
+			s.sweep()
 		}
 	}
 }

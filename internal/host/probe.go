@@ -22,8 +22,9 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 	}
 	s.mu.Lock()
 	b, before := &s.breaker, s.breaker
+	b.saves.Add(at.saveTook, b.backlog && !b.open)
 	if result.Ending == kind.Done || result.Ending == kind.Failed {
-		b.answered(at.ticket, at.saveTook, now)
+		b.answered(at.ticket, s.waiting(), now)
 		b.backlog = b.backlog && (b.open || b.window < b.most || s.waiting() > 0)
 	} else if gap := b.failed(at.ticket, result, now); gap > 0 {
 		s.probeAfter(gap)

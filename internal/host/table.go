@@ -92,6 +92,19 @@ func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (
 }
 
 func (t *table) wake(id string) {
+	t.rouse(id, func(a *incarnation) { a.mail.invited, a.mail.woken = t.run.Load(), true })
+}
+
+// Remind makes sure that a subject which this host holds is seeing to its unsettled commitments.
+// Unlike Wake, it reads nothing if the subject is in memory, and begins no epoch. It never blocks.
+func (h *Host) Remind(subject string) {
+	h.table(subject).rouse(subject, func(a *incarnation) {
+		a.mail.notes = append(a.mail.notes, func() { a.woken = a.woken || a.view == nil })
+	})
+}
+
+// rouse leaves mail for a subject, unless too many wait to be loaded.
+func (t *table) rouse(id string, leave func(*incarnation)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.subjects.find(id) == nil && t.loads.backlog() >= maxWakeBacklog {
@@ -99,7 +112,7 @@ func (t *table) wake(id string) {
 	}
 	if a, refused := t.open(id); refused == nil {
 		t.schedule(a)
-		a.mail.invited, a.mail.woken = t.run.Load(), true
+		leave(a)
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -82,20 +83,31 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	}
 	for i, entry := range entries {
 		if entry.Waiter != nil {
-			entry.Waiter.(*proposal).finish(applied.Results[i])
+			p := entry.Waiter.(*proposal)
+			if p.finish(applied.Results[i]); len(p.done) > 0 {
+				m.saves.add(p.since, m.Clock.Uptime())
+			}
 		}
 	}
 	if t := m.tenure.Load(); t != nil {
-		m.react(t, &applied)
+		m.react(t, &applied, slices.ContainsFunc(batches, func(b *pb.Batch) bool { return b.GetMostAlarms() > 0 }))
 	}
 	return nil
 }
 
 // react starts what a leader owes after a change.
-func (m machine) react(t *tenure, applied *store.Applied) {
+func (m machine) react(t *tenure, applied *store.Applied, fired bool) {
 	m.followers.notify(applied.Appended)
 	if len(applied.Appended) > 0 {
 		m.grown.Fire()
+	}
+	t.backlog.stepped(applied.Appended)
+	if fired {
+		t.backlog.expect(applied.Stirred)
+		t.fired.Ring()
+	}
+	if applied.RunEnded {
+		t.runEnded.Ring()
 	}
 	for _, subject := range applied.Stirred {
 		m.Wake(subject)

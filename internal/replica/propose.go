@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -18,6 +19,8 @@ const (
 type proposal struct {
 	commands [][]byte
 	done     []func(*pb.Result)
+	// since is when the first command came.
+	since time.Duration
 }
 
 // Abandon tells the waiters that the outcome is unknown.
@@ -49,7 +52,7 @@ func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
 	}
 	first := len(r.queue.commands) == 0
 	if first {
-		r.queue = proposal{make([][]byte, 0, r.lastCount), make([]func(*pb.Result), 0, r.lastCount)}
+		r.queue = proposal{make([][]byte, 0, r.lastCount), make([]func(*pb.Result), 0, r.lastCount), r.Clock.Uptime()}
 	}
 	r.queue.commands = append(r.queue.commands, command)
 	r.queue.done = append(r.queue.done, done)
@@ -70,8 +73,8 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		size += len(r.queue.commands[count])
 		count++
 	}
-	p := &proposal{r.queue.commands[:count:count], r.queue.done[:count:count]}
-	r.queue = proposal{r.queue.commands[count:], r.queue.done[count:]}
+	p := &proposal{r.queue.commands[:count:count], r.queue.done[:count:count], r.queue.since}
+	r.queue = proposal{r.queue.commands[count:], r.queue.done[count:], r.queue.since}
 	if r.queuedBytes -= size; len(r.queue.commands) == 0 {
 		r.queue = proposal{}
 	}
@@ -86,6 +89,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		Term:       t.term,
 		ClockMs:    t.clock(r.Clock.Uptime()),
 		WallUnixMs: r.Clock.Now().UnixMilli(),
+		MostAlarms: new(t.mostAlarms.Swap(0)),
 		OutageMs:   t.takeOutage(),
 		Commands:   p.commands,
 	}), p

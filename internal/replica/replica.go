@@ -18,6 +18,7 @@ type Replica struct {
 	shard uint32
 	state *store.Shard
 	group *consensus.Group
+	saves *saves
 
 	// elected rings when Raft makes this replica the leader, and ready when it
 	// has also applied everything from earlier terms.
@@ -60,10 +61,14 @@ type tenure struct {
 	format atomic.Uint32
 
 	// These tell the leader's duties to look again.
-	dueChanged, outgoing wait.Bell
-	nextDue              atomic.Int64
-	// tick asks for a batch even if no command waits, to fire timers.
+	dueChanged, runEnded, outgoing wait.Bell
+	nextDue                        atomic.Int64
+	// tick asks for a batch even if no command waits.
 	tick atomic.Bool
+	// mostAlarms is for the next batch, and fired rings when that is applied.
+	mostAlarms atomic.Uint32
+	fired      wait.Bell
+	backlog    backlog
 	// holds counts the backups for which no parcels may be carried.
 	holds atomic.Int32
 
@@ -106,7 +111,7 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireTimers, r.fireRetries, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.raiseRules} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.wakeInboxes, r.carryParcels, r.countStalled, r.compareSlices, r.raiseRules} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)
@@ -127,7 +132,8 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 	t := &tenure{
 		term: term, ended: make(chan struct{}),
 		clockAtStart: max(r.state.Clock(), reading), uptimeAtStart: r.Clock.Uptime(),
-		dueChanged: wait.NewBell(), outgoing: wait.NewBell(),
+		dueChanged: wait.NewBell(), runEnded: wait.NewBell(), outgoing: wait.NewBell(), fired: wait.NewBell(),
+		backlog: backlog{turn: make(chan struct{}, 1), takenUp: wait.NewBell()},
 	}
 	if !timed && r.state.Clock() > 0 {
 		t.outage = r.state.Clock()

@@ -33,8 +33,10 @@ type Config struct {
 	AskClock func(to consensus.NodeID, frame []byte) bool
 	// Map returns the newest site map.
 	Map func() *pb.SiteMap
-	// Wake finds a host for a subject that has work pending. It must not block for long.
+	// Wake finds a host for a subject that has work pending. It must not block.
 	Wake func(subject string)
+	// Remind tells a subject's holder that it has unsettled commitments. It must not block.
+	Remind func(subject string, holder *tesselv1.Host)
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
 	Digested func(digest *pb.Digest, lap uint64)
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
@@ -49,6 +51,7 @@ type Config struct {
 type Set struct {
 	replicas  []atomic.Pointer[Replica]
 	feedReads chan struct{}
+	saves     saves
 }
 
 // NewSet returns an empty set for a site with this many shards.
@@ -63,6 +66,7 @@ func (s *Set) Add(cfg *Config, shard uint32, founders []consensus.NodeID) error 
 		return err
 	}
 	r := newReplica(cfg, shard, state)
+	r.saves = &s.saves
 	if r.group, err = cfg.Engine.Add(consensus.GroupID(shard), founders, machine{r}); err != nil {
 		return err
 	}
@@ -121,4 +125,12 @@ func (s *Set) Authority(shard uint32, subject string) (*pb.Authority, error) {
 		return r.state.Authority(subject)
 	}
 	return nil, nil
+}
+
+// CachedAuthority is Authority, but also returns nil if the answer is not in memory.
+func (s *Set) CachedAuthority(shard uint32, subject string) *pb.Authority {
+	if r := s.Get(shard); r != nil && r.tenure.Load() != nil {
+		return r.state.CachedAuthority(subject)
+	}
+	return nil
 }

@@ -2,65 +2,108 @@ package replica
 
 import (
 	"context"
+	"iter"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
+// The sweep looks at 500 subjects a second, a few at a time, and rests after the last.
 const (
-	// timerRecheck bounds a wait that is worked out from the wall clock, which may jump.
-	timerRecheck = time.Second
-	// timerPause lets the batch that fires timers be applied before the next is asked for.
-	timerPause = 5 * time.Millisecond
-
-	sweepPage  = 500
-	sweepPause = time.Second
+	sweepPage  = 25
+	sweepPause = 50 * time.Millisecond
+	sweepRest  = time.Second
+	// A search that follows a failover reads larger pages, with shorter pauses.
+	searchPage  = 256
+	searchPause = 2 * time.Millisecond
 )
 
-// fireTimers proposes a batch when a timer or deadline is due. Any batch fires them.
-func (r *Replica) fireTimers(ctx context.Context, t *tenure) {
-	for {
-		pause := timerRecheck
-		if due, ok := r.state.NextDue(); ok {
-			pause = min(pause, time.UnixMilli(due).Sub(r.Clock.Now()))
-		}
-		if pause <= 0 {
-			t.tick.Store(true)
-			r.group.Notify()
-			pause = timerPause
+// wakePending wakes the subjects that have work pending and no holder, when the tenure begins and when a run ends.
+// Meanwhile it slowly sweeps over all with work pending, which makes up for any wake that is lost.
+func (r *Replica) wakePending(ctx context.Context, t *tenure) {
+	vacant := func(p shard.PendingSubject) bool { return p.Holder == nil }
+	r.wakeInSlices(ctx, t, r.search(ctx, false, vacant))
+	for after := ""; ; {
+		pause := sweepPause
+		if after = r.sweep(t, after); after == "" {
+			pause = sweepRest
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-t.dueChanged:
+		case <-t.runEnded:
+			r.wakeInSlices(ctx, t, r.search(ctx, false, vacant))
 		case <-time.After(pause):
 		}
 	}
 }
 
-// wakePending wakes every subject that has work pending, at once when the
-// tenure begins and slowly ever after, which makes up for any wake that is lost.
-func (r *Replica) wakePending(ctx context.Context, t *tenure) {
-	after, firstPass := "", true
-	for ctx.Err() == nil {
-		subjects, err := r.state.Pending(after, sweepPage)
-		if err != nil {
-			r.Log.Error("listing the subjects with work pending", "shard", r.shard, "error", err)
-		}
-		for _, subject := range subjects {
-			r.Wake(subject)
-		}
-		if len(subjects) > 0 && r.watch.idle() >= logClockEvery {
-			t.tick.Store(true)
-			r.group.Notify()
-		}
-		if len(subjects) < sweepPage {
-			after, firstPass = "", false
+// wakeInboxes makes up for the wakes that the last leader did not live to send.
+func (r *Replica) wakeInboxes(ctx context.Context, t *tenure) {
+	r.wakeInSlices(ctx, t, r.search(ctx, true, func(p shard.PendingSubject) bool { return p.HasInbox }))
+}
+
+// sweep sees to a page of subjects, and returns the last, or "" at the end.
+func (r *Replica) sweep(t *tenure, after string) string {
+	page, last := r.pending(after, sweepPage, true)
+	for _, p := range page {
+		if p.Holder == nil || p.HasInbox {
+			r.Wake(p.Subject)
 		} else {
-			after = subjects[len(subjects)-1]
+			r.Remind(p.Subject, p.Holder)
 		}
-		if !firstPass {
-			wait.Sleep(ctx, sweepPause)
+	}
+	if len(page) > 0 && r.watch.idle() >= logClockEvery {
+		t.tick.Store(true)
+		r.group.Notify()
+	}
+	return last
+}
+
+// pending reads a page, and returns its last subject unless that is the last of all.
+func (r *Replica) pending(after string, limit int, inboxes bool) (page []shard.PendingSubject, last string) {
+	page, err := r.state.Sweep(after, limit, inboxes)
+	if err != nil {
+		r.Log.Error("listing the subjects with work pending", "shard", r.shard, "error", err)
+	}
+	if len(page) == limit {
+		last = page[limit-1].Subject
+	}
+	return page, last
+}
+
+// search yields, page by page, the subjects with work pending that match.
+func (r *Replica) search(ctx context.Context, inboxes bool, match func(shard.PendingSubject) bool) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		for after := ""; ; {
+			var found []string
+			page, last := r.pending(after, searchPage, inboxes)
+			for _, p := range page {
+				if match(p) {
+					found = append(found, p.Subject)
+				}
+			}
+			if after = last; !yield(found) || last == "" || !wait.Sleep(ctx, searchPause) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Replica) wakeInSlices(ctx context.Context, t *tenure, pages iter.Seq[[]string]) {
+	began := r.Clock.Uptime()
+	for left := range pages {
+		for len(left) > 0 && ctx.Err() == nil {
+			r.slice(ctx, t, r.Clock.Uptime()-began, func(most int) bool {
+				subjects := left[:min(most, len(left))]
+				left = left[len(subjects):]
+				t.backlog.expect(subjects)
+				for _, subject := range subjects {
+					r.Wake(subject)
+				}
+				return len(subjects) == most
+			})
 		}
 	}
 }

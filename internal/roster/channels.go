@@ -29,6 +29,8 @@ const (
 	InquiryAnswerChannel
 	// ShardClockChannel carries a question for a replica's reading of its shard's clock, and the answer.
 	ShardClockChannel
+	// RemindChannel carries the id of a subject that has unsettled commitments, to its holder.
+	RemindChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.

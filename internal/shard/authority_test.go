@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -219,7 +221,10 @@ func TestAFenceTouchesOnlyWhatIsPending(t *testing.T) {
 	r.tables.reads, r.tables.writes = 0, 0
 	r.ok(st.Fence(runA, false))
 	require.Less(t, r.tables.reads+r.tables.writes, 30)
-	require.Equal(t, []string{job, other}, r.last.Stirred)
+	require.True(t, r.last.RunEnded)
+	pending, err := shard.Sweep(r.tables, "", 10, true)
+	require.NoError(t, err)
+	require.Equal(t, []shard.PendingSubject{{Subject: job}, {Subject: other}}, slices.DeleteFunc(pending, func(p shard.PendingSubject) bool { return p.Holder != nil }))
 	require.Empty(t, r.held(runA, "").Subjects)
 	require.EqualValues(t, 1, r.held(runA, "").Releases)
 }

@@ -40,6 +40,35 @@ func Pending(tables Reader, after string, limit int) (subjects []string, err err
 	return subjects, err
 }
 
+// PendingSubject is a subject that has inbox items or unsettled commitments.
+type PendingSubject struct {
+	Subject string
+	// Holder is nil if it is vacant.
+	Holder *tesselv1.Host
+	// HasInbox says that it is held, and that its inbox is not empty.
+	HasInbox bool
+}
+
+// Sweep is Pending with each subject's holder. It sets HasInbox only if asked, since that costs a read for each.
+func Sweep(tables Reader, after string, limit int, inboxes bool) (found []PendingSubject, err error) {
+	err = guard(func() {
+		v, prefix := &view{tables: tables}, pendingTable.key()
+		holders := map[uint64]*tesselv1.Host{}
+		v.scan(slices.Clone(prefix).last(after).next(), prefix.end(), func(key, run []byte) bool {
+			id := decodeNumber(run)
+			if _, known := holders[id]; !known {
+				holders[id] = read[pb.RunRow](v, liveRunTable.key().number(id)).GetHost()
+			}
+			found = append(found, PendingSubject{Subject: string(key[len(prefix):]), Holder: holders[id]})
+			return len(found) < limit
+		})
+		for i, p := range found {
+			found[i].HasInbox = inboxes && p.Holder != nil && v.subjectRow(p.Subject).InboxItems > 0
+		}
+	})
+	return found, err
+}
+
 // subjectsUnder lists an index whose keys are a prefix and then a subject.
 func (v *view) subjectsUnder(prefix rowKey, after string, room page) (subjects []string, more bool) {
 	v.scan(slices.Clone(prefix).last(after).next(), prefix.end(), func(key, _ []byte) bool {

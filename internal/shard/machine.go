@@ -29,9 +29,11 @@ type Applied struct {
 	Results [][]*pb.Result
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
-	// Stirred lists the subjects whose inboxes grew, or that became vacant with
-	// work pending, perhaps with repeats.
+	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
+	// over with work pending, perhaps with repeats.
 	Stirred []string
+	// RunEnded says that a run ended. Sweep finds the subjects that it left with work pending.
+	RunEnded bool
 	// Outgoing lists the outgoing queues that were empty and no longer are.
 	Outgoing []Queue
 }
@@ -124,8 +126,10 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		results[i] = cmp.Or(m.applyCommand(command), pb.Accepted)
 		m.heads.endCommand()
 	}
-	m.fireDue(m.wallUnixMS)
-	m.fireRetries()
+	if most := mostAlarms(batch); most > 0 {
+		m.fireDue(m.wallUnixMS, most)
+		m.fireRetries()
+	}
 	m.heads.endCommand()
 	laneBytes := min(cacheBytes/4, mostLaneBytes)
 	m.lanes.trim(laneBytes)

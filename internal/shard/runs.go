@@ -96,12 +96,7 @@ func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
 		m.orphanReleases(h, id, run, reason, run.Stopped)
 		m.save(h)
 	}
-	m.scanUnder(pendingTable.key(), func(subject, holder []byte) bool {
-		if decodeNumber(holder) == id {
-			m.stir(string(subject))
-		}
-		return true
-	})
+	m.applied.RunEnded = true
 }
 
 // orphanReleases puts in doubt what a run that has lost a subject may have

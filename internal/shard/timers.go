@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // An alarm is a timer, a deadline or a failed handler's next try that has not fired.
@@ -19,6 +20,13 @@ const (
 
 // alarmsPerBatch keeps a backlog of alarms from holding up the log.
 const alarmsPerBatch = 512
+
+func mostAlarms(batch *pb.Batch) int {
+	if batch == nil || batch.MostAlarms == nil {
+		return alarmsPerBatch
+	}
+	return int(min(*batch.MostAlarms, alarmsPerBatch))
+}
 
 const (
 	earliest = math.MinInt64
@@ -85,7 +93,7 @@ func (m *Machine) tightenDue() {
 	})
 }
 
-func (m *Machine) fireDue(wallUnixMS int64) {
+func (m *Machine) fireDue(wallUnixMS int64, most int) {
 	if m.due.unixMS > wallUnixMS {
 		return
 	}
@@ -93,7 +101,7 @@ func (m *Machine) fireDue(wallUnixMS int64) {
 	var setAt []uint64
 	m.scan(dueKey(m.due.unixMS), dueKey(wallUnixMS).end(), func(key, value []byte) bool {
 		keys, setAt = append(keys, slices.Clone(key)), append(setAt, decodeNumber(value))
-		return len(keys) < alarmsPerBatch
+		return len(keys) < most
 	})
 	for i, key := range keys {
 		m.fire(key, setAt[i])

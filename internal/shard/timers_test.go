@@ -86,3 +86,19 @@ func TestAMissedDeadlineIsOneFlagAndOneMessage(t *testing.T) {
 	r.refused(refusal.WrongState, r.change(job, st.Overdue("missed")))
 	require.Equal(t, open, r.commitment("missed").State)
 }
+
+func TestABatchFiresNoMoreTimersThanItsLeaderAllows(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	e := new(entry)
+	for i := range 10 {
+		e.Timers = append(e.Timers, &tesselv1.Timer{Name: fmt.Sprint(i), Due: at(1)})
+	}
+	r.ok(r.step(job, e))
+	for _, c := range []struct{ most, fired uint32 }{{0, 0}, {3, 3}, {0, 3}, {1000, 10}} {
+		batch := st.Batch(r.clock, 1)
+		batch.MostAlarms = &c.most
+		r.apply(batch)
+		require.Len(t, r.inbox(job), int(c.fired))
+	}
+}

@@ -71,13 +71,14 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 
 // Authority says who may write a subject's journal.
 func (s *Shard) Authority(subject string) (*pb.Authority, error) {
-	if cached := s.cachedAuthority(subject); cached != nil {
+	if cached := s.CachedAuthority(subject); cached != nil {
 		return cached, nil
 	}
 	return read(s, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
 }
 
-func (s *Shard) cachedAuthority(subject string) *pb.Authority {
+// CachedAuthority is Authority for a held subject that is in memory, and otherwise nil. It never waits.
+func (s *Shard) CachedAuthority(subject string) *pb.Authority {
 	if !s.writing.TryLock() {
 		return nil
 	}
@@ -92,6 +93,11 @@ func (s *Shard) cachedAuthority(subject string) *pb.Authority {
 // commitments, in order, after the given one.
 func (s *Shard) Pending(after string, limit int) ([]string, error) {
 	return read(s, func(r shard.Reader) ([]string, error) { return shard.Pending(r, after, limit) })
+}
+
+// Sweep is shard.Sweep.
+func (s *Shard) Sweep(after string, limit int, inboxes bool) ([]shard.PendingSubject, error) {
+	return read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit, inboxes) })
 }
 
 // DueByPresence is shard.DueByPresence.

@@ -1,0 +1,40 @@
+// Package pace tells how fast a backlog may go without slowing callers. As in LEDBAT,
+// the sign of too fast is that saves take longer than they did without the backlog.
+package pace
+
+import "time"
+
+const (
+	// The averages are over about this many saves.
+	usualSaves, recentSaves = 256, 16
+	// firstSaves count as usual in any case, since there may have been none before the backlog.
+	firstSaves = 16
+	// slack is about what waking a thread may take.
+	slack = 250 * time.Microsecond
+)
+
+// Gauge compares recent saves with the usual ones. It has no clock or lock.
+type Gauge struct {
+	usual, recent time.Duration
+	samples       int
+}
+
+// Add counts a save. backlog says whether one was being worked off at the time.
+func (g *Gauge) Add(save time.Duration, backlog bool) {
+	if g.samples == 0 {
+		g.usual, g.recent = save, save
+	}
+	// One stall must not count for long.
+	save = min(save, 4*(g.usual+slack))
+	g.recent += (save - g.recent) / recentSaves
+	if !backlog || g.samples < firstSaves {
+		g.samples = min(g.samples+1, usualSaves)
+		g.usual += (save - g.usual) / time.Duration(g.samples)
+	}
+}
+
+// Slow reports whether a backlog should go more slowly.
+func (g *Gauge) Slow() bool { return g.recent > g.usual*5/4+slack }
+
+// Recent is about how long a save takes now.
+func (g *Gauge) Recent() time.Duration { return g.recent }
