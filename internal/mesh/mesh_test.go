@@ -96,9 +96,11 @@ func TestStrangersAreRefused(t *testing.T) {
 
 func TestOtherProtocolsAreRefused(t *testing.T) {
 	for opening, reason := range map[string]string{
-		"GET / HTTP/1.1\r\n\r\n":     "over the limit",
-		"\x00\x00\x00\x02\x00\x09{}": "speaks version 9",
-		"\x00\x00\x00\x02\x00\x01[[": "protocol error",
+		"GET / HTTP/1.1\r\n\r\n":                                            "over the limit",
+		"\x00\x00\x00\x02\x00\x09{}":                                        "speaks version 9",
+		"\x00\x00\x00\x02\x00\x01{}":                                        "speaks version 1",
+		"\x00\x00\x00\x02\x00\x02[[":                                        "protocol error",
+		"\x00\x00\x00\x24\x00\x02" + `{"versions":{"oldest":8,"newest":9}}`: "speaks versions 8 to 9",
 	} {
 		linked(t, pair, func(s *site, n []*node) {
 			conn, err := s.Boot("m").Dial(s.t.Context(), "a:7")

@@ -36,7 +36,7 @@ type summedTables struct {
 func sumOf(key, value []byte) uint64 { return xxhash.Sum64(key) * (xxhash.Sum64(value) | 1) }
 
 func (s *summedTables) forget(key []byte) {
-	if value, found, _ := s.memory.Get(key); found {
+	if value, found, _ := s.Get(key); found {
 		s.sum -= sumOf(key, value)
 	}
 }
@@ -57,8 +57,8 @@ func (s *summedTables) Append(subject string, link shard.Link) {
 	s.memory.Append(subject, link)
 }
 
-// replay applies a log to an empty shard, and returns the tables after the last batch.
-func replay(t testing.TB, batches [][]byte, each func(index int, batch *pb.Batch, got effect)) *memory {
+// replay applies a log to an empty shard.
+func replay(t testing.TB, batches [][]byte, each func(index int, batch *pb.Batch, got effect)) {
 	tables := &summedTables{memory: newMemory()}
 	machine, err := shard.Open(tables)
 	require.NoError(t, err)
@@ -80,5 +80,4 @@ func replay(t testing.TB, batches [][]byte, each func(index int, batch *pb.Batch
 		}
 		each(i, batch, got)
 	}
-	return tables.memory
 }

@@ -3,7 +3,6 @@ package release
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"regexp"
 	"strings"
@@ -261,10 +260,10 @@ func (y *yard) requireCarriedOut(names []string, orders ...depot.Order) {
 	}
 }
 
-func (y *yard) awaitState(name, commitment string, want tesselv1.CommitmentState) {
+func (y *yard) awaitDoubt(name, commitment string) {
 	y.t.Helper()
-	y.await(fmt.Sprint(commitment, " is ", want), func() bool {
+	y.await(commitment+" is in doubt", func() bool {
 		c, _ := y.client.API().GetCommitment(y.t.Context(), &tesselv1.GetCommitmentRequest{Subject: id(name), Id: commitment})
-		return c.GetState() == want
+		return c.GetState() == tesselv1.CommitmentState_IN_DOUBT
 	})
 }

@@ -173,7 +173,7 @@ func oldTractor(t *testing.T, old release) {
 
 	t.Log("An operator rules on a doubt, and it is killed while offline.")
 	lost := onBoard(depot.Order{Note: "lost", Lift: true}).Commitments[0]
-	s.awaitState("t1", lost, tesselv1.CommitmentState_IN_DOUBT)
+	s.awaitDoubt("t1", lost)
 	s.tessel("", "commitment", "resolve", id("t1"), lost, "fulfilled", "--reason", "seen")
 	s.awaitNotes(names, "lifted lost")
 	s.crane.proceed()

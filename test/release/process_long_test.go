@@ -194,9 +194,10 @@ func (s *realSite) startLoad(prefix string, names []string, gap time.Duration, a
 		l.senders.Go(func() {
 			for n := 0; running.Err() == nil; n++ {
 				order := depot.Order{Note: fmt.Sprintf("%s %s %d", prefix, name, n), Lift: n%3 == 0}
-				if n%3 == 1 {
+				switch n % 3 {
+				case 1:
 					order.To = id(names[(i+n)%len(names)])
-				} else if n%3 == 2 {
+				case 2:
 					order.After = 300 * time.Millisecond
 				}
 				for _, change := range adjust {

@@ -104,10 +104,10 @@ func (s *realSite) leaveSomethingOfEveryKind(old release, kept *recording) {
 	s.tessel(old.tessel, "commitment", "cancel", id("box0"), s.order("box0", depot.Order{Note: "wait in vain", Lift: true}).Commitments[0], "--reason", "not needed")
 
 	ruled := order("box3", depot.Order{Note: "lost and ruled", Lift: true})
-	s.awaitState("box3", ruled, tesselv1.CommitmentState_IN_DOUBT)
+	s.awaitDoubt("box3", ruled)
 	s.tessel(old.tessel, "commitment", "resolve", id("box3"), ruled, "fulfilled", "--reason", "seen")
 	kept.InDoubt = s.order("box3", depot.Order{Note: "lost", Lift: true}).Commitments[0]
-	s.awaitState("box3", kept.InDoubt, tesselv1.CommitmentState_IN_DOUBT)
+	s.awaitDoubt("box3", kept.InDoubt)
 
 	// A tractor is taken over while it is away, so its step is rejected.
 	s.tractors["t2"].SetWiFi(false)

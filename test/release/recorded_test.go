@@ -91,7 +91,7 @@ func (s *memorySite) requireWhole(kept *recording) {
 		}
 	}
 	require.EqualValues(s.t, 1, s.describe("t2").RejectedCount)
-	s.awaitState("box3", kept.InDoubt, tesselv1.CommitmentState_IN_DOUBT)
+	s.awaitDoubt("box3", kept.InDoubt)
 	s.requireCarriedOut(noting, slices.DeleteFunc(slices.Clone(kept.Orders), func(o depot.Order) bool { return o.After == farOff })...)
 	require.Zero(s.t, s.describe("t1").RejectedCount)
 	for job, starts := range s.crane.snapshot() {
