@@ -1,0 +1,65 @@
+# Checking from outside that nothing is given up
+
+The rules for commitments, failing handlers and late commands changed a great deal after the first release. This list was made from the brief, the design's
+requirements and the manual. [independent-check.md](independent-check.md) says how the black-box check began. Its rules are in *italics*.
+
+## What is promised, and what judges it
+
+| Promise | Judged by |
+| --- | --- |
+| An acknowledged step is saved on two of three, whole, in one chain. | *a saved step is in the journal as acknowledged*, *a step is what was sent, whole*, *a journal is one chain* |
+| One incarnation writes, and a fenced epoch is never merged. | *one run writes at a time*, *a fenced epoch writes no more*, *a rejected step is never merged* |
+| An offline step is provisional, and ends saved or listed as rejected. | *a provisional step is saved or listed as rejected*, *a verdict of rejected is true*, *cuts and docking reject nothing* |
+| Readers and feeds never go backwards. | *a read sees all that was saved before it*, *what was read stays*, and the five rules for feeds |
+| A request is answered, and runs once under its id. | *every answer has a status, and a refusal a reason*, *a request is handled once*, *a final refusal is final* |
+| A commitment has one of four states, and none vanishes. | *no commitment vanishes*, *a commitment changes only as allowed*, *a settlement is for good* |
+| An action runs at most once for each key. A call that was turned away does not use the key up. | *an action runs at most once for each key*, *an action is that of a saved release* |
+| A commitment is cancelled only if someone asked, it lost its key, its chosen key was closed, or it was refused for good. | *nothing is given up unasked* |
+| With a target that can be asked, each commitment without a chosen key takes effect once, with no person. That holds through 429s, 503s and refused connections. | *what is owed is done, with no person*, *a settlement is what the crane did* |
+| A fresh key follows only proof, and the old key never takes effect. | *a fresh key needs proof* |
+| Only a deduplicated or harmless action is sent again after an unknown outcome. A refusal of a deduplicated repeat cancels nothing. | *a commitment changes only as allowed*, *a settlement is what the crane did* |
+| A pending cancel or ruling comes before a new release. | *a commitment changes only as allowed*, *an acknowledged ruling settles* |
+| An open commitment says why it has not started. | *a commitment says why it has not started* |
+| A second ruling is refused, and names the first. | *a second ruling is refused* |
+| A message, timer or queued request whose handler fails is kept, and later applied once, in its sender's order. | *a handler that fails uses nothing up*, *a handler that fails decides nothing*, *messages are applied once and in order*, *no message is lost*, *no timer is lost*, *a queued request is handled* |
+| Only an operator discards, and what was discarded never runs. | *no message is lost*, *what was discarded never runs* |
+| An outcome handler that fails runs again, and decides once. | *a handler hears of each outcome once* |
+| A request is not decided long after a server took it. | *a request that was held up does not run late* |
+| An operator's decision never lands after a later one. | *the later decision stands*, *a decision that was overtaken is refused* |
+| A lookup answers only for its subject. | *a lookup answers only for its subject* |
+| A restored site releases nothing again on any proof, but harmless work starts again. | *a restored site starts only new work*, *a restored site settles truthfully*, *harmless work starts again after a restore* |
+| A caller without the role changes nothing. | *a caller without the role changes nothing* |
+
+The check does not judge these. They rest on their authors' tests.
+
+| Promise | Test |
+| --- | --- |
+| A breaker makes one call at a time. | `host.TestAnOutageCostsAFewProbesAndLosesNothing` |
+| One sender cannot fill an inbox. | `shard.TestOneSenderCannotFillAnInbox` |
+| A subject that kills its host is set aside. | `host.TestASubjectThatKeepsKillingItsHostIsSetAside` |
+| No key is checked while its call's host is at work. | `node.TestASuccessorMakesNoCheckWhileItHearsTheHostThatIsAtWork` |
+| A successor waits for the latest lease. | `shard.TestASuccessorWaitsForTheLatestLeaseEverGranted` |
+| A dead tractor's job is finished by another, once. | `edge.TestAJobOutlivesItsTractorAndRunsOnce` |
+| One wrong clock fires and expires nothing. | `node.TestOneWrongClockNeitherFiresTimersNorPutsThemOff` |
+| Two lost disks are reported. | `node.TestTwoEmptyDisksOfThreeWaitForAnOperator` |
+| The first release's disks and tractors go on. | `TestTheFirstReleasesDisksOpenWhole`, `TestWithTheFirstReleasesPrograms` |
+
+## Rules that had become weaker than their promises
+
+The rules had been edited to fit the new behaviour. Most edits were right, and these were gaps.
+
+| Gap | What would have passed | Now |
+| --- | --- | --- |
+| An acknowledged ruling only had to be followed by some settlement. | Ruled cancelled, and then carried out under a fresh key | The state must be the ruled one. |
+| A cancellation by report only needed that the crane had not acted. | Cancelled after a 429, or after Tessel's own check had closed the key | It needs a refusal for good. |
+| A fresh key and `KEY_CLOSED` were taken on the journal's word. | Either, with no check made | The crane records what it closes. |
+| Nothing forbade a release after a request to cancel. | That | It is forbidden. |
+
+## A wrong guess
+
+The first rule for moves watched `pinned_to`, and broke 16 to 50 times a run. A pin also ends when its host fails or drains, as the manual says.
+The rule now looks in the journal for a hand-over that came through the inbox.
+
+## What it found
+
+One fault: [a request that was said to be queued was refused](said-to-be-queued.md).
