@@ -55,6 +55,23 @@ The rules had been edited to fit the new behaviour. Most edits were right, and t
 | A fresh key and `KEY_CLOSED` were taken on the journal's word. | Either, with no check made | The crane records what it closes. |
 | Nothing forbade a release after a request to cancel. | That | It is forbidden. |
 
+## Do the rules notice real faults?
+
+A forged record shows that a rule can fire, but not that the load reaches the fault. So the check also ran for 60 s on a build with five fixes taken out, and
+for 30 s on the first release.
+
+| Fault | Rule that noticed | Times |
+| --- | --- | --- |
+| No parking | *a handler that fails uses nothing up* | 205 |
+| A closed key cancels | *nothing is given up unasked* | 81 |
+| A second ruling passes | *a second ruling is refused* | 32 |
+| Tokens are not checked | *the later decision stands* | 7 |
+| A lookup gives a lane's receipt for another subject | *a lookup answers only for its subject* | 39 |
+| The first release's late requests | *a request that was held up does not run late* | 60 of 60, in both runs |
+
+The last rule at first noticed nothing on the first release. Other faults went on during the long cut, and a kill of the server would end what it held.
+With that site's kills and freezes paused for the cut, it noticed every request.
+
 ## A wrong guess
 
 The first rule for moves watched `pinned_to`, and broke 16 to 50 times a run. A pin also ends when its host fails or drains, as the manual says.

@@ -159,8 +159,8 @@ func (s *system) summarize() *record {
 			}
 		}
 	}
-	s.t.Logf("seed %d: %d requests, %d reads, %d crane calls, %d faults\nanswers: %v\ncalls: %v\nfaults: %v\nendings: %v\n"+
-		"%d rulings, %d discards, %d requests through a server that was cut off, %d overtaken decisions, %d stays after a move, %d lookups under another subject", *seed,
+	s.t.Logf("seed %d, after %.0f s: %d requests, %d reads, %d crane calls, %d faults\nanswers: %v\ncalls: %v\nfaults: %v\nendings: %v\n"+
+		"%d rulings, %d discards, %d requests through a server that was cut off, %d overtaken decisions, %d stays after a move, %d lookups under another subject", *seed, s.now().Seconds(),
 		len(s.Requests), len(s.Reads), len(s.Calls), len(s.Faults), answers, calls, faults, ends,
 		len(s.Rulings), len(s.Discards), len(s.HeldUp), len(s.Overtaken), len(s.Stays), len(s.Strays))
 	return s.copyToDoctor()

@@ -13,7 +13,7 @@ const oldDisk, emptyDisk = "old disk", "empty disk"
 
 // harms are all who harm this machine's processes and links.
 func (m *machine) harms() []actor {
-	all := []actor{m.cutServers, m.cutForLong}
+	all := []actor{m.cutServers}
 	for _, at := range m.sites {
 		all = append(all, func(ctx context.Context, rng *rand.Rand) { m.harmServers(ctx, rng, at) })
 	}
@@ -99,11 +99,18 @@ func (m *machine) harmServers(ctx context.Context, rng *rand.Rand, at *site) {
 	if len(servers) > 3 {
 		blows = append(blows, blow{"away until replaced", func() { restart(between(rng, 30000, 35000), a) }})
 	}
-	m.deal(ctx, rng, func() string {
+	target := func() string {
 		order := rng.Perm(len(servers))
 		first, a, b = at.servers[order[0]], servers[order[0]], servers[order[1]]
 		return a.name + " (second: " + b.name + ")"
-	}, blows)
+	}
+	if at.name == home { // A kill during the long cut would end all that the server holds up.
+		before, cancel := context.WithTimeout(ctx, time.Duration(rng.Int64N(int64(*duration/2))))
+		m.deal(before, rng, target, blows)
+		cancel()
+		m.cutForLong(rng)
+	}
+	m.deal(ctx, rng, target, blows)
 }
 
 func killAllBut(late *process, servers []*process, d time.Duration) {

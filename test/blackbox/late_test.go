@@ -23,9 +23,8 @@ const (
 	wanderer = home + "/log/box-3"
 )
 
-// cutForLong cuts one server off, once, and gives it requests with a short life that nobody sends again.
-func (m *machine) cutForLong(ctx context.Context, rng *rand.Rand) {
-	pause(ctx, time.Duration(rng.Int64N(int64(*duration/2))))
+// cutForLong cuts one server off, and gives it requests with a short life that nobody sends again.
+func (m *machine) cutForLong(rng *rand.Rand) {
 	at := m.site(home)
 	var via *node
 	m.expect("a server that answers", func() error {
