@@ -22,6 +22,9 @@ The folder's format is raised before anything else is written. That one file kee
 Disks from real processes hold only what a short run happens to do. So the release's own tests of the shard were tapped as well: each log, with its verdicts and
 a sum of all rows after every batch. Three logs were too large to keep. Comparing whole results failed at first, on a field that results had gained, so only the release's own fields are compared.
 
+A larger recording, with 500 random histories and the damaged commands, was replayed once and not kept. Only four logs differed, all of damaged commands: a flipped byte had made
+a field number that was unknown then, and now has another type. No sender writes those, so the decoder was not made to depend on the format.
+
 The release's real tractor found a loss that the shard's tests had missed. Parked items were held back while such a tractor had the subject, but a hand-over
 puts their retries in the inbox just before it begins, and it used them up. They are now shelved again by its first entry.
 
