@@ -21,7 +21,7 @@ type clockReport struct {
 	Shard uint32
 	Term  uint64
 	Of    consensus.NodeID
-	// Answer is false in the question. Applied is the reading of the last batch that the replica has applied.
+	// Answer is false in the question. Applied is the index up to which Reading follows the log.
 	Answer, Timed    bool
 	Applied, Reading uint64
 }
@@ -48,8 +48,7 @@ func (s *Set) HearClock(frame []byte) []byte {
 		return nil
 	}
 	if report.Answer = true; r != nil {
-		report.Applied = r.state.Clock()
-		report.Reading, report.Timed = r.watch.read()
+		report.Applied, report.Reading, report.Timed = r.watch.report()
 	}
 	return report.encode()
 }
@@ -95,10 +94,10 @@ func (r *Replica) askAboutGap(ctx context.Context) {
 			case report.Term != term:
 			case !report.Timed:
 				awaited = slices.DeleteFunc(awaited, func(id consensus.NodeID) bool { return id == report.Of })
-			case report.Applied == r.state.Clock():
-				// One that lags may not know that a later leader's clock lost time.
-				r.watch.adopt(report.Reading)
-				return
+			default:
+				if adopted := r.watch.adopt(report.Applied, report.Reading); adopted {
+					return
+				}
 			}
 		}
 	}

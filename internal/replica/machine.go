@@ -81,6 +81,7 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 			m.watch.applied(entries[i].Through.Term, batch.ClockMs, batch.OutageMs > 0)
 		}
 	}
+	m.watch.reached(through.Index)
 	for i, entry := range entries {
 		if entry.Waiter != nil {
 			p := entry.Waiter.(*proposal)
@@ -130,6 +131,6 @@ func (m machine) Export() (consensus.Mark, io.ReadCloser, error) {
 }
 
 func (m machine) Import(mark consensus.Mark, data io.Reader) error {
-	defer func() { m.watch.set(m.state.Clock()) }()
+	defer func() { m.watch.set(m.state.Mark().Index, m.state.Clock()) }()
 	return m.state.Import(store.Mark(mark), data)
 }

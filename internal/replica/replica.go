@@ -79,7 +79,7 @@ type tenure struct {
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
 	r := &Replica{Config: cfg, shard: shard, state: state, tasks: wait.NewGroup(), elected: wait.NewBell(), ready: wait.NewBell()}
 	r.unsure, r.clockReports = wait.NewBell(), make(chan clockReport, 4)
-	r.watch.set(state.Clock())
+	r.watch.set(state.Mark().Index, state.Clock())
 	return r
 }
 

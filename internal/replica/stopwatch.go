@@ -15,6 +15,8 @@ type stopwatch struct {
 	// The clock of the leader of term showed at least reading at since.
 	term, reading uint64
 	since         time.Time
+	// index is how far it has followed the log.
+	index uint64
 	// firstTerm is that of the first leader that this replica knew since it started.
 	firstTerm uint64
 	// current says that a reading from that term or a later one is applied. Its leader has accounted for any outage before it.
@@ -32,10 +34,21 @@ func (w *stopwatch) led(term uint64) {
 }
 
 // set takes a reading of unknown age, from the disk or from a copy.
-func (w *stopwatch) set(reading uint64) {
+func (w *stopwatch) set(index, reading uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.term, w.reading, w.since = 0, reading, time.Now()
+	now := time.Now()
+	w.behind = w.behind || !w.since.IsZero() && w.losesTime(reading, now)
+	w.index, w.term, w.reading, w.since = index, 0, reading, now
+}
+
+// carried allows for monotonic clocks that differ by 1%, which must not add up over a long term.
+func (w *stopwatch) carried(now time.Time) uint64 {
+	return w.reading + uint64(now.Sub(w.since).Milliseconds())*98/100
+}
+
+func (w *stopwatch) losesTime(reading uint64, now time.Time) bool {
+	return w.carried(now) > reading+uint64(lostTime.Milliseconds())
 }
 
 // applied takes a batch's reading, which may be old: the last batches before an outage are applied only after it.
@@ -43,28 +56,44 @@ func (w *stopwatch) applied(term, reading uint64, outage bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
-	// Monotonic clocks may differ by 1%, which must not add up over a long term.
-	carried := w.reading + uint64(now.Sub(w.since).Milliseconds())*98/100
-	w.behind = !outage && (w.behind || term != w.term && carried > reading+uint64(lostTime.Milliseconds()))
+	w.behind = !outage && (w.behind || term != w.term && w.losesTime(reading, now))
 	if term == w.term {
-		reading = max(reading, carried)
+		reading = max(reading, w.carried(now))
 	}
 	w.term, w.reading, w.since = term, reading, now
 	w.current = w.current || w.firstTerm != 0 && term >= w.firstTerm
 }
 
-// adopt takes the reading of a replica that has timed all that this one has not.
-func (w *stopwatch) adopt(reading uint64) {
+// reached says that it has been given every batch up to an index.
+func (w *stopwatch) reached(index uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.index = index
+}
+
+// adopt takes the reading of a replica that has timed all that this one has not, if both are at one index.
+// One that lags may not know that a later leader's clock lost time.
+func (w *stopwatch) adopt(index, reading uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if index != w.index {
+		return false
+	}
 	w.reading, w.since, w.current, w.behind = max(reading, w.reading), time.Now(), true, false
+	return true
 }
 
 // read returns the shard's clock in milliseconds, and whether no gap has gone untimed.
 func (w *stopwatch) read() (reading uint64, timed bool) {
+	_, reading, timed = w.report()
+	return reading, timed
+}
+
+// report is read, for another replica to adopt.
+func (w *stopwatch) report() (index, reading uint64, timed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.reading + uint64(time.Since(w.since).Milliseconds()), w.current && !w.behind
+	return w.index, w.reading + uint64(time.Since(w.since).Milliseconds()), w.current && !w.behind
 }
 
 // idle is the time since the last reading.
