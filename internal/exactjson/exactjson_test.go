@@ -148,15 +148,58 @@ func TestWhatWasSharedIsSharedAgain(t *testing.T) {
 	}
 }
 
+// Whether append moves a slice, or writes over another's elements, goes by its capacity.
+func TestSlicesThatShareMemoryGrowAsTheyWouldHave(t *testing.T) {
+	type route struct {
+		Parts   map[int][]int
+		Current *int
+		Stops   []int
+	}
+	grow := func(r route) (seen []string) {
+		for step := range 12 {
+			if part := step % 3; part < 2 {
+				r.Parts[part] = append(r.Parts[part], -step)
+			} else {
+				r.Stops = append(r.Stops, -step)
+			}
+			*r.Current += 100
+			seen = append(seen, fmt.Sprint(r.Parts, r.Stops, *r.Current))
+		}
+		return seen
+	}
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		memory := random.Perm(1 + random.IntN(9))
+		stops := 1 + random.IntN(len(memory))
+		cut := func(from, to int) []int { return memory[from : to : to+random.IntN(len(memory)-to+1)] }
+		r := route{Parts: map[int][]int{}, Current: &memory[random.IntN(stops)], Stops: cut(0, stops)}
+		for part := range random.IntN(3) {
+			from := random.IntN(stops)
+			r.Parts[part] = cut(from, from+1+random.IntN(stops-from))
+		}
+		again := roundTrip(t, r)
+		require.Equal(t, grow(r), grow(again), "seed %d", seed)
+	}
+}
+
+func TestAZoneThatNeverChangesKeepsItsAbbreviation(t *testing.T) {
+	zone, err := time.LoadLocation("Etc/GMT+5")
+	require.NoError(t, err)
+	at := time.Unix(1_800_000_000, 0).In(zone)
+	require.Equal(t, at.String(), roundTrip(t, at).String())
+}
+
 func TestWhatCannotComeBackIsNotStored(t *testing.T) {
 	type inward struct {
 		A int
 		P *int
 	}
+	type day struct{ time.Time }
 	self, numbers, at := new(inward), []int{1, 2, 3}, time.Unix(1_800_000_000, 0)
 	self.P = &self.A
 	for why, value := range map[string]any{
 		"a time as a key must be in UTC": &map[time.Time]int{at.In(amsterdam(t)): 1},
+		"would not be found again":       &map[day]int{{at.In(amsterdam(t))}: 1},
 		"two of its keys":                &map[string]int{"\xfe": 1, "\xff": 2},
 		`at ["P"] shares memory`:         self,
 		`at ["1"] shares memory`:         &[][]int{numbers[:2], numbers[1:]},

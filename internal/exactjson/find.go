@@ -66,7 +66,7 @@ func (f *finder) walk(v reflect.Value, at *trail, omitEmpty bool) {
 			f.note(&f.values, inner, &patch{Null: null})
 		}
 		f.walk(v.Elem(), inner, false)
-	case t.Kind() == reflect.Struct && (!encodesItself(t) || t.NumField() == 1 && t.Field(0).Anonymous):
+	case t.Kind() == reflect.Struct && (!encodesItself(t) || wraps(t)):
 		for _, member := range fieldsOf(t) {
 			f.visit(v.FieldByIndex(member.index), trail{parent: at, name: member.name}, member.omitEmpty)
 		}
@@ -142,16 +142,34 @@ func (f *finder) walkMap(m reflect.Value, at *trail) {
 
 // keyLoss also fails unless the mended key would be equal to this one.
 func (f *finder) keyLoss(key reflect.Value, at *trail) *patch {
+	if inner := key; wraps(inner.Type()) {
+		for wraps(inner.Type()) {
+			inner = inner.Field(0)
+		}
+		if inner.Type() == timeType && f.loss(inner, at, false) != nil {
+			f.fail(at, errKeyNotInUTC(key))
+		}
+		return nil
+	}
 	if key.Type() != timeType && (key.Kind() != reflect.String || utf8.ValidString(key.String())) {
 		return nil
 	}
 	p := f.loss(key, at, false)
 	if p != nil {
 		if again := reflect.New(key.Type()).Elem(); p.mend(again) != nil || !again.Equal(key) {
-			f.fail(at, fmt.Errorf("its key %v would not be found again; a time as a key must be in UTC", key))
+			f.fail(at, errKeyNotInUTC(key))
 		}
 	}
 	return p
+}
+
+func errKeyNotInUTC(key reflect.Value) error {
+	return fmt.Errorf("its key %v would not be found again; a time as a key must be in UTC", key)
+}
+
+// wraps reports whether a type only embeds another, whose encoding it then has.
+func wraps(t reflect.Type) bool {
+	return t.Kind() == reflect.Struct && t.NumField() == 1 && t.Field(0).Anonymous
 }
 
 // loss returns what JSON loses of v itself, as against of the values in it, or nil.

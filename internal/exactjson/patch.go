@@ -24,6 +24,8 @@ type patch struct {
 	NegativeZero bool   `json:"negative_zero,omitempty"`
 	Time         *clock `json:"time,omitempty"`
 
+	// Capacity is that of a slice which shares memory. It decides what an append writes over, and what it leaves behind.
+	Capacity int `json:"capacity,omitempty"`
 	// Shares is where the value is whose memory this one shares.
 	Shares *shared `json:"shares,omitempty"`
 }
@@ -76,15 +78,32 @@ func (p patch) mend(v reflect.Value) error {
 	case p.Bytes != nil && v.Type() == bigFloat:
 		v.SetZero() // A gob is rounded to the precision that is there.
 		return v.Addr().Interface().(*big.Float).GobDecode(p.Bytes)
+	case p.Capacity != 0 && kind == reflect.Slice:
+		return setCapacity(v, p.Capacity)
 	case p.NegativeZero && v.CanFloat():
 		v.SetFloat(math.Copysign(0, -1))
 	case p.Time != nil && v.Type() == timeType:
 		t, err := p.Time.time()
 		v.Set(reflect.ValueOf(t))
 		return err
-	case p.Empty, p.Bytes != nil, p.NegativeZero, p.Time != nil:
+	case p.Empty, p.Bytes != nil, p.Capacity != 0, p.NegativeZero, p.Time != nil:
 		return errMisfits
 	}
+	return nil
+}
+
+// maxSpareBytes bounds what a patch may have allocated.
+const maxSpareBytes = 256 << 20
+
+// setCapacity moves a slice only if it must grow.
+func setCapacity(slice reflect.Value, capacity int) error {
+	if capacity < slice.Len() || capacity-slice.Len() > maxSpareBytes/int(max(slice.Type().Elem().Size(), 1)) {
+		return errMisfits
+	}
+	if capacity > slice.Cap() {
+		slice.Grow(capacity - slice.Len())
+	}
+	slice.SetCap(capacity)
 	return nil
 }
 

@@ -30,18 +30,25 @@ type regions struct {
 
 type referred struct {
 	region
-	first  *trail
-	others []*trail
+	first  place
+	others []place
+}
+
+// place is where a reference is. Only a slice has a capacity.
+type place struct {
+	at       *trail
+	capacity int
 }
 
 // add reports whether v's contents have yet to be visited.
 func (r *regions) add(v reflect.Value, at *trail) bool {
 	var size uintptr
+	here := place{at: at}
 	switch v.Kind() {
 	case reflect.Pointer:
 		size = v.Type().Elem().Size()
 	case reflect.Slice:
-		size = v.Type().Elem().Size() * uintptr(v.Len())
+		size, here.capacity = v.Type().Elem().Size()*uintptr(v.Len()), v.Cap()
 	case reflect.Map:
 		size = 1
 	}
@@ -50,50 +57,88 @@ func (r *regions) add(v reflect.Value, at *trail) bool {
 	}
 	found := region{v.Pointer(), size, v.Type()}
 	if i, known := r.index[found]; known {
-		r.list[i].others = append(r.list[i].others, at)
+		r.list[i].others = append(r.list[i].others, here)
 		return false
 	}
 	if r.index == nil {
 		r.index = map[region]int{}
 	}
-	r.index[found], r.list = len(r.list), append(r.list, referred{region: found, first: at})
+	r.index[found], r.list = len(r.list), append(r.list, referred{region: found, first: here})
 	return true
 }
 
-// patches first joins equal references, and then points those that lie within another region into it.
+// patches first gives each slice that others share the room that any of them has. It then joins equal references,
+// points those that lie within another region into it, and cuts each slice to its own capacity.
 // The first region is the root's.
-func (r *regions) patches() (patches []patch, err error) {
-	share := func(places []*trail, with *trail, inner path, within bool) {
-		for _, place := range places {
-			at, atErr := place.path()
-			source, sourceErr := with.path()
-			patches = append(patches, patch{At: at, Shares: &shared{append(source, inner...), within}})
-			err = cmp.Or(err, atErr, sourceErr)
-		}
-	}
-	for _, ref := range r.list {
-		share(ref.others, ref.first, nil, false)
-	}
+func (r *regions) patches() (_ []patch, err error) {
 	if len(r.list) == 0 {
-		return patches, err
+		return nil, nil
 	}
+	pathOf := func(place place) path {
+		p, pathErr := place.at.path()
+		err = cmp.Or(err, pathErr)
+		return p
+	}
+	var grow, join, point, cut []patch
 	root := r.list[0].region
-	slices.SortStableFunc(r.list, func(a, b referred) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.size, a.size)) })
-	outer := r.list[0]
-	for _, ref := range r.list[1:] {
-		if ref.start >= outer.start+outer.size {
-			outer = ref
+	slices.SortStableFunc(r.list, outerFirst)
+	for rest := r.list; len(rest) > 0; {
+		outer, count := rest[0], 1
+		for count < len(rest) && rest[count].start < outer.start+outer.size {
+			count++
+		}
+		sharers := rest[:count]
+		if rest = rest[count:]; count == 1 && len(outer.others) == 0 {
 			continue
 		}
-		inner, found := outer.pathTo(ref.region)
-		// The root is copied, so nothing can go on pointing into it.
-		if !found || outer.region == root {
-			at, _ := ref.first.path()
-			return nil, fmt.Errorf("the value at %q shares memory with another in a way that cannot be kept; copy it", at)
+		source, end := pathOf(outer.first), outer.start
+		for i, ref := range sharers {
+			inner, found := outer.pathTo(ref.region)
+			// The root is copied, so nothing can go on pointing into it.
+			if i > 0 && (!found || outer.region == root) {
+				return nil, fmt.Errorf("the value at %q shares memory with another in a way that cannot be kept; copy it", pathOf(ref.first))
+			}
+			for j, place := range append([]place{ref.first}, ref.others...) {
+				at := pathOf(place)
+				if j > 0 {
+					join = append(join, patch{At: at, Shares: &shared{With: pathOf(ref.first)}})
+				}
+				if i > 0 {
+					point = append(point, patch{At: at, Shares: &shared{slices.Concat(source, inner), true}})
+				}
+				if place.capacity > 0 {
+					cut = append(cut, patch{At: at, Capacity: place.capacity})
+					end = max(end, ref.start+uintptr(place.capacity)*ref.typ.Elem().Size())
+				}
+			}
 		}
-		share(append(ref.others, ref.first), outer.first, inner, true)
+		if outer.typ.Kind() == reflect.Slice {
+			grow = append(grow, patch{At: source, Capacity: int((end - outer.start) / outer.typ.Elem().Size())})
+		}
 	}
-	return patches, err
+	return slices.Concat(grow, join, point, cut), err
+}
+
+// outerFirst orders regions so that each comes before those that lie within it.
+func outerFirst(a, b referred) int {
+	if order := cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.size, a.size)); order != 0 {
+		return order
+	}
+	// A slice of one element is as large as that element.
+	return cmp.Or(cmp.Compare(depth(b.typ.Elem()), depth(a.typ.Elem())), cmp.Compare(b.first.capacity, a.first.capacity))
+}
+
+// depth counts the arrays and structs around a type's innermost part.
+func depth(t reflect.Type) (levels int) {
+	switch t.Kind() {
+	case reflect.Array:
+		return 1 + depth(t.Elem())
+	case reflect.Struct:
+		for field := range t.Fields() {
+			levels = max(levels, 1+depth(field.Type))
+		}
+	}
+	return levels
 }
 
 // pathTo leads from a reference to the first value of a region that lies within its own.

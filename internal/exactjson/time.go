@@ -24,10 +24,10 @@ func clockOf(t time.Time) *clock {
 		return nil
 	}
 	c := &clock{Seconds: t.Unix(), Nanoseconds: int64(t.Nanosecond()), Zone: t.Location().String()}
+	abbreviation, offset := t.Zone()
 	if start, end := t.ZoneBounds(); t.Location() == time.Local {
 		c.Zone = "Local"
-	} else if start.IsZero() && end.IsZero() {
-		_, offset := t.Zone()
+	} else if start.IsZero() && end.IsZero() && abbreviation == c.Zone {
 		c.Offset = &offset
 	}
 	return c
