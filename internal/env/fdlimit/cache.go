@@ -157,3 +157,14 @@ func (c *cache) Rename(from, to string) error {
 	}
 	return nil
 }
+
+func (c *cache) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	c.orphan(name)
+	return c.FS.Create(name, category)
+}
+
+func (c *cache) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	c.orphan(from)
+	c.orphan(to)
+	return c.FS.ReuseForWrite(from, to, category)
+}

@@ -120,15 +120,19 @@ func TestAFileWithoutItsDescriptorIsStillTheSameFile(t *testing.T) {
 	disk := fdlimit.Files(memory, 1)
 	require.NoError(t, disk.MkdirAll("folder", 0o755))
 	files := map[string]vfs.File{}
-	for _, name := range []string{"renamed", "replaced", "removed", "folder/moved", "vanished", "last"} {
+	for _, name := range []string{"renamed", "replaced", "removed", "folder/moved", "created again", "reused", "reused over", "vanished", "last"} {
 		files[name] = save(t, disk, name)
 	}
 	require.NoError(t, disk.Rename("renamed", "replaced"))
 	require.NoError(t, disk.Remove("removed"))
 	require.NoError(t, disk.Rename("folder", "elsewhere"))
 	require.NoError(t, memory.Remove("vanished"))
+	_, err := disk.Create("created again", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = disk.ReuseForWrite("reused", "reused over", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
 
-	_, err := files["vanished"].WriteAt([]byte("x"), 0)
+	_, err = files["vanished"].WriteAt([]byte("x"), 0)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	delete(files, "vanished")
 	for name, file := range files {
