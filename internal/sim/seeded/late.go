@@ -117,7 +117,10 @@ func (m *meddler) cutLong(day context.Context, d dice, victim *machine, lasts ti
 // saved late, if the shard had no leader to fence that holder meanwhile.
 func (m *meddler) demandExpiry(ctx context.Context) (err error) {
 	for _, stale := range m.stale {
-		receipt, _ := m.cluster.Sites[0].Client.API().GetOutcome(ctx, stale.GetOutcomeRequest)
+		receipt, unanswered := m.cluster.Sites[0].Client.API().GetOutcome(ctx, stale.GetOutcomeRequest)
+		if !refusal.Is(unanswered, refusal.NotFound) {
+			err = errors.Join(err, unanswered)
+		}
 		if receipt.GetStatus() != tesselv1.Status_SAVED {
 			continue
 		}
