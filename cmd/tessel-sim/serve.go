@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/process"
@@ -78,6 +79,9 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 	cfg := serving.Config(plan, number, f.peers)
 	if f.founders > 0 && f.founders < len(cfg.Servers) {
 		cfg.Servers, cfg.Contacts = cfg.Servers[:f.founders], cfg.Servers[f.founders:]
+		if slices.ContainsFunc(cfg.Servers, func(founder node.Member) bool { return founder.Name == cfg.Name }) {
+			cfg.Contacts = nil // A founder would wait for them.
+		}
 	}
 	cfg.DataDir, cfg.APIListen, cfg.APIAdvertise = f.data, f.apiListen, f.apiAdvertise
 	cfg.PeerListen, cfg.Rack, cfg.Shards = cmp.Or(f.peerListen, cfg.PeerListen), f.rack, f.shards

@@ -2,12 +2,17 @@ package backup_test
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
@@ -50,6 +55,33 @@ func TestARestoredServerMayRestartBeforeTheOthersStart(t *testing.T) {
 		y.Start("yard1")
 		time.Sleep(time.Second)
 		y.Kill("yard1")
+		y.Start("yard1", "yard2", "yard3")
+		y.AwaitHealth()
+		require.Equal(t, []string{"kept"}, y.notes(named("a")))
+	})
+}
+
+func TestARestoredServerMayLosePowerAsItFirstStarts(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.restoreAlone()
+		// The copy is of the moment when the site has its id, and no log.
+		disk := y.Disks["yard1"]
+		var cut atomic.Pointer[vfs.MemFS]
+		adjust := y.Adjust
+		y.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.Env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/data/log/") {
+					cut.CompareAndSwap(nil, disk.CrashClone(vfs.CrashCloneCfg{}))
+				}
+				return nil
+			}))
+		}
+		y.Start("yard1")
+		time.Sleep(time.Second)
+		y.Kill("yard1")
+		require.NotNil(t, cut.Load())
+		y.Adjust, y.Disks["yard1"] = adjust, cut.Load()
 		y.Start("yard1", "yard2", "yard3")
 		y.AwaitHealth()
 		require.Equal(t, []string{"kept"}, y.notes(named("a")))

@@ -138,10 +138,10 @@ func (g *Group) load(founders []NodeID, mark Mark) (err error) {
 
 // startLog decides what it means that no log is stored.
 func (g *Group) startLog(founder bool) {
-	switch unused := g.engine.config.Unused; {
-	case unused && g.applied.isSeed():
+	switch config, seeded := &g.engine.config, g.applied.isSeed(); {
+	case seeded && config.Restored:
 		g.begunAt = g.applied
-	case !unused || !founder:
+	case !config.Unused || !founder && !seeded:
 		g.log.emptied = true
 	}
 }

@@ -79,10 +79,13 @@ func (f *Folder) Load(name string, m proto.Message) error {
 	return proto.Unmarshal(data[:end], m)
 }
 
-// Remove deletes a file, if it exists.
+// Remove deletes a file durably, if it exists.
 func (f *Folder) Remove(name string) error {
-	if err := f.fs.Remove(f.Path(name)); !errors.Is(err, fs.ErrNotExist) {
+	switch err := f.fs.Remove(f.Path(name)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
 		return err
 	}
-	return nil
+	return env.SyncDir(f.fs, f.dir)
 }

@@ -39,7 +39,7 @@ type Config struct {
 	// Servers are the site's founders, the same for every process and for good.
 	// A server that is not among them joins the site when it starts.
 	Servers []Member
-	// Contacts are later servers to find the site through, in case no founder is left.
+	// Contacts are later servers to find the site through, in case no founder is left. No site is founded while one is silent.
 	Contacts []Member
 	// Others are the cluster's other sites, by name.
 	Others map[string]OtherSite

@@ -353,3 +353,45 @@ func TestOldDisksListenForAServerThatTheyNeverKnew(t *testing.T) {
 		require.Equal(t, "saved", nodetest.Events(t, s.Client(), precious)[saved.Position])
 	})
 }
+
+// No server that has the site's data runs when the founders start.
+func TestFoundersWithEmptyDisksWaitForTheirContacts(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Start("s4")
+		time.Sleep(30 * time.Second)
+		s.AwaitHealth()
+		s.Kill("s4")
+		s.Adjust = withContact
+		wipe(s, "s1", "s2", "s3")
+		time.Sleep(time.Minute)
+		_, err := trySend(t, s.Client(), precious, "usurper", 5*time.Second)
+		require.Error(t, err)
+		awaitProblem(s, "the contact s4 is silent")
+		s.Start("s4")
+		awaitProblem(s, "have lost their copies")
+		acceptLoss(t, s)
+	})
+}
+
+func withContact(cfg *node.Config) { cfg.Contacts = []node.Member{{Name: "s4", Address: "s4:1"}} }
+
+func TestANewSiteIsFoundedOnceItsContactsAreUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = withContact
+		s.Start("s1", "s2", "s3", "s4")
+		s.Await("replicas on the contact", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s4").GetReplicas() > 0 })
+	})
+}
+
+// With that file, a later loss of its logs would pass for the founding. One of four founders has no control state, whose saves flush the folder too.
+func TestAPowerCutDoesNotMakeAFoundersDiskUnusedAgain(t *testing.T) {
+	inSite(t, 4, func(t *testing.T, s *nodetest.Site) {
+		for _, name := range s.Servers() {
+			files, err := s.Copy(name).List("/data")
+			require.NoError(t, err)
+			require.NotContains(t, files, "unused", name)
+		}
+	})
+}

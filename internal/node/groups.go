@@ -72,7 +72,7 @@ func (g *groups) open() error {
 	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := consensus.Open(consensus.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
-		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Servers: g.servers,
+		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 	})
 	if err != nil {
 		return err

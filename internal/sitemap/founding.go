@@ -2,6 +2,7 @@ package sitemap
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,20 +16,26 @@ import (
 )
 
 const (
-	// unusedFile holds a founder's Presence.UnusedDisk, until its first replicas are on the disk.
+	// unusedFile holds a server's Presence.UnusedDisk, until its first replicas are on the disk.
 	unusedFile = "unused"
 	// foundAfter is how long the founders listen for a site that exists. Its servers dial them ten times in that span.
 	foundAfter = time.Second
 )
 
-// offerToFound tells the other founders that this one holds nothing. The site's first map
-// repeats the id, so that this disk, and no later empty one, may begin the site's groups.
-func (k *Keeper) offerToFound() error {
-	if k.unusedDisk == 0 {
-		k.unusedDisk = rand.Uint64() | 1
-		if err := k.cfg.Folder.Save(unusedFile, wrapperspb.UInt64(k.unusedDisk)); err != nil {
-			return err
-		}
+// markUnused gives the disk an id. A site's first map repeats those of its
+// founders, so that these disks, and no later empty ones, may begin its groups.
+func (k *Keeper) markUnused() error {
+	if k.unusedDisk != 0 {
+		return nil
+	}
+	k.unusedDisk = rand.Uint64() | 1
+	return k.cfg.Folder.Save(unusedFile, wrapperspb.UInt64(k.unusedDisk))
+}
+
+// announceUnused tells the founders that this server holds nothing.
+func (k *Keeper) announceUnused() error {
+	if err := k.markUnused(); err != nil {
+		return err
 	}
 	k.cfg.Roster.Announce(func(p *pb.Presence) { p.UnusedDisk = k.unusedDisk })
 	return nil
@@ -37,23 +44,30 @@ func (k *Keeper) offerToFound() error {
 // beginRestored gives a restored site its id. That is left to the first start, so that
 // a copy of the folder from before then begins another site, and cannot fork this one.
 func (k *Keeper) beginRestored(m *pb.SiteMap) error {
+	if err := k.markUnused(); err != nil {
+		return err
+	}
 	m.SiteId, k.restored = rand.Uint64()|1, true
+	m.Server(m.ID(k.cfg.Roster.Name())).FoundingDisk = k.unusedDisk
 	return k.cfg.Folder.Save(File, m)
 }
+
+// Restored reports whether this is the first start after a restore.
+func (k *Keeper) Restored() bool { return k.restored }
 
 // Unused reports whether the site began with this server's disk, on which no replica has run since.
 func (k *Keeper) Unused() bool {
 	m := k.Map()
-	return k.restored || k.unusedDisk != 0 && m.Server(m.ID(k.cfg.Roster.Name())).GetFoundingDisk() == k.unusedDisk
+	return k.unusedDisk != 0 && m.Server(m.ID(k.cfg.Roster.Name())).GetFoundingDisk() == k.unusedDisk
 }
 
 // MarkUsed says that the server's first replicas are on the disk, so that a later start without them is a loss.
 func (k *Keeper) MarkUsed() error { return k.cfg.Folder.Remove(unusedFile) }
 
-// mayFound reports whether this is the first founder, and hears every founder say that it holds
-// nothing. Otherwise the site may exist already, and some servers have merely lost their disks.
+// mayFound reports whether this is the first founder, and hears every founder and contact say that it
+// holds nothing. Otherwise the site may exist already, and some servers have merely lost their disks.
 func (k *Keeper) mayFound(view *roster.View) bool {
-	if k.Map() != nil || k.cfg.Roster.Name() != k.cfg.Founders[0] || len(k.unreadyFounders(view)) > 0 {
+	if k.Map() != nil || k.cfg.Roster.Name() != k.cfg.Founders[0] || len(k.unready(view)) > 0 {
 		return false
 	}
 	for _, member := range view.Heard {
@@ -77,21 +91,26 @@ func (k *Keeper) found(view *roster.View) {
 	k.Offer(placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1))
 }
 
-func (k *Keeper) unreadyFounders(view *roster.View) []string {
-	return slices.DeleteFunc(slices.Clone(k.cfg.Founders), func(name string) bool { return view.Heard[name].GetUnusedDisk() != 0 })
+// unready lists the servers in the config that have not said that they hold nothing.
+func (k *Keeper) unready(view *roster.View) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(k.cfg.Addresses)), func(name string) bool { return view.Heard[name].GetUnusedDisk() != 0 })
 }
 
-// Obstacles says which founders keep the site from being founded, while this process has no map.
+// Obstacles says which servers keep the site from being founded, while this process has no map.
 func (k *Keeper) Obstacles() (problems []string) {
 	if k.Map() != nil {
 		return nil
 	}
 	view := k.cfg.Roster.View()
-	for _, name := range k.unreadyFounders(view) {
+	for _, name := range k.unready(view) {
+		who, advice := "the founder "+name, ""
+		if !slices.Contains(k.cfg.Founders, name) {
+			who, advice = "the contact "+name, ", and may hold the site's data; start it, or to found a new site without it, take it out of contacts"
+		}
 		if member, heard := view.Heard[name]; !heard {
-			problems = append(problems, "the founder "+name+" is silent")
+			problems = append(problems, who+" is silent"+advice)
 		} else if member.SiteId == 0 {
-			problems = append(problems, "the founder "+name+" has data, but has lost the site's map")
+			problems = append(problems, who+" has data, but has lost the site's map")
 		}
 	}
 	return problems

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,7 @@ const (
 type Config struct {
 	// Founders are the names of the site's first servers, in order.
 	Founders []string
-	// Addresses are those that the config gives, by name. They outrank the map's.
+	// Addresses are those of the founders and contacts in the config, by name. They outrank the map's.
 	Addresses map[string]string
 	Shards    int
 	// Folder is nil on a worker.
@@ -86,7 +85,7 @@ func Start(cfg Config) (*Keeper, error) {
 	return k, nil
 }
 
-// load takes up the stored map. Without one, a founder that holds nothing else offers to found the site.
+// load takes up the stored map. Without one, a server that holds nothing else says so.
 func (k *Keeper) load() error {
 	unused, stored := new(wrapperspb.UInt64Value), new(pb.SiteMap)
 	if _, err := k.read(unusedFile, unused); err != nil {
@@ -102,8 +101,8 @@ func (k *Keeper) load() error {
 		if stored, used, err = k.cfg.Remains(); err != nil {
 			return err
 		}
-		if stored == nil && !used && slices.Contains(k.cfg.Founders, k.cfg.Roster.Name()) {
-			return k.offerToFound()
+		if stored == nil && !used {
+			return k.announceUnused()
 		}
 	}
 	if stored == nil {
