@@ -26,9 +26,9 @@ type member struct {
 	serving *incarnation
 	turns   uint64
 
-	// It has been at the same turn and call since the watch saw it so.
+	// It has been at the same turn and call for seenFor. That counts the watch's looks, so a frozen process adds nothing.
 	seenTurn, seenCall uint64
-	seenAt             time.Duration
+	seenFor            time.Duration
 	// hung names the subject once the turn has lasted too long, and givenUp says that the subject has gone on without it.
 	hung    string
 	givenUp bool
@@ -80,23 +80,23 @@ func (h *Host) Stalled() *tesselv1.Stalled {
 
 // watchMembers counts the members that hang, and returns copies of those that it had not found so before.
 func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
-	now := t.host.clock.Uptime()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, m := range t.crew.members {
 		if a := m.serving; a != nil {
+			m.seenFor += watchEvery
 			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall {
-				m.seenTurn, m.seenCall, m.seenAt, m.hung = m.turns, call, now, ""
+				m.seenTurn, m.seenCall, m.seenFor, m.hung = m.turns, call, 0, ""
 			}
 			patience := giveUpAfter
 			if a.mail.hurried {
 				patience = hurriedGiveUpAfter
 			}
-			if now-m.seenAt >= min(hungAfter, patience) && m.hung == "" {
+			if m.seenFor >= min(hungAfter, patience) && m.hung == "" {
 				m.hung = a.id
 				named = append(named, &member{goroutine: m.goroutine, hung: m.hung})
 			}
-			if now-m.seenAt >= patience {
+			if m.seenFor >= patience {
 				t.giveUp(m, patience)
 			}
 		}
@@ -176,7 +176,7 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal) {
 		a.refusals = map[any]refusals{}
 	}
 	a.refusals[f.cause] = refusals{vetoAfter, why}
-	if f.request != nil {
+	if f.request != nil && f.cause == any(f.request) { // A queued one is still in the inbox.
 		a.redo.push(f.request)
 		a.requeue()
 	}

@@ -124,6 +124,8 @@ func (a *incarnation) lookedUp(r *request, outcome *pb.Outcome) {
 	case outcome.GetReceipt() == nil:
 	case outcome.Digest != r.digest:
 		r.known = refusal.Receipt(refusal.New(refusal.IDConflict, "request id %q was used for other content", r.send.RequestId))
+	case outcome.Failure != nil && !outcome.Refusable:
+		r.known = outcome.Receipt // It is parked, and only its shard has it tried again.
 	case outcome.Receipt.Status == tesselv1.Status_QUEUED:
 		// Read the inbox first, and join the step that takes it from there.
 		a.wakes++

@@ -135,8 +135,10 @@ type Trial struct {
 	// How many trials in a row have begun and not ended, with this one.
 	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// The builds that began the latest of them, the newest last.
-	Builds        []string   `protobuf:"bytes,5,rep,name=builds,proto3" json:"builds,omitempty"`
-	Stage         TrialStage `protobuf:"varint,6,opt,name=stage,proto3,enum=tessel.cluster.TrialStage" json:"stage,omitempty"`
+	Builds []string   `protobuf:"bytes,5,rep,name=builds,proto3" json:"builds,omitempty"`
+	Stage  TrialStage `protobuf:"varint,6,opt,name=stage,proto3,enum=tessel.cluster.TrialStage" json:"stage,omitempty"`
+	// Set by the shard: the sequence below the inbox's first item, when the trial began.
+	InboxFloor    uint64 `protobuf:"varint,7,opt,name=inbox_floor,json=inboxFloor,proto3" json:"inbox_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,18 +215,27 @@ func (x *Trial) GetStage() TrialStage {
 	return TrialStage_TRIAL_BEGUN
 }
 
+func (x *Trial) GetInboxFloor() uint64 {
+	if x != nil {
+		return x.InboxFloor
+	}
+	return 0
+}
+
 var File_tessel_cluster_parking_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\"\xc3\x01\n" +
+	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\"\xe4\x01\n" +
 	"\x05Trial\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x120\n" +
 	"\x05input\x18\x02 \x01(\x0e2\x1a.tessel.cluster.TrialInputR\x05input\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x16\n" +
 	"\x06builds\x18\x05 \x03(\tR\x06builds\x120\n" +
-	"\x05stage\x18\x06 \x01(\x0e2\x1a.tessel.cluster.TrialStageR\x05stage*T\n" +
+	"\x05stage\x18\x06 \x01(\x0e2\x1a.tessel.cluster.TrialStageR\x05stage\x12\x1f\n" +
+	"\vinbox_floor\x18\a \x01(\x04R\n" +
+	"inboxFloor*T\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +

@@ -31,6 +31,7 @@ func (m *Trial) CloneVT() *Trial {
 	r.Id = m.Id
 	r.Count = m.Count
 	r.Stage = m.Stage
+	r.InboxFloor = m.InboxFloor
 	if rhs := m.Builds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -76,6 +77,11 @@ func (m *Trial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InboxFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboxFloor))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Stage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stage))
@@ -144,6 +150,9 @@ func (m *Trial) SizeVT() (n int) {
 	}
 	if m.Stage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stage))
+	}
+	if m.InboxFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboxFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -305,6 +314,25 @@ func (m *Trial) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stage |= TrialStage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxFloor", wireType)
+			}
+			m.InboxFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -495,6 +523,25 @@ func (m *Trial) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stage |= TrialStage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxFloor", wireType)
+			}
+			m.InboxFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboxFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

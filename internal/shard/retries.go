@@ -2,10 +2,12 @@ package shard
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 // Nobody can send a settlement, a missed deadline or a parked item again, so if its handler fails the shard has it run
@@ -163,6 +165,9 @@ func (m *Machine) moveRetryAlarm(d *draft, e *edit[pb.CommitmentRow]) {
 		m.moveAlarm(nil, retryKey(e.after), uint64(failures))
 	case failures == 0:
 		m.clearRetry(r)
+	case e.name == d.retried && strings.HasPrefix(e.after.Commitment.HandlerFailure, string(refusal.HandlerHung)):
+		// As in nextTry. The first failure may have been that of another handler in the same step.
+		m.setRetry(r, noRetry, d.entry.GetRun())
 	default:
 		m.setRetry(r, m.retryAfter(failures, lastRetry), d.entry.GetRun())
 	}

@@ -22,12 +22,15 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		return refused
 	}
 	last := read[pb.Trial](m.view, trialKey(t))
+	h := m.head(t.Subject)
+	h.excuse(last)
 	same := last != nil && last.Id == t.Id
 	switch {
 	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
 		if t.Count != last.GetCount()+1 {
 			return wrongState("%s has had %d trials that did not end", t.Subject, last.GetCount())
 		}
+		t.InboxFloor = h.InboxFloor
 		m.write(trialKey(t), t)
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
@@ -37,6 +40,13 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		m.write(trialKey(t), last)
 	}
 	return nil
+}
+
+// excuse does not count a trial in which the inbox moved on. If an item does kill its hosts, it is soon the first. t may be nil.
+func (h *head) excuse(t *pb.Trial) {
+	if t != nil && t.Input == pb.TrialInput_INBOX_INPUT && t.Stage == pb.TrialStage_TRIAL_BEGUN && t.InboxFloor != h.InboxFloor {
+		t.Count--
+	}
 }
 
 func (v *view) trials(subject string) (trials []*pb.Trial) {
@@ -62,7 +72,7 @@ func (v *view) setAside(h *head) *pb.Trial {
 func (m *Machine) grantTrial(h *head) {
 	for _, t := range m.trials(h.subject) {
 		if t.Stage == pb.TrialStage_TRIAL_SET_ASIDE {
-			t.Stage, t.Count = pb.TrialStage_TRIAL_BEGUN, limits.Trials-1
+			t.Stage, t.Count, t.InboxFloor = pb.TrialStage_TRIAL_BEGUN, limits.Trials-1, h.InboxFloor
 			m.write(trialKey(t), t)
 			m.stir(h.subject)
 		}
@@ -73,5 +83,8 @@ func (m *Machine) grantTrial(h *head) {
 func (v *view) noteTrials(h *head, image *pb.Image) {
 	if image.Authority.Holder == nil {
 		image.Fenced, image.Trials = h.Run != 0, v.trials(h.subject)
+	}
+	for _, t := range image.Trials {
+		h.excuse(t)
 	}
 }
