@@ -45,6 +45,9 @@ const (
 	// With ParkedItems or ParkedBytes parked, an inbox takes no more requests or messages.
 	ParkedItems = 100_000
 	ParkedBytes = 64 << 20
+	// With half as much, it takes no more requests that ask to be queued.
+	ParkedItemsForQueued = ParkedItems / 2
+	ParkedBytesForQueued = ParkedBytes / 2
 	// Unsettled and UnsettledBytes count commitments that are open or in doubt.
 	Unsettled      = 10_000
 	UnsettledBytes = 4 << 20

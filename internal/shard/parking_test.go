@@ -169,3 +169,21 @@ func TestAParkedMessageWaitsWhileATractorOfTheFirstReleaseHoldsItsSubject(t *tes
 	r.ok(r.handOver(""))
 	require.Len(t, r.inbox(job), 1)
 }
+
+func TestQueuedRequestsThatFailShutOutNoMessages(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	queue := func(i int) *pb.Command {
+		return st.Queue(job, &tesselv1.RequestID{Name: fmt.Sprint(i)}, make([]byte, limits.RequestBytes))
+	}
+	for i := 0; r.do(queue(i)).Verdict == pb.Verdict_ACCEPTED; i++ {
+		r.ok(r.park())
+	}
+	r.refused(refusal.InboxFull, queue(-1))
+	large := mail(other, 1, 1)
+	large.GetDeliver().Parcels[0].GetMessage().Data = make([]byte, limits.RequestBytes)
+	r.ok(large)
+	toTractor := queue(-1)
+	toTractor.GetPost().Item.Refusable = true
+	r.ok(toTractor)
+}

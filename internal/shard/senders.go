@@ -88,7 +88,16 @@ var (
 	senderLimit = usage{limits.SenderItems, limits.SenderBytes}
 	behindLimit = usage{limits.BehindItems, limits.BehindBytes}
 	parkedLimit = usage{limits.ParkedItems, limits.ParkedBytes}
+	queuedLimit = usage{limits.ParkedItemsForQueued, limits.ParkedBytesForQueued}
 )
+
+// parkedLimitFor keeps room that callers cannot take by queueing, as each id makes them a new sender.
+func parkedLimitFor(item *tesselv1.InboxItem) usage {
+	if item.GetRequest() != nil && !item.Refusable {
+		return queuedLimit
+	}
+	return parkedLimit
+}
 
 // intake takes one sender's new messages or requests: into the inbox, or else behind its parked ones.
 type intake struct {
@@ -106,7 +115,7 @@ func (in *intake) check(item *tesselv1.InboxItem) *tesselv1.Refusal {
 		return checkInboxRoom(h, item)
 	}
 	if h.ParkedItems > 0 && !in.counted {
-		if weight.exceeds(usage{h.ParkedItems, h.ParkedBytes}, parkedLimit) {
+		if weight.exceeds(usage{h.ParkedItems, h.ParkedBytes}, parkedLimitFor(item)) {
 			return refusal.New(refusal.InboxFull, "%s has %d parked items, of %d bytes", h.subject, h.ParkedItems, h.ParkedBytes)
 		}
 		in.m.scanUnder(SenderOf(item).key(parkedTable, h.subject), func(_, row []byte) bool {

@@ -74,6 +74,7 @@ var limitSources = map[string]string{
 	"Requests and messages in its inbox":                                 "limits.InboxItems limits.InboxBytes",
 	"Of those, from one subject or lane":                                 "limits.SenderItems limits.SenderBytes",
 	"What a sender adds behind a [parked](kinds.md#when-a-handler-fails) item of its own": "limits.BehindItems limits.BehindBytes",
+	"Its parked items, for a request that asks to be queued":                              "limits.ParkedItemsForQueued limits.ParkedBytesForQueued",
 	"Its parked items":        "limits.ParkedItems limits.ParkedBytes",
 	"One call of its handler": "host.giveUpAfter",
 	"Processes that die in a row, once its handlers are suspected":   "limits.Trials",
