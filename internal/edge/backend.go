@@ -63,11 +63,20 @@ func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 		switch known := answer.GetOutcome(); {
 		case err == nil && unsynced && known.GetReceipt().GetPosition() == 0 && !known.GetSuperseded():
 			return nil, errUnsyncedID
+		case own == nil && refusal.Is(err, refusal.Offline) && b.ledger.mayHaveRun(q.GetOutcome()):
+			return nil, errUnsyncedID
 		case own == nil || err != nil || known.GetReceipt() != nil || known.GetSuperseded():
 			return answer, err
 		}
 	}
 	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: own}}, nil
+}
+
+// mayHaveRun reports whether a request under this id would have to wait for the site's word.
+func (l *ledger) mayHaveRun(ask *tesselv1.GetOutcomeRequest) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holds() && l.trusted() && l.doubts(ask.RequestId, ask.Sequence)
 }
 
 // lookUp says how a request that the tractor remembers stands. If it

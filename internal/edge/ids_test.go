@@ -1,7 +1,10 @@
 package edge_test
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -234,5 +237,34 @@ func TestALookupDoesNotDenyALanesEarlierRequestThatIsUnsynced(t *testing.T) {
 			require.True(t, refusal.Is(refused, refusal.Superseded), err)
 			next()
 		}
+	})
+}
+
+// The first release kept the quotes of an Idempotency-Key in the id.
+func TestARetryWithAQuotedKeyDoesNotRunAgainOffline(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		post := func(key string) int {
+			transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return tr.Net.Boot("screen").Dial(ctx, tr.machine+":2")
+			}}
+			body := `{"command":"append","data":{"events":[{"type":"retried"}]}}`
+			req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/v1/subjects/"+tr.subject, strings.NewReader(body))
+			require.NoError(t, err)
+			req.Header.Set("Idempotency-Key", key)
+			answer, err := transport.RoundTrip(req)
+			require.NoError(t, err)
+			require.NoError(t, answer.Body.Close())
+			return answer.StatusCode
+		}
+		tr.mustSend(&tesselv1.SendRequest{Subject: tr.subject, RequestId: `"old"`, Command: "append", Data: []byte(`{"events":[{"type":"retried"}]}`)})
+		tr.crowdOut("a")
+		tr.awaitHolding().goOffline()
+		require.Equal(t, http.StatusServiceUnavailable, post(`"old"`))
+		require.Equal(t, http.StatusOK, post(`"new"`))
+		tr.heal()
+		tr.awaitHolding()
+		require.Equal(t, http.StatusOK, post(`"old"`))
+		require.Equal(t, []string{"retried", "retried"}, tr.events())
 	})
 }

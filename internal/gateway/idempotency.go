@@ -46,7 +46,7 @@ func (s *service) keepQuotesIfKnown(ctx context.Context, send *tesselv1.SendRequ
 	switch {
 	case err == nil || refusal.Is(err, refusal.Superseded) || refusal.Is(err, refusal.IDConflict):
 		send.RequestId = quoted
-	case refusal.From(err).Retryable() && !refusal.Is(err, refusal.Offline): // An offline tractor must go on recording.
+	case refusal.From(err).Retryable() && !refusal.Is(err, refusal.Offline): // A tractor says offline only of an id that has not run on board.
 		return err
 	}
 	return nil
