@@ -23,6 +23,8 @@ const (
 	indexLeap = 1_000_000_000_000
 	// surveyTime is how long a group must stand still, and the named servers stay quiet.
 	surveyTime = 2 * electionTimeout
+	// surveyLife is how long after it began a survey may be acted on. Only a freeze takes that long.
+	surveyLife = 5 * surveyTime
 )
 
 // ErrBadForce says that a group may not be forced as asked. Nothing was changed.
@@ -60,6 +62,7 @@ type Loss struct {
 // survey asks all of a group's servers how far they are.
 type survey struct {
 	nonce             uint64
+	began             time.Time
 	answers, attested map[NodeID]*report
 	commit            uint64
 	// applying stops the replica from taking messages while its machine moves on.
@@ -83,7 +86,7 @@ func (g *Group) Force(ctx context.Context, without []NodeID) (Loss, error) {
 }
 
 func (g *Group) afterSurvey(ctx context.Context, without []NodeID, then func(*survey, Loss) error) (loss Loss, err error) {
-	s := &survey{nonce: rand.Uint64(), answers: map[NodeID]*report{}, attested: map[NodeID]*report{}}
+	s := &survey{nonce: rand.Uint64(), began: time.Now(), answers: map[NodeID]*report{}, attested: map[NodeID]*report{}}
 	if err := g.call(func() error { return g.beginSurvey(s) }); err != nil {
 		return loss, err
 	}
@@ -218,6 +221,9 @@ func (g *Group) leap(s *survey, loss Loss) error {
 	err := g.call(func() (err error) {
 		if g.log.lastIndex() != loss.Kept || g.importing {
 			return fmt.Errorf("%w: the group has moved on", ErrBadForce)
+		}
+		if time.Since(s.began) > surveyLife {
+			return refuseForce("it was held up for over %v", surveyLife)
 		}
 		s.applying = true
 		g.workers.Add(1)

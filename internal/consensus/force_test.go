@@ -133,3 +133,20 @@ func TestForceIsRefusedUnlessItIsTheLastResort(t *testing.T) {
 		require.Equal(t, cl.founders, cl.status(b).Voters)
 	})
 }
+
+// While the survivor is frozen, its operator gives up on it, and the server with the last entries is brought back.
+func TestAForceThatWasFrozenGivesNothingUp(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.isolate(c)
+		cl.write(0, 3, 0)
+		cl.crash(a, b, c)
+		cl.heal()
+		cl.start(c)
+		survivor := cl.node(c).group(0)
+		time.AfterFunc(surveyTime/2, func() { _ = survivor.call(func() error { time.Sleep(time.Minute); return nil }) })
+		_, err := cl.force(c, a, b)
+		require.ErrorIs(t, err, ErrBadForce)
+		cl.start(a, b)
+		cl.converge()
+	})
+}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -124,5 +127,34 @@ func TestTheLossOfBothCopiesOfAStepIsReported(t *testing.T) {
 		s.AwaitHealth()
 		_, err = trySend(t, s.Client(), id, "after", time.Minute)
 		require.NoError(t, err)
+	})
+}
+
+// suspendedClock is that of a machine whose programs did not see some time pass.
+type suspendedClock struct {
+	env.Clock
+	missed atomic.Int64
+}
+
+func (c *suspendedClock) Uptime() time.Duration {
+	return c.Clock.Uptime() + time.Duration(c.missed.Load())
+}
+
+func TestAnAbandonmentThatWasHeldUpGivesNothingUp(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Kill("s3")
+		save(t, s.Client(), "on two", precious)
+		s.Kill("s1", "s2")
+		clock := &suspendedClock{Clock: fault.NewFakeClock()}
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clock }
+		s.Start("s3")
+		awaitProblem(s, "a restarted replica waits for")
+		time.AfterFunc(time.Second, func() { clock.missed.Store(int64(10 * time.Minute)) })
+		losses, err := abandon(t, s, true, "s1", "s2")
+		require.NoError(t, err)
+		require.Contains(t, losses[0].Obstacle, "held up")
+		s.Start("s1", "s2")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "on two"))
 	})
 }

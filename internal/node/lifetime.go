@@ -151,7 +151,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	n.parts.AddStop(n.maps.Close)
 	n.fleet = fleet.New(n.mesh, n.roster, n.clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
-	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Raft: n.groups.Raft})
+	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Clock: cfg.Env.Clock, Raft: n.groups.Raft})
 	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	awake, _ := cfg.cacheShares()

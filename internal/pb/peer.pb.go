@@ -665,7 +665,9 @@ type Rescue struct {
 	Nonce   uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Without []uint64               `protobuf:"varint,2,rep,packed,name=without,proto3" json:"without,omitempty"`
 	// The groups to force. If there are none, all are assessed.
-	Force         []uint32 `protobuf:"varint,3,rep,packed,name=force,proto3" json:"force,omitempty"`
+	Force []uint32 `protobuf:"varint,3,rep,packed,name=force,proto3" json:"force,omitempty"`
+	// With force, the RescueReport.uptime_ms of that server's assessment.
+	HeardMs       uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,10 +723,19 @@ func (x *Rescue) GetForce() []uint32 {
 	return nil
 }
 
+func (x *Rescue) GetHeardMs() uint64 {
+	if x != nil {
+		return x.HeardMs
+	}
+	return 0
+}
+
 type RescueReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Groups        []*tesselv1.ShardLoss  `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Nonce  uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Groups []*tesselv1.ShardLoss  `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The server's clock when it was asked.
+	UptimeMs      uint64 `protobuf:"varint,3,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +782,13 @@ func (x *RescueReport) GetGroups() []*tesselv1.ShardLoss {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *RescueReport) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 // Inquiry asks a host whether it is still at work on a commitment's action. The answer is a copy, with at_work set if it is.
@@ -924,14 +942,16 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
 	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"N\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"i\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
-	"\x05force\x18\x03 \x03(\rR\x05force\"R\n" +
+	"\x05force\x18\x03 \x03(\rR\x05force\x12\x19\n" +
+	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\"o\n" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
-	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\"r\n" +
+	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
+	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"r\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +

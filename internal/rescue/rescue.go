@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -29,6 +30,7 @@ type Config struct {
 	Mesh   *mesh.Mesh
 	Roster *roster.Roster
 	Maps   *sitemap.Keeper
+	Clock  env.Clock
 	// Raft returns nil if this process has no replica of the group.
 	Raft func(group uint32) *consensus.Group
 }
@@ -66,12 +68,13 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 			asks[name] = &pb.Rescue{Without: without}
 		}
 	}
-	losses := r.choose(m, r.askAll(ctx, asks))
+	found, readings := r.askAll(ctx, asks)
+	losses := r.choose(m, found)
 	if len(servers) == 0 && len(losses) == 0 {
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
 	if yes {
-		r.force(ctx, without, losses)
+		r.force(ctx, without, losses, readings)
 	}
 	result := new(tesselv1.Abandonment)
 	for _, group := range slices.Sorted(maps.Keys(losses)) {
@@ -120,15 +123,16 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 	return losses
 }
 
-func (r *Rescuer) force(ctx context.Context, without []uint64, losses map[uint32]*tesselv1.ShardLoss) {
+func (r *Rescuer) force(ctx context.Context, without []uint64, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
 	asks := map[string]*pb.Rescue{}
 	for group, loss := range losses {
 		if loss.Obstacle == "" {
-			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group)}
+			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From]}
 			loss.Obstacle = loss.From + " did not say whether it went on"
 		}
 	}
-	for _, loss := range r.askAll(ctx, asks) {
+	forced, _ := r.askAll(ctx, asks)
+	for _, loss := range forced {
 		losses[loss.Shard] = loss
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
@@ -34,18 +35,25 @@ func (g *gathering) wait() []*tesselv1.ShardLoss {
 	return g.losses
 }
 
-// askAll returns what the servers that answer in time say.
-func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) []*tesselv1.ShardLoss {
+// askAll returns what the servers that answer in time say, and the readings of their clocks.
+func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) (_ []*tesselv1.ShardLoss, readings map[string]uint64) {
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
 	var all gathering
+	readings = map[string]uint64{}
 	for server, ask := range asks {
-		all.run(func() []*tesselv1.ShardLoss { return r.ask(ctx, server, ask) })
+		all.run(func() []*tesselv1.ShardLoss {
+			report := r.ask(ctx, server, ask)
+			all.mu.Lock()
+			defer all.mu.Unlock()
+			readings[server] = report.GetUptimeMs()
+			return report.GetGroups()
+		})
 	}
-	return all.wait()
+	return all.wait(), readings
 }
 
-func (r *Rescuer) ask(ctx context.Context, server string, ask *pb.Rescue) []*tesselv1.ShardLoss {
+func (r *Rescuer) ask(ctx context.Context, server string, ask *pb.Rescue) *pb.RescueReport {
 	if server == r.Roster.Name() {
 		return r.obey(ctx, ask)
 	}
@@ -58,7 +66,7 @@ func (r *Rescuer) ask(ctx context.Context, server string, ask *pb.Rescue) []*tes
 	r.Mesh.Send(server, roster.RescueChannel, pb.Encode(ask))
 	select {
 	case report := <-reports:
-		return report.Groups
+		return report
 	case <-ctx.Done():
 		return nil
 	}
@@ -85,18 +93,27 @@ func (r *Rescuer) serve(from string, frame []byte) {
 		return
 	}
 	r.tasks.Go(func(ctx context.Context) {
-		r.Mesh.Send(from, roster.RescueReportChannel, pb.Encode(&pb.RescueReport{Nonce: ask.Nonce, Groups: r.obey(ctx, ask)}))
+		r.Mesh.Send(from, roster.RescueReportChannel, pb.Encode(r.obey(ctx, ask)))
 	})
 }
 
-func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) []*tesselv1.ShardLoss {
+func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
+	report := &pb.RescueReport{Nonce: ask.Nonce, UptimeMs: limits.Reading(r.Clock.Uptime())}
+	// Its operator may since have chosen to bring the lost disk back.
+	if len(ask.Force) > 0 && limits.TooOld(ask.HeardMs, report.UptimeMs) {
+		for _, group := range ask.Force {
+			report.Groups = append(report.Groups, &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Obstacle: "the command was held up; give it again"})
+		}
+		return report
+	}
 	var all gathering
 	for group := range uint32(len(r.Maps.Map().GetGroups())) {
 		if raft := r.Raft(group); raft != nil && (len(ask.Force) == 0 || slices.Contains(ask.Force, group)) {
 			all.run(func() []*tesselv1.ShardLoss { return r.survey(ctx, group, raft, ask) })
 		}
 	}
-	return all.wait()
+	report.Groups = all.wait()
+	return report
 }
 
 // survey says nothing of a group of which another server has a later copy.
