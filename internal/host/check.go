@@ -60,14 +60,29 @@ func (a *incarnation) startChecks() {
 // repeats reports whether a commitment that may have run is to be sent again. Both its promise and this host's code must allow that.
 func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
 	r := a.retries[c.Id]
-	checkDue := action.canCheck && r.unasked && c.Repeats >= repeatsBeforeCheck
-	return shard.MayRepeat(c) && action.repeat == c.Promise.Repeat && !r.refused && !checkDue
+	checkDue := r.unasked && action.checksAfter(c, c.Repeats)
+	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
+	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
+	return shard.MayRepeat(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !r.refused && !checkDue
 }
 
-// MayHaveClosedKey implements decide.Host.
+// checksAfter reports whether a check follows a commitment's nth repeat. One that was restored could not go on under a fresh key.
+func (action *action) checksAfter(c *tesselv1.Commitment, n uint32) bool {
+	return action.canCheck && n >= repeatsBeforeCheck && c.EchoMs == 0
+}
+
+// refusedAfterCheck reports whether what refused a call may be a key that was closed since the last repeat.
+func (at *attempt) refusedAfterCheck(result kind.Result) bool {
+	c := at.commitment
+	return result.Ending == kind.Failed && c.Repeats > 0 && at.action.checksAfter(c, c.Repeats-1)
+}
+
+// MayHaveClosedKey implements decide.Host. A check can follow a doubt that is never saved,
+// so recording the doubt says nothing of this host's earlier checks, or of a holder's since the release.
 func (a *incarnation) MayHaveClosedKey(c *tesselv1.Commitment) bool {
-	action := a.kind.actions[c.Promise.Action]
-	return action == nil || action.canCheck && (!a.retries[c.Id].unasked || a.checking[c.Id])
+	action, r := a.kind.actions[c.Promise.Action], a.retries[c.Id]
+	heldBetween := a.draft.Step().Entry.Epoch > c.Release.GetEpoch()+1
+	return action == nil || action.canCheck && (!r.unasked || r.askedKey == c.IdempotencyKey || a.checking[c.Id] || heldBetween)
 }
 
 func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch bool) {
@@ -115,9 +130,12 @@ func (a *incarnation) checked(c *tesselv1.Commitment, asked bool, evidence *tess
 	if a.epoch == 0 {
 		return // The next holder asks again.
 	}
-	if r := a.retries[c.Id]; r.inDoubt {
-		r.unasked = r.unasked && !asked
+	r, known := a.retries[c.Id]
+	if known && asked {
+		r.unasked, r.askedKey = r.unasked && !r.inDoubt, c.IdempotencyKey
 		a.setRetry(c.Id, r)
+	}
+	if r.inDoubt {
 		a.delay(c.Id)
 	} else {
 		a.choresDue = true // It has left doubt, and its release may have waited for this.

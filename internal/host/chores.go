@@ -37,8 +37,9 @@ type retry struct {
 	at       time.Duration
 	// inDoubt means that at is the time of a check or a repeat.
 	inDoubt bool
-	// unasked means that no check can have been made since the commitment fell in doubt.
-	unasked bool
+	// unasked means that this host recorded the doubt, and has made no check since. askedKey is the key of its last one.
+	unasked  bool
+	askedKey string
 	// refused means that a repeat was refused for good, so that another is of no use.
 	refused bool
 }

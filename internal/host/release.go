@@ -25,7 +25,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
 		return false // The check could close the key under the call.
 	}
-	if p := a.table.host.provisional; p == nil && c.Promise.OnBoard || p != nil && !p.MayRelease() {
+	if p := a.table.host.provisional; !a.mayStart(c) || p != nil && !p.MayRelease() {
 		return false
 	}
 	if a.slotsHeld >= subjectActions {
@@ -41,6 +41,11 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
 	}
 	return taken
+}
+
+// mayStart reports whether this sort of host may ever start a commitment's action.
+func (a *incarnation) mayStart(c *tesselv1.Commitment) bool {
+	return !c.Promise.OnBoard || a.table.host.provisional != nil
 }
 
 func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
@@ -63,7 +68,8 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 	for _, change := range changes {
 		switch change.Change.(type) {
 		case *tesselv1.CommitmentChange_Doubt:
-			a.setRetry(change.Id, retry{unasked: true, refused: a.retries[change.Id].refused})
+			r := a.retries[change.Id]
+			a.setRetry(change.Id, retry{unasked: true, askedKey: r.askedKey, refused: r.refused})
 			a.choresDue = true
 			a.withdrawFrom(change.Id)
 		case *tesselv1.CommitmentChange_CancelRequested:
@@ -171,6 +177,9 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 		a.delay(c.Id)
 	case result.Ending == kind.Failed && c.Repeats > 0:
 		a.setRetry(c.Id, retry{refused: true})
+	}
+	if at.refusedAfterCheck(result) {
+		result = kind.Result{Reason: "a repeat was refused, perhaps because a check has closed its key: " + result.Reason}
 	}
 	a.record(at, result)
 }
