@@ -8,18 +8,13 @@ import (
 // A tractor cannot know how full its outbox is, so that is no reason to reject its
 // steps. They wait in its spool instead, as any do that are neither saved nor listed.
 
-// mayHoldBack is false while a subject has messages for itself on their way, since
-// the steps that make room for those in its inbox may be among the ones that wait.
+// mayHoldBack is false while the subject's inbox may be turning a sender away. The steps that make room there
+// may be among the ones that wait, and the outbox may be full only because that sender can take no more.
 func (m *Machine) mayHoldBack(h *head) bool {
-	if m.firstRules {
-		return false
-	}
-	if h.OutboxItems == 0 {
-		return true
-	}
-	_, toItself := m.get(queue{h.subject, toSubject, h.subject}.key(queueTable))
-	return !toItself
+	return !m.firstRules && !usage{h.MailItems, h.MailBytes}.overHalf(senderLimit) && !usage{h.ParkedItems, h.ParkedBytes}.overHalf(behindLimit)
 }
+
+func (u usage) overHalf(limit usage) bool { return 2*u.items > limit.items || 2*u.bytes > limit.bytes }
 
 func (d *draft) holdBack() *pb.Result {
 	if full := d.outboxOverflow(); full != nil {
@@ -31,6 +26,6 @@ func (d *draft) holdBack() *pb.Result {
 // behindHeldBack reports whether a denied entry may only have overtaken one that was held back.
 // While it salvages, a tractor of the first release can mark such an upload as anchored.
 func (m *Machine) behindHeldBack(h *head, denied []byte, why pb.Verdict) bool {
-	crowded := 2*h.OutboxItems > limits.OutboxItems || 2*h.OutboxBytes > limits.OutboxBytes
+	crowded := usage{h.OutboxItems, h.OutboxBytes}.overHalf(usage{limits.OutboxItems, limits.OutboxBytes})
 	return !m.firstRules && crowded && why != pb.Verdict_RUN_ENDED && listable(denied).GetPosition() > h.position+1
 }

@@ -49,9 +49,30 @@ func TestAnUploadWaitsForRoomInTheOutboxAndIsNotRejected(t *testing.T) {
 	r.ok(r.upload(sending(other, 1)))
 }
 
-func TestAnUploadIsNotHeldBackByMessagesThatOnlyItCanMakeRoomFor(t *testing.T) {
-	r := tractorWithFullOutbox(t, job)
-	r.ok(r.upload(sending(other, 1)))
+func TestAnUploadIsNotHeldBackWhileOnlyItCanMakeRoomInItsInbox(t *testing.T) {
+	for name, c := range map[string]struct {
+		to   string
+		fill func(*rig)
+	}{
+		"for its own messages": {job, func(r *rig) {
+			for range limits.SenderItems/256 + 1 {
+				r.carry()
+			}
+			r.ok(r.upload(sending(job, limits.SenderItems)))
+		}},
+		"for replies": {other, func(r *rig) { r.ok(mail(other, 1, limits.SenderItems)) }},
+		"for replies behind a parked one": {other, func(r *rig) {
+			r.ok(mail(other, 1, limits.BehindItems))
+			r.ok(r.park())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := tractorWithFullOutbox(t, c.to)
+			require.True(t, r.expect(pb.Verdict_REFUSED, r.upload(sending(other, 1))).HeldBack)
+			c.fill(r)
+			r.ok(r.upload(sending(other, 1)))
+		})
+	}
 }
 
 func TestTheFirstRulesHoldNoUploadBack(t *testing.T) {
