@@ -222,7 +222,7 @@ func (l *ledger) adopt(base *pb.Base) error {
 func (l *ledger) askBase() *pb.GetBase {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ask := &pb.GetBase{Subject: l.Subject, RequestsAfter: l.saved, EpochFloor: l.epochFloor}
+	ask := &pb.GetBase{Subject: l.Subject, RequestsAfter: l.saved, EpochFloor: l.epochFloor, Version: l.self.Version}
 	if l.unlearnt != nil {
 		ask.RequestsAfter = l.unlearnt.After
 	}

@@ -1718,6 +1718,8 @@ type GetBase struct {
 	// The tractor remembers the requests up to this position, of the history with this floor; see Standing.
 	RequestsAfter uint64 `protobuf:"varint,2,opt,name=requests_after,json=requestsAfter,proto3" json:"requests_after,omitempty"`
 	EpochFloor    uint64 `protobuf:"varint,3,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// The tractor's, as in tessel.v1.Host.
+	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1769,6 +1771,13 @@ func (x *GetBase) GetRequestsAfter() uint64 {
 func (x *GetBase) GetEpochFloor() uint64 {
 	if x != nil {
 		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *GetBase) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2169,12 +2178,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bGetNeeds\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\".\n" +
 	"\x05Needs\x12%\n" +
-	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"k\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x85\x01\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
-	"epochFloor\"\xb8\x01\n" +
+	"epochFloor\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xb8\x01\n" +
 	"\x04Base\x12+\n" +
 	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
 	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\x12*\n" +

@@ -34,3 +34,14 @@ func (m *Machine) shelveTries(h *head) {
 		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, noRetry, h.Run)
 	}
 }
+
+// markOtherKeys keeps a tractor of the first release from cancelling a restored commitment whose key is closed, though
+// the earlier site may have run it under a fresh one. That release expects another key only of what was reopened.
+func markOtherKeys(commitments []*tesselv1.Commitment) {
+	for i, c := range commitments {
+		if c.EchoMs > 0 && c.Promise.GetKey() == "" {
+			commitments[i] = c.CloneVT()
+			commitments[i].Reopened = true
+		}
+	}
+}

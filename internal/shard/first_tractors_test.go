@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 func TestATryThatIsUnderWayIsKeptFromATractorOfTheFirstRelease(t *testing.T) {
@@ -68,4 +69,18 @@ func TestATractorOfTheFirstReleaseIsNotToldThatARepeatedActionNeverRan(t *testin
 		r.refused(refusal.WrongState, r.take(job, map[tesselv1.CommitmentState]*st.Change{open: st.HandBack("c"), cancelled: st.Settle("c", cancelled, byReport)}[ending]))
 		r.ok(r.take(job, st.Doubt("c")))
 	}
+}
+
+func TestATractorOfTheFirstReleaseIsToldThatARestoredCommitmentMayHaveRunUnderAnotherKey(t *testing.T) {
+	toldSo := func(situation func(*rig), tractor uint32) bool {
+		r := newRig(t)
+		situation(r)
+		base := r.Query(&pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: job, Version: tractor}}}).GetBase()
+		require.False(t, r.commitment("c").Reopened)
+		return base.Image.Commitments[0].Reopened
+	}
+	require.True(t, toldSo(restored(released), 0), "it would cancel the commitment on finding its key closed")
+	require.False(t, toldSo(restored(released), version.Current))
+	require.False(t, toldSo(restored(claiming), 0))
+	require.False(t, toldSo(released, 0))
 }

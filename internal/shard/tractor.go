@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/version"
 )
 
 // renew logs a tractor's lease, so that a successor waits only for what is left of it.
@@ -77,6 +78,9 @@ func (v *view) runsOf(h *head, tractor string) (runs []*pb.Run) {
 func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	image := v.load(h, new(pb.Load)).GetImage()
 	image.Inbox = nil
+	if version.Of(q.Version) == version.First {
+		markOtherKeys(image.Commitments)
+	}
 	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor()}
 	stretch := &pb.Recall{Subject: h.subject, Through: h.position}
 	// Otherwise the tractor's position is one of another history.
