@@ -14,6 +14,8 @@ import (
 	"github.com/tessel-freight/tessel"
 )
 
+const keyIsClosed = "the crane has closed the key"
+
 // Crane returns a performer that hands containers to a crane with this HTTP API:
 //
 //	POST /lifts/KEY        200 once it has lifted the container; 410 if the key is closed
@@ -53,7 +55,7 @@ func post(ctx context.Context, client *http.Client, to string, call tessel.Call[
 	case http.StatusOK:
 		return nil
 	case http.StatusGone:
-		return tessel.Failed(errors.New("the crane has closed the key"))
+		return tessel.Failed(errors.New(keyIsClosed))
 	default:
 		return fmt.Errorf("the crane answered %s", response.Status)
 	}

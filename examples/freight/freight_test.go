@@ -196,3 +196,17 @@ func TestATractorThatWasTakenOverTakesNoWork(t *testing.T) {
 		require.Equal(t, 1, site.LastCommitment(t18).Starts())
 	})
 }
+
+// The key may have been closed by a question whose answer the job never got.
+func TestAMoveThatTheCraneTurnsAwayForAClosedKeyGoesOnUnderTheNext(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		lookup := overdueAndSilent(t, site)
+		lookup.LoseReply()
+		lookup.Rule(tessel.Cancelled, "the crane is off")
+		site.LastCommitment(t17).Fail("the crane has closed the key")
+		site.Advance(2 * time.Second)
+		require.Equal(t, freight.Accepted, status(site, job))
+		site.LastCommitment(t18).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+	})
+}

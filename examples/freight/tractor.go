@@ -63,7 +63,8 @@ func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 	switch {
 	case haul.Fulfilled:
 		news.Progress = Progress{Status: Done}
-	case haul.Basis == tessel.KeyClosed:
+	case haul.Basis == tessel.KeyClosed, haul.Basis == tessel.ByReport && haul.Reason == keyIsClosed:
+		// Whoever closed the key may never have heard the crane's answer.
 		news.KeyClosed = true
 	case haul.Basis != tessel.Unstarted:
 		news.Status = Failed
