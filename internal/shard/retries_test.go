@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ func TestAFailedHandlerIsCalledForUntilItSucceeds(t *testing.T) {
 	r.clock += 600_000
 	r.tick()
 	require.Empty(t, r.inbox(job))
+	require.Equal(t, uint64(math.MaxUint64), r.machine.NextRetry())
 }
 
 func TestASettlementOvertakesTheRetryOfAnOverdueHandler(t *testing.T) {
