@@ -225,7 +225,7 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 	stale := limits.TooOld(forward.HeardMs, now)
 	reply := func(receipt *tesselv1.Receipt, place string) {
 		back := pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place, Stale: stale, UptimeMs: now}
-		if !d.Mesh.Offer(from, roster.ReturnChannel, pb.Encode(&back)) {
+		if !d.Mesh.OfferAnswer(from, roster.ReturnChannel, pb.Encode(&back)) {
 			// Only this request is then tried again. After a loss, all on the link would be.
 			full := refusal.Receipt(refusal.New(refusal.Unknown, "the link from %s had no room for the answer", d.Roster.Name()))
 			d.Mesh.Send(from, roster.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: full, UptimeMs: now}))

@@ -25,7 +25,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		var again []byte
 		for frames := (frameReader{from: bytes.NewReader(wire), limit: 1 << 10}); ; {
-			f, err := frames.next()
+			f, err := frames.read()
 			if err != nil {
 				break
 			}

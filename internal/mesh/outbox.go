@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -17,6 +18,8 @@ const (
 	frameOverhead = 32
 	// smallFrame is the largest that costs its sender less to write than to hand over.
 	smallFrame = 8 << 10
+	// pieceSize is how much of a large answer is written before other frames get their turn.
+	pieceSize = 64 << 10
 )
 
 // outbox holds what is waiting to be written to one link.
@@ -28,6 +31,8 @@ type outbox struct {
 
 	mu     sync.Mutex
 	frames []frame
+	// answers are the large ones, which other frames overtake. The first may have lost its start.
+	answers fifo.Queue[frame]
 	// idle is the connection while drain has nothing to write, and otherwise nil.
 	idle net.Conn
 	// begun is the rest of a frame that writeNow has begun, and scratch is where it joins one.
@@ -55,7 +60,19 @@ func (o *outbox) push(ch Channel, body []byte) bool {
 }
 
 // offer queues a data frame, unless that could leave under an eighth of the room. Small ones pass while large ones wait.
-func (o *outbox) offer(ch Channel, body []byte) bool {
+func (o *outbox) offer(ch Channel, body []byte) bool { return o.offerTo(o.add, ch, body) }
+
+// OfferAnswer is Offer for a frame that need not keep its place. A large one is written in pieces
+// between the frames that follow it, so that it does not hold up Raft's messages.
+func (m *Mesh) OfferAnswer(to string, ch Channel, frame []byte) bool {
+	if len(frame) <= pieceSize || len(frame) > MaxFrame {
+		return m.Offer(to, ch, frame)
+	}
+	l := m.linkTo(to)
+	return l != nil && l.out.offerTo(l.out.addAnswer, ch, frame)
+}
+
+func (o *outbox) offerTo(add func(frame), ch Channel, body []byte) bool {
 	limit := int64(MaxQueued * 7 / 8)
 	if len(body) > smallFrame {
 		limit -= MaxFrame
@@ -65,8 +82,33 @@ func (o *outbox) offer(ch Channel, body []byte) bool {
 	if o.queued.Load() > limit {
 		return false
 	}
-	o.add(frame{kind: kindData, channel: ch, body: body})
+	add(frame{kind: kindData, channel: ch, body: body})
 	return true
+}
+
+func (o *outbox) addAnswer(f frame) {
+	o.queued.Add(int64(len(f.body)))
+	o.answers.Push(f)
+	o.ready.Ring()
+}
+
+// takePieces returns the next pieces of the answers: one, and more until they add up to a size.
+func (o *outbox) takePieces(size int) (pieces []frame) {
+	for size >= 0 && o.answers.Len() > 0 {
+		rest := &o.answers.Items()[0]
+		piece := frame{kind: kindPiece, channel: rest.channel, body: rest.body[:min(len(rest.body), pieceSize)]}
+		if rest.body = rest.body[len(piece.body):]; len(rest.body) == 0 {
+			piece.kind = kindLastPiece
+			o.answers.Pop()
+		}
+		// From here on it is counted as any frame is.
+		o.queued.Add(cost(piece) - int64(len(piece.body)))
+		pieces, size = append(pieces, piece), size-len(piece.body)
+	}
+	if o.answers.Len() > 0 {
+		o.ready.Ring()
+	}
+	return pieces
 }
 
 func (o *outbox) add(f frame) {
@@ -125,6 +167,14 @@ func (o *outbox) drain(ctx context.Context, conn net.Conn) {
 		}
 		o.mu.Lock()
 		batch, o.frames = o.frames, batch[:0]
+		if o.answers.Len() > 0 {
+			// A full link still gives answers a fifth of its bytes.
+			size := 0
+			for _, f := range batch {
+				size += f.size()
+			}
+			batch = append(batch, o.takePieces(size/4)...)
+		}
 		begun := o.begun
 		o.begun, o.idle = nil, nil
 		o.mu.Unlock()

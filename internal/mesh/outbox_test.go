@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,40 @@ func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
 			i++
 		}
 	}
+}
+
+func TestALargeAnswerHoldsUpOtherFramesByOnlyAPiece(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		out := outbox{ready: wait.NewBell()}
+		go out.drain(t.Context(), near)
+		answers := [][]byte{make([]byte, 8<<20), make([]byte, pieceSize+1)}
+		for _, answer := range answers {
+			_, _ = rand.NewChaCha8([32]byte{}).Read(answer)
+			require.True(t, out.offerTo(out.addAnswer, 2, answer))
+		}
+		synctest.Wait()
+		out.push(1, []byte("vote"))
+
+		frames := frameReader{from: far, limit: MaxFrame}
+		f, err := frames.next()
+		require.NoError(t, err)
+		require.Equal(t, frame{kindData, 1, []byte("vote")}, f)
+		require.Len(t, frames.pieces, pieceSize)
+		for _, answer := range answers {
+			f, err := frames.next()
+			require.NoError(t, err)
+			require.True(t, f.kind == kindData && f.channel == 2 && bytes.Equal(answer, f.body))
+		}
+		synctest.Wait()
+		require.Zero(t, out.queued.Load())
+	})
+}
+
+func TestPiecesCannotAddUpToMoreThanTheLimit(t *testing.T) {
+	piece := frame{kind: kindPiece, body: make([]byte, 100)}
+	frames := frameReader{from: bytes.NewReader(bytes.Repeat(append(piece.appendHeader(nil), piece.body...), 11)), limit: 1000}
+	_, err := frames.next()
+	require.ErrorIs(t, err, errProtocol)
 }

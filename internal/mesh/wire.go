@@ -18,6 +18,8 @@ const (
 	kindHearing // a heartbeat: the sender hears the receiver
 	kindDeaf    // a heartbeat: it does not
 	kindLoss    // frames were dropped at this point
+	kindPiece   // part of a large data frame, between whose pieces other frames may come
+	kindLastPiece
 )
 
 type frame struct {
@@ -37,15 +39,38 @@ type frameReader struct {
 	from   io.Reader
 	limit  uint32
 	header [headerSize]byte
+	// pieces is the start of a large frame.
+	pieces []byte
 }
 
+// next returns the next whole frame.
 func (r *frameReader) next() (frame, error) {
+	for {
+		f, err := r.read()
+		if err != nil || f.kind != kindPiece && f.kind != kindLastPiece {
+			return f, err
+		}
+		if len(r.pieces)+len(f.body) > int(r.limit) {
+			return frame{}, r.tooLarge()
+		}
+		if r.pieces = append(r.pieces, f.body...); f.kind == kindLastPiece {
+			f.kind, f.body, r.pieces = kindData, r.pieces, nil
+			return f, nil
+		}
+	}
+}
+
+func (r *frameReader) tooLarge() error {
+	return fmt.Errorf("%w: a frame is over the limit of %d bytes", errProtocol, r.limit)
+}
+
+func (r *frameReader) read() (frame, error) {
 	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
 		return frame{}, err
 	}
 	length := binary.BigEndian.Uint32(r.header[:])
 	if length > r.limit {
-		return frame{}, fmt.Errorf("%w: a frame is over the limit of %d bytes", errProtocol, r.limit)
+		return frame{}, r.tooLarge()
 	}
 	f := frame{kind: kind(r.header[4]), channel: Channel(r.header[5]), body: make([]byte, length)}
 	_, err := io.ReadFull(r.from, f.body)

@@ -48,7 +48,7 @@ func (r *Router) serve(from string, frame []byte) {
 		defer cancel()
 		// After a loss the asker repeats all its queries, whose answers would overflow the queue again, without end.
 		answer := r.local.Query(ctx, ask.Ticket.Shard, ask.Query)
-		if !r.mesh.Offer(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Answer: answer})) {
+		if !r.mesh.OfferAnswer(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Answer: answer})) {
 			reply(nil)
 		}
 		<-r.serving
