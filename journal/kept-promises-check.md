@@ -72,10 +72,16 @@ for 30 s on the first release.
 The last rule at first noticed nothing on the first release. Other faults went on during the long cut, and a kill of the server would end what it held.
 With that site's kills and freezes paused for the cut, it noticed every request.
 
-## A wrong guess
+## Wrong guesses
 
 The first rule for moves watched `pinned_to`, and broke 16 to 50 times a run. A pin also ends when its host fails or drains, as the manual says.
 The rule now looks in the journal for a hand-over that came through the inbox.
+
+The old rule against doubts on a tractor that never stops looked at a commitment's last release. It broke when a server that had the docked subject was killed, and the
+tractor carried the work on under a fresh key. It now looks at each release that was put in doubt.
+
+Status lists a failing target as a problem, and the check waited for a well site before it harmed a disk. One such wait took over 70 s, since the crane's deliberate
+failures kept meeting the probes. The check now passes over that line, and the crane behaves once the load has ended.
 
 ## What it found
 

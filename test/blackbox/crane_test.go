@@ -47,6 +47,8 @@ type crane struct {
 	shaky   net.Listener
 	// outage is the status that the shaky targets give to everything, or 0.
 	outage atomic.Int64
+	// calm makes it answer every call that it takes, so that no breaker stays open by chance while the check waits for the end.
+	calm atomic.Bool
 
 	keys                  sync.Mutex
 	acted, closed, jammed map[string]bool
@@ -73,6 +75,9 @@ func (c *crane) openShaky() {
 func (c *crane) closeShaky() { _ = c.shaky.Close() }
 
 func (c *crane) haveOutages(ctx context.Context, rng *rand.Rand) {
+	// Breakers get time to close before the load ends.
+	ctx, cancel := context.WithTimeout(ctx, *duration*5/6)
+	defer cancel()
 	outage := func(begin, end func()) func() {
 		return func() {
 			begin()
@@ -128,7 +133,9 @@ func (c *crane) offer(w http.ResponseWriter, r *http.Request) {
 func (c *crane) serve(got call, how conduct) (acted bool, status int) {
 	c.keys.Lock()
 	defer c.keys.Unlock()
-	c.served[got.ID]++
+	if c.served[got.ID]++; c.calm.Load() && how != decline {
+		how = prompt
+	}
 	nth, repeat := c.served[got.ID], got.Target == office.Ledger && c.acted[got.Key]
 	switch {
 	case how == crash && nth == 1:

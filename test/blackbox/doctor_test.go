@@ -290,7 +290,9 @@ func (f forgery) feedPage() *feedPage {
 }
 
 func (f forgery) fulfilled() *pb.Commitment {
-	return *find(f, f.Endings[box].Commitments, func(c *pb.Commitment) bool { return c.State == pb.CommitmentState_FULFILLED })
+	return *find(f, f.Endings[box].Commitments, func(c *pb.Commitment) bool {
+		return c.State == pb.CommitmentState_FULFILLED && c.Promise.Action == office.Crane
+	})
 }
 
 // lose cuts a journal short, just before an attempt's step.

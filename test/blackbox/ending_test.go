@@ -16,6 +16,8 @@ import (
 
 // settle waits until the site has done all that it can, and then records how everything ended.
 func (s *system) settle() {
+	s.crane.calm.Store(true)
+	defer s.crane.calm.Store(false)
 	for _, at := range s.sites {
 		s.expect("a site to be well", at.unwell)
 	}

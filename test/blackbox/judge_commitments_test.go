@@ -20,9 +20,11 @@ type history struct {
 	state      pb.CommitmentState
 	settlement *pb.Settlement
 	// release is the entry of its newest release, unless that was handed back.
-	release                    *pb.Entry
-	doubted, overdue, unwanted bool
-	freshKey                   string
+	release           *pb.Entry
+	overdue, unwanted bool
+	// doubts has the epoch of each release that was put in doubt, or 0 if there was no release.
+	doubts   []uint64
+	freshKey string
 	// releases has every release that it ever had, and spent the keys that it has left.
 	releases map[release]bool
 	spent    []*pb.FreshKey
@@ -69,9 +71,9 @@ func (h *history) apply(e *pb.Entry, change *pb.CommitmentChange, r *record) boo
 		h.state, h.release, h.freshKey = pb.CommitmentState_OPEN, nil, c.FreshKey.NewKey
 	case *pb.CommitmentChange_Doubt:
 		ok = ok && (h.release != nil || r.inherited(h))
-		h.state, h.doubted = pb.CommitmentState_IN_DOUBT, true
+		h.state, h.doubts = pb.CommitmentState_IN_DOUBT, append(h.doubts, h.release.GetEpoch())
 	case *pb.CommitmentChange_Settle:
-		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || h.doubted)
+		ok = ok && settled(c.Settle.State) && (c.Settle.Basis != pb.Basis_RULING || len(h.doubts) > 0)
 		h.state, h.settlement = c.Settle.State, c.Settle
 	case *pb.CommitmentChange_Overdue:
 		ok = ok && !h.overdue && h.promise.Deadline != nil && !e.Time.AsTime().Add(r.ClockSkew).Before(h.promise.Deadline.AsTime())

@@ -121,12 +121,12 @@ func (j *judgement) neverMerged(subject string, end ending) {
 
 // undoubted checks what was released to the gentle tractor, which never stops and so always has the crane's answer.
 func (j *judgement) undoubted(id string, h *history) {
-	if nameOf(h.subject) != gentle || !h.doubted || h.release == nil {
+	if nameOf(h.subject) != gentle || len(h.doubts) == 0 {
 		return
 	}
 	journal := j.Endings[h.subject].Journal
 	onTractor := slices.ContainsFunc(journal, func(e *pb.JournalEntry) bool {
-		return e.Entry.Epoch == h.release.Epoch && e.Entry.Begin.GetHost().GetName() == gentle
+		return slices.Contains(h.doubts, e.Entry.Epoch) && e.Entry.Begin.GetHost().GetName() == gentle
 	})
 	q := j.Requests[tagOf(h.opening)]
 	j.holds(!onTractor || q.Order == nil || q.Order.Target != office.Crane || !q.Order.Conduct.answers(), "cuts and docking put nothing in doubt", "%s %+v", id, h)
