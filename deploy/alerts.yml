@@ -77,6 +77,11 @@ groups:
         expr: max by (site) (tessel_subjects_set_aside) > 0
         labels: {severity: page}
         annotations: {summary: "A subject of {{ $labels.site }} kept killing its process, and is set aside"}
+      - alert: TesselSubjectNotRunning
+        expr: max by (site) (tessel_subjects_not_running) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "A subject of {{ $labels.site }} has work that no host can run"}
       - alert: TesselSubjectUnreadable
         expr: max by (site) (tessel_subjects_unreadable) > 0
         for: 2m

@@ -47,6 +47,7 @@ tests:
       - {series: 'tessel_handlers_hung{site="east", instance="s1"}', values: 1+0x20}
       - {series: 'tessel_subjects_set_aside{site="east", instance="s1"}', values: 1+0x20}
       - {series: 'tessel_subjects_unreadable{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_subjects_not_running{site="east", instance="s1"}', values: 1+0x20}
       - {series: 'tessel_message_queues_stuck{site="east", instance="s1"}', values: 1+0x20}
       - {series: 'tessel_parked{site="west", instance="w1"}', values: 1 1 0+0x18}
     alert_rule_test:
@@ -70,6 +71,11 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: "A subject of east kept killing its process, and is set aside"}
+      - eval_time: 11m
+        alertname: TesselSubjectNotRunning
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "A subject of east has work that no host can run"}
       - eval_time: 11m
         alertname: TesselSubjectUnreadable
         exp_alerts:

@@ -613,12 +613,15 @@ type Stalled struct {
 	StuckQueues uint64 `protobuf:"varint,4,opt,name=stuck_queues,json=stuckQueues,proto3" json:"stuck_queues,omitempty"`
 	// Handlers that have run for over 10 s.
 	HungHandlers uint64 `protobuf:"varint,5,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
+	// Subjects that were wanted in the last 30 s, and have no host for their kind or an event that their code fails on. Each host counts up to 1,000.
+	NotRunning uint64 `protobuf:"varint,20,opt,name=not_running,json=notRunning,proto3" json:"not_running,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
 	SetAsideExample      string `protobuf:"bytes,8,opt,name=set_aside_example,json=setAsideExample,proto3" json:"set_aside_example,omitempty"`
 	StuckQueueExample    string `protobuf:"bytes,9,opt,name=stuck_queue_example,json=stuckQueueExample,proto3" json:"stuck_queue_example,omitempty"`
 	HungHandlerExample   string `protobuf:"bytes,10,opt,name=hung_handler_example,json=hungHandlerExample,proto3" json:"hung_handler_example,omitempty"`
+	NotRunningExample    string `protobuf:"bytes,21,opt,name=not_running_example,json=notRunningExample,proto3" json:"not_running_example,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -688,6 +691,13 @@ func (x *Stalled) GetHungHandlers() uint64 {
 	return 0
 }
 
+func (x *Stalled) GetNotRunning() uint64 {
+	if x != nil {
+		return x.NotRunning
+	}
+	return 0
+}
+
 func (x *Stalled) GetParkedExample() string {
 	if x != nil {
 		return x.ParkedExample
@@ -719,6 +729,13 @@ func (x *Stalled) GetStuckQueueExample() string {
 func (x *Stalled) GetHungHandlerExample() string {
 	if x != nil {
 		return x.HungHandlerExample
+	}
+	return ""
+}
+
+func (x *Stalled) GetNotRunningExample() string {
+	if x != nil {
+		return x.NotRunningExample
 	}
 	return ""
 }
@@ -769,19 +786,22 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\x9a\x03\n" +
+	"\vdestination\"\xeb\x03\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
 	"\tset_aside\x18\x03 \x01(\x04R\bsetAside\x12!\n" +
 	"\fstuck_queues\x18\x04 \x01(\x04R\vstuckQueues\x12#\n" +
-	"\rhung_handlers\x18\x05 \x01(\x04R\fhungHandlers\x12%\n" +
+	"\rhung_handlers\x18\x05 \x01(\x04R\fhungHandlers\x12\x1f\n" +
+	"\vnot_running\x18\x14 \x01(\x04R\n" +
+	"notRunning\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +
 	"\x13stuck_queue_example\x18\t \x01(\tR\x11stuckQueueExample\x120\n" +
 	"\x14hung_handler_example\x18\n" +
-	" \x01(\tR\x12hungHandlerExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	" \x01(\tR\x12hungHandlerExample\x12.\n" +
+	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_parked_proto_rawDescOnce sync.Once

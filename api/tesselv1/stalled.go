@@ -10,6 +10,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		SetAside:             s.GetSetAside() + more.GetSetAside(),
 		StuckQueues:          s.GetStuckQueues() + more.GetStuckQueues(),
 		HungHandlers:         s.GetHungHandlers() + more.GetHungHandlers(),
+		NotRunning:           s.GetNotRunning() + more.GetNotRunning(),
+		NotRunningExample:    cmp.Or(s.GetNotRunningExample(), more.GetNotRunningExample()),
 		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
 		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
 		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),

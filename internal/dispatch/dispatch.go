@@ -71,6 +71,7 @@ type Dispatcher struct {
 	// patrolled is the uptime at the last patrol. It dates requests without a system call.
 	patrolled atomic.Int64
 	readings  readings
+	unhosted  refusal.Recent
 	lookups   lookups
 }
 
@@ -110,7 +111,8 @@ func (d *Dispatcher) Wake(id string) {
 	}
 	// If there is no room, the leader's sweep makes up for it.
 	d.lookups.add(id, func() {
-		at, _ := d.place(id)
+		at, refused := d.place(id)
+		d.notePlacing(id, refused)
 		d.signal(id, at, roster.WakeChannel, d.Host.Wake)
 	})
 }

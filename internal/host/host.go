@@ -85,7 +85,8 @@ type Host struct {
 	memory      Memory
 	kinds       map[string]*hostedKind
 	tables      []*table
-	unreadable  unreadable
+	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
+	unreadable, stopped refusal.Recent
 
 	inquire         func(ctx context.Context, host, subject, commitment string) bool
 	withoutBreakers bool

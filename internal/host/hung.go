@@ -52,6 +52,7 @@ func (h *Host) watchHandlers() {
 			stalled.HungHandlerExample = fmt.Sprintf("%s, as its state is rebuilt on %s", subject, h.self.Name)
 			return true
 		})
+		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
 		h.hung.Store(stalled)
 		h.logHung(named)
 	}
@@ -73,7 +74,7 @@ func (h *Host) watchRestore(subject string) (ended func()) {
 	}
 }
 
-// Stalled counts the handlers that hang.
+// Stalled counts the handlers that hang, and the subjects that are stopped.
 func (h *Host) Stalled() *tesselv1.Stalled {
 	return cmp.Or(h.hung.Load().CloneVT(), new(tesselv1.Stalled))
 }

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"cmp"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
@@ -53,7 +51,7 @@ func (l *load) fetch() error {
 			return l.replay()
 		}
 		if snapshot == nil {
-			return refusal.New(refusal.Stopped, "the state of %s cannot be made: %v", a.id, err)
+			return a.stop("the state of %s cannot be made: %v", a.id, err)
 		}
 		a.table.host.log.Warn("a snapshot does not restore", "subject", a.id, "position", snapshot.Position, "error", err)
 		before = snapshot.Position
@@ -91,7 +89,10 @@ func (l *load) replay() error {
 			// The image does not list the events that the first release recorded, and a tractor's lists none.
 			var needs kind.Forms
 			needs.AddEvents(entry.Events)
-			return cmp.Or[error](l.a.checkReadable(needs), refusal.New(refusal.Stopped, "entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err))
+			if unreadable := l.a.checkReadable(needs); unreadable != nil {
+				return unreadable
+			}
+			return l.a.stop("entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
 		}
 		l.tail.add(entry, entry.SizeVT())
 	}

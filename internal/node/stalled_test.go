@@ -101,3 +101,44 @@ func TestAnUndeliveredMessageShowsWithItsReason(t *testing.T) {
 		east.Await("one warning to end", warns("a queue of messages does not move (from east/box/a to wset/box/b"))
 	})
 }
+
+func TestWorkThatNoHostCanRunShows(t *testing.T) {
+	t.Parallel()
+	var broken atomic.Bool
+	box, other := tessel.Define[int]("box"), tessel.Define[int]("other")
+	noted := tessel.Event(box, "noted", func(*int, int) {
+		if broken.Load() {
+			panic("a bug")
+		}
+	})
+	keep := tessel.Command(other, "keep", func(*tessel.Decision, int, int) error { return nil })
+	tell := tessel.Command(box, "tell", func(d *tessel.Decision, _ int, _ int) error { keep.Tell(d, "s/other/b", 0); return nil })
+	start := tessel.Command(box, "start", func(d *tessel.Decision, _ int, _ int) error {
+		noted.Record(d, 0)
+		tell.Tell(d, "s/box/teller", 0)
+		tell.Schedule(d, "later", d.Now().Add(20*time.Second), 0)
+		return nil
+	})
+	synctest.Test(t, func(t *testing.T) {
+		s, kinds := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), []kind.Hosted{box.Hosted()}
+		s.Adjust = func(cfg *node.Config) { cfg.Kinds = kinds }
+		deploy := func(buggy bool) {
+			all := s.Servers()
+			s.Kill(all...)
+			broken.Store(buggy)
+			s.Start(all...)
+		}
+		_, _, err := start.Send(t.Context(), s.Found().Client(), "s/box/a", 0)
+		require.NoError(t, err)
+		s.Await("a warning of the message", warns(`s/other/b: no running host has the kind "other"`))
+
+		kinds = append(kinds, other.Hosted())
+		deploy(true)
+		s.Await("a warning of the timer", warns("a subject cannot run (s/box/a: entry 1 of s/box/a cannot be applied"))
+
+		deploy(false)
+		time.Sleep(5 * time.Second)
+		require.Empty(t, s.AwaitHealth().Warnings)
+		require.Empty(t, describe(t, s.Client(), "s/box/a").Timers)
+	})
+}
