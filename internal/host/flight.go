@@ -177,9 +177,11 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 	if a.epoch != f.epoch {
 		a.hold(f.epoch)
 		a.quietUntil = max(a.quietUntil, a.quietFor(result.QuietMs))
+		a.notePin(result.Pinned)
 	}
 	a.releasesSaved(f)
 	if f.handsOver {
+		a.table.ending.pinned.Delete(a.id)
 		a.fence()
 	}
 	if f.request != nil {

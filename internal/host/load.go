@@ -133,6 +133,7 @@ func (a *incarnation) install(l *load, held bool) {
 	a.stale, a.loadedAt, a.choresDue, a.shardClock = false, a.uptime(), true, l.clock
 	a.quietUntil = a.quietFor(l.image.QuietMs)
 	a.inboxRead = 0
+	a.notePin(l.image.Authority.GetPinnedTo() != "")
 	a.stock(l.image.Inbox, l.wakes)
 	if held {
 		a.hold(l.image.Authority.Epoch)

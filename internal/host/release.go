@@ -36,9 +36,14 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if c.Doubt != "" || a.retries[c.Id].failures > 0 {
 		line = &action.starts.retried
 	}
+	if !a.table.ending.admitAttempt(a.id) {
+		return false
+	}
 	ticket, taken := a.takeSlot(line)
 	if taken {
 		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
+	} else {
+		a.table.ending.attempts.Add(-1)
 	}
 	return taken
 }
@@ -200,6 +205,7 @@ func (a *incarnation) drop(at *attempt) {
 	at.unwant()
 	a.attempts = without(a.attempts, at)
 	a.slotsHeld--
+	a.table.ending.attempts.Add(-1)
 	starts := at.action.starts
 	if at.ticket.probe && !at.observed {
 		starts.forgo(at.ticket)

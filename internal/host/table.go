@@ -21,6 +21,7 @@ type table struct {
 	run          atomic.Uint64
 	stepsSaved   atomic.Uint64
 	airborne     airborne
+	ending       runEnding
 
 	mu          sync.Mutex
 	subjects    roll
@@ -29,7 +30,8 @@ type table struct {
 	spareDuties spares[duties]
 	// sweptAt is a clock that is good enough for idle times, and costs no system call.
 	sweptAt time.Duration
-	closed  bool
+	// retired means that the last run has ended, and no other may begin.
+	retired, closed bool
 }
 
 // mail is what has come for a subject since its last turn.
@@ -132,6 +134,9 @@ func (t *table) visit(id string, note func(*incarnation)) *tesselv1.Refusal {
 func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	if t.closed {
 		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.host.self.Name)
+	}
+	if t.retired {
+		return nil, refusal.New(refusal.Moving, "host %s is stopping", t.host.self.Name)
 	}
 	if a := t.subjects.find(id); a != nil {
 		return a, nil

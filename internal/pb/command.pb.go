@@ -1678,6 +1678,8 @@ type Result struct {
 	Delivered *Delivered `protobuf:"bytes,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// For a step that begins an epoch: how long it must start no outside action.
 	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	// For such a step: the subject is pinned to its writer.
+	Pinned bool `protobuf:"varint,60,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	// From the control group: the version of the site map that shows the change.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// For an Upload that is denied: how many of its entries are saved all the same.
@@ -1772,6 +1774,13 @@ func (x *Result) GetQuietMs() uint64 {
 		return x.QuietMs
 	}
 	return 0
+}
+
+func (x *Result) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
 }
 
 func (x *Result) GetMapVersion() uint64 {
@@ -1940,7 +1949,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\xe1\x03\n" +
+	"\vdestination\"\xf9\x03\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1948,7 +1957,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12,\n" +
 	"\areceipt\x18\x05 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x127\n" +
 	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x12\x19\n" +
-	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x1f\n" +
+	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x16\n" +
+	"\x06pinned\x18< \x01(\bR\x06pinned\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +

@@ -660,6 +660,7 @@ func (m *Result) CloneVT() *Result {
 	r.Holder = m.Holder
 	r.Delivered = m.Delivered.CloneVT()
 	r.QuietMs = m.QuietMs
+	r.Pinned = m.Pinned
 	r.MapVersion = m.MapVersion
 	r.SavedEntries = m.SavedEntries
 	r.Listed = m.Listed
@@ -2341,6 +2342,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.QueuedAs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedAs))
 		i--
@@ -3294,6 +3307,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.QueuedAs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedAs))
+	}
+	if m.Pinned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7184,6 +7200,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11180,6 +11216,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

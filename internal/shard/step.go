@@ -82,8 +82,8 @@ func (m *Machine) accept(h *head, entry *tesselv1.Entry) *pb.Result {
 	if entry.Begin == nil {
 		return nil
 	}
-	if quiet := m.quiet(h); quiet > 0 {
-		return &pb.Result{QuietMs: quiet}
+	if quiet, pinned := m.quiet(h), h.PinnedTo != "" && !m.firstRules; quiet > 0 || pinned {
+		return &pb.Result{QuietMs: quiet, Pinned: pinned}
 	}
 	return nil
 }

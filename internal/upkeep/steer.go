@@ -42,6 +42,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-k.steerIsDue:
 		case <-tick.C:
 		}
 		m, view, now := k.Maps.Map(), k.Roster.View(), k.Clock.Uptime()

@@ -141,13 +141,8 @@ func (k *Keeper) sweep(ctx context.Context, shard uint32, budget *rate.Limiter, 
 		}
 		found.subjects, found.releases = found.subjects+len(held.Subjects), int(held.Releases)
 		for _, id := range held.Subjects {
-			parsed, _ := subject.Parse(id)
 			_, pinned := slices.BinarySearch(held.Pinned, id)
-			pin, move := where(k.Roster.View(), id, parsed.Kind, pinned)
-			if !move {
-				continue
-			}
-			pin, move, stranded := k.amongReaders(ctx, shard, id, parsed.Kind, pin, func(view *roster.View) (string, bool) { return where(view, id, parsed.Kind, pinned) })
+			pin, move, stranded := k.destination(ctx, shard, id, pinned, where)
 			if stranded != nil {
 				found.stranded = kind.Tally(found.stranded, stranded)
 			}
@@ -164,6 +159,16 @@ func (k *Keeper) sweep(ctx context.Context, shard uint32, budget *rate.Limiter, 
 		}
 		list = &pb.ListHeld{Run: list.Run, After: held.Subjects[len(held.Subjects)-1]}
 	}
+}
+
+// destination asks where, and then again as amongReaders does.
+func (k *Keeper) destination(ctx context.Context, shard uint32, id string, pinned bool, where target) (pin string, move bool, stranded *tesselv1.Unreadable) {
+	parsed, _ := subject.Parse(id)
+	decide := func(view *roster.View) (string, bool) { return where(view, id, parsed.Kind, pinned) }
+	if pin, move = decide(k.Roster.View()); !move {
+		return "", false, nil
+	}
+	return k.amongReaders(ctx, shard, id, parsed.Kind, pin, decide)
 }
 
 func (k *Keeper) listHeld(ctx context.Context, shard uint32, list *pb.ListHeld) (*pb.Held, error) {

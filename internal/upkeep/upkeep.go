@@ -5,12 +5,9 @@ package upkeep
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/consensus"
@@ -58,6 +55,8 @@ type Config struct {
 type Keeper struct {
 	Config
 	tasks *wait.Group
+	// sweeps hand subjects over one by one, until the process leaves.
+	sweeps *wait.Group
 
 	// leaving is a drain that the process asked of itself, before it stops.
 	leaving    atomic.Bool
@@ -68,13 +67,15 @@ type Keeper struct {
 	emptied     atomic.Pointer[emptiness]
 	drainBegun  wait.Bell
 	reportIsDue wait.Bell
+	steerIsDue  wait.Bell
 }
 
 // Start begins the upkeep.
 func Start(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, tasks: wait.NewGroup(), drainBegun: wait.NewBell(), reportIsDue: wait.NewBell()}
+	k := &Keeper{Config: cfg, tasks: wait.NewGroup(), sweeps: wait.NewGroup()}
+	k.drainBegun, k.reportIsDue, k.steerIsDue = wait.NewBell(), wait.NewBell(), wait.NewBell()
 	k.tasks.Go(k.report)
-	k.tasks.Go(k.handOverSubjects)
+	k.sweeps.Go(k.handOverSubjects)
 	if cfg.Replicas != nil {
 		k.tasks.Go(k.keepReplicas)
 		k.tasks.Go(k.steerGroups)
@@ -84,44 +85,9 @@ func Start(cfg Config) *Keeper {
 }
 
 // Close stops the upkeep.
-func (k *Keeper) Close() { k.tasks.Stop() }
-
-// Leave drains this process, and returns when it is safe to stop. It returns
-// sooner if no other process could take over, or if a shard stays without a
-// leader, as when a whole site is being stopped.
-func (k *Keeper) Leave(ctx context.Context) error {
-	k.leaving.Store(true)
-	k.reportIsDue.Ring()
-	var stuck <-chan time.Time
-	for {
-		view, changed := k.Roster.Watch()
-		if !slices.Contains(view.Routes.Leaders, -1) {
-			stuck = nil
-		} else if stuck == nil {
-			stuck = time.After(shardTime)
-		}
-		if view.Heard[k.Roster.Name()].GetStatus().GetSafeToStop() || !k.hasSuccessor(view) {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-stuck:
-			return errors.New("the hand-over cannot finish, since a shard has no leader")
-		case <-ctx.Done():
-			return fmt.Errorf("the hand-over did not finish: %w", ctx.Err())
-		}
-	}
-}
-
-// hasSuccessor reports whether another host that is staying runs one of this host's kinds.
-func (k *Keeper) hasSuccessor(view *roster.View) bool {
-	kinds := view.Heard[k.Roster.Name()].Kinds
-	for name, member := range view.Heard {
-		if name != k.Roster.Name() && !member.Draining && !member.Guest && slices.ContainsFunc(kinds, member.Runs) {
-			return true
-		}
-	}
-	return false
+func (k *Keeper) Close() {
+	k.sweeps.Stop()
+	k.tasks.Stop()
 }
 
 // keepReplicas runs the replicas that the map gives this server, and no others.

@@ -1,0 +1,99 @@
+//go:build long
+
+package test
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+var stopRate = flag.Int("stop-rate", 5000, "requests a second while a server stops and returns")
+
+// BenchmarkStopAndReturn gives a site b.N subjects, as with -benchtime 200000x, and then stops a server and starts it again under uneven
+// traffic, in which one request in ten opens a commitment. It gives the p99 of the worst 5 s of each phase, and counts the hand-over entries.
+func BenchmarkStopAndReturn(b *testing.B) {
+	const window, mostInUse, sampled = 5 * time.Second, 200_000, 4000
+	if b.N == 1 {
+		return
+	}
+	target := startFailingTarget(b)
+	s := startSiteWith(b, target.settings())
+	s.fill(b.N, b.N)
+	event, opened := eventOf(smallEvent), 0
+	next := func() *tesselv1.SendRequest {
+		n := int(float64(min(b.N, mostInUse)) * math.Pow(rand.Float64(), 2.5))
+		if rand.IntN(10) > 0 {
+			return binaryAppend(n, event)
+		}
+		opened++
+		return binaryAppend(n, oweOne)
+	}
+	phase := func(name string, windows int, goOn func() bool) {
+		var p99s []time.Duration
+		var worst, longest time.Duration
+		for len(p99s) < windows || goOn() {
+			waits := s.steadily(*stopRate, window, next)
+			worst, longest = max(worst, p99(waits)), max(longest, waits[len(waits)-1])
+			p99s = append(p99s, p99(waits).Round(100*time.Microsecond))
+		}
+		b.Logf("%s: p99 %v", name, p99s)
+		b.ReportMetric(worst.Seconds()*1e3, name+"-p99-ms")
+		b.ReportMetric(longest.Seconds()*1e3, name+"-longest-ms")
+	}
+	never := func() bool { return false }
+	s.steadily(*stopRate, window, next)
+	phase("calm", 2, never)
+
+	server, stopped, exited := s.Servers[0], time.Now(), make(chan time.Duration, 1)
+	time.AfterFunc(time.Second, func() {
+		began := time.Now()
+		_ = syscall.Kill(server.PID(), syscall.SIGTERM) // If it has ended, its obituary says how.
+		for server.Running() {
+			time.Sleep(time.Millisecond)
+		}
+		exited <- time.Since(began)
+	})
+	phase("stop", 2, func() bool { return len(exited) == 0 })
+	b.ReportMetric((<-exited).Seconds(), "exit-s")
+
+	returned := time.Now()
+	require.NoError(b, server.Start())
+	phase("return", 5, never)
+
+	await(b, "no commitment is open", func() bool {
+		open, _ := s.metric("tessel_commitments_open")
+		return open == 0
+	})
+	doubted, _ := s.metric("tessel_commitments_in_doubt")
+	require.Zero(b, doubted, "commitments in doubt")
+	require.Equal(b, opened, target.carriedOut())
+	for id, calls := range target.ran {
+		require.Equal(b, 1, calls, "calls for %s", id)
+	}
+
+	var atStop, atReturn atomic.Int64
+	s.spread(sampled, 64, func(n int) error {
+		entries, err := s.reader.VerifiedJournal(b.Context(), subjectNumber(n*b.N/sampled))
+		for _, e := range entries {
+			switch {
+			case e.Entry.HandOver == nil || e.Entry.Time.AsTime().Before(stopped):
+			case e.Entry.Time.AsTime().Before(returned):
+				atStop.Add(1)
+			default:
+				atReturn.Add(1)
+			}
+		}
+		return err
+	})
+	b.ReportMetric(float64(atStop.Load())*float64(b.N)/sampled, "stop-entries")
+	b.ReportMetric(float64(atReturn.Load())*float64(b.N)/sampled, "return-entries")
+}
