@@ -146,11 +146,12 @@ func (r region) pathTo(inner region) (p path, found bool) {
 	if inner.start+inner.size > r.start+r.size || r.typ.Kind() == reflect.Map {
 		return nil, false
 	}
-	offset, t, listed := inner.start-r.start, r.typ, false
+	offset, t := inner.start-r.start, r.typ
 	for {
+		listed := false
 		switch {
 		case len(p) == 0 && t.Kind() == reflect.Pointer:
-			p, t, listed = path{deref}, t.Elem(), false
+			p, t = path{deref}, t.Elem()
 		case len(p) == 0, t.Kind() == reflect.Array:
 			t, listed = t.Elem(), true
 			p, offset = append(p, strconv.Itoa(int(offset/t.Size()))), offset%t.Size()
@@ -160,7 +161,7 @@ func (r region) pathTo(inner region) (p path, found bool) {
 			if i < 0 {
 				return nil, false
 			}
-			p, t, offset, listed = append(p, fields[i].name), fields[i].typ, offset-fields[i].offset, false
+			p, t, offset = append(p, fields[i].name), fields[i].typ, offset-fields[i].offset
 		default:
 			return nil, false
 		}
