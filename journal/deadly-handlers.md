@@ -32,3 +32,15 @@ overtaken one was ignored. Now any end clears the count. From the second trial o
 only when a majority has just answered.
 
 A subject that is set aside is not tried again on a timer. Each try of a deadly one kills a server and puts its actions in doubt, so only a new build or an operator asks for one.
+
+## Silence is not death
+
+Three real servers at 50,000 steps a second, frozen in turn for 6 s, had 55 to 166 subjects on each wait for the sole trial, and their requests took 3 to 5.4 s.
+No process had died. Any note that a successor found counted as a death, even one whose host was about to end it.
+
+A note now lists the hosts of its trials, and the shard's leader counts only those that it knows to have ended: heard under another boot, or refusing
+connections. A worker's silence has to do, as nobody dials it. Judging once, at the next trial, was rejected by reading: a process that runs out of memory
+may be silent before it ends, and would never be counted. So each load judges the whole list. A failover from a server that is only silent now has no trial at all.
+The deadly timer still cost five deaths, in three runs of three.
+
+A trial in which the inbox moved on is not counted either. Four ordinary kills had set aside a subject with 100 requests of a second each, after it had handled 22.

@@ -16,8 +16,8 @@ import (
 // A stack overflow, or running out of memory, ends the process before it can say whose handler did it, and the next
 // host would meet the same input. So a host that takes a subject up after what may have been such a death runs its
 // first handlers on trial: it has the shard save a note first, and takes the note back when they have returned.
-// The notes that are left count the deaths. From the second trial on, a host first waits until it and the shard are
-// steady, and then runs one trial at a time. A death from any other cause then has only a round trip in which to count.
+// The notes that are left by processes that have ended count the deaths. After the first of those, a host first waits until it and
+// the shard are steady, and then runs one trial at a time. A death from any other cause then has only a round trip in which to count.
 
 const (
 	// youngFor is how long after its start a host suspects every subject. The process
@@ -57,7 +57,7 @@ type trial struct {
 // checkTrials refuses a subject that has killed this build too often, and has its shard show that.
 func (t *table) checkTrials(image *pb.Image) *tesselv1.Refusal {
 	for _, last := range image.Trials {
-		if last.Count < limits.Trials || !slices.Contains(last.Builds, t.host.build) {
+		if last.Deaths() < limits.Trials || !slices.Contains(last.Builds, t.host.build) {
 			continue
 		}
 		if last.Stage != pb.TrialStage_TRIAL_SET_ASIDE {
@@ -78,7 +78,7 @@ func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
 // suspect looks at a subject that this host is about to take up. A tractor runs no other subject that it could spare.
 func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
-	if a.trial == nil && h.provisional == nil && (image.Fenced || len(image.Trials) > 0 || h.young()) {
+	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || len(image.Trials) > 0 || h.young()) {
 		a.suspected, a.unended = everyInput, image.Trials
 	}
 }
@@ -113,17 +113,18 @@ func (a *incarnation) mayDecide(input pb.TrialInput) bool {
 func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, saved func(*trial)) *trial {
 	h := t.host
 	begun := &trial{note: &pb.Trial{Subject: subject, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}}
+	begun.note.Hosts = []*tesselv1.Host{h.self}
 	begin := func() { t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) }) }
-	if last == nil {
+	if last.Deaths() == 0 {
 		begin()
 		return begun
 	}
 	builds := append(without(slices.Clone(last.Builds), h.build), h.build)
 	begun.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
 	h.goroutines.Go(func() {
-		begun.makeWay = t.awaitSoleTrial(subject, trialBackoff.After(int(last.Count)))
+		begun.makeWay = t.awaitSoleTrial(subject, trialBackoff.After(int(last.Deaths())))
 		if begun.makeWay != nil {
-			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", last.Count)
+			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", last.Deaths())
 			begin()
 		}
 	})

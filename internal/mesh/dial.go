@@ -92,7 +92,11 @@ func (m *Mesh) markDead(r route) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.peers[r.to]
-	dead := p != nil && p.met && !p.Silent && p.link == nil && p.address == r.address
+	if p == nil || p.link != nil || p.address != r.address {
+		return false
+	}
+	p.Refuses = true
+	dead := p.met && !p.Silent
 	if dead {
 		m.markSilent(p)
 	}

@@ -15,6 +15,8 @@ type Peer struct {
 	Status []byte
 	Rank   Rank
 	Silent bool
+	// Refuses says that its address has refused a connection since its last link, so its process has ended.
+	Refuses bool
 	// Silence is how long the peer has gone unheard. It can be under
 	// SilenceLimit for a silent peer whose process is known to be dead.
 	Silence time.Duration

@@ -183,7 +183,9 @@ func (g *groups) Commands(group uint32) uint64 {
 	return 0
 }
 
-func (g *groups) Stalled() *tesselv1.Stalled { return g.shards.Stalled().Plus(g.node.dispatcher.Stalled()) }
+func (g *groups) Stalled() *tesselv1.Stalled {
+	return g.shards.Stalled().Plus(g.node.dispatcher.Stalled())
+}
 
 func (g *groups) Trouble() string {
 	if dissent := g.dissent.Load(); dissent != nil {

@@ -7,6 +7,7 @@
 package pb
 
 import (
+	tesselv1 "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -138,7 +139,11 @@ type Trial struct {
 	Builds []string   `protobuf:"bytes,5,rep,name=builds,proto3" json:"builds,omitempty"`
 	Stage  TrialStage `protobuf:"varint,6,opt,name=stage,proto3,enum=tessel.cluster.TrialStage" json:"stage,omitempty"`
 	// Set by the shard: the sequence below the inbox's first item, when the trial began.
-	InboxFloor    uint64 `protobuf:"varint,7,opt,name=inbox_floor,json=inboxFloor,proto3" json:"inbox_floor,omitempty"`
+	InboxFloor uint64 `protobuf:"varint,7,opt,name=inbox_floor,json=inboxFloor,proto3" json:"inbox_floor,omitempty"`
+	// Who began the latest of the counted trials, the newest last. A host names only itself, and the shard adds the rest.
+	Hosts []*tesselv1.Host `protobuf:"bytes,8,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// Set by the shard's leader, in an image: how many of those are not known to have died.
+	Survivors     uint32 `protobuf:"varint,9,opt,name=survivors,proto3" json:"survivors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,11 +227,25 @@ func (x *Trial) GetInboxFloor() uint64 {
 	return 0
 }
 
+func (x *Trial) GetHosts() []*tesselv1.Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Trial) GetSurvivors() uint32 {
+	if x != nil {
+		return x.Survivors
+	}
+	return 0
+}
+
 var File_tessel_cluster_parking_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\"\xe4\x01\n" +
+	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\xa9\x02\n" +
 	"\x05Trial\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x120\n" +
 	"\x05input\x18\x02 \x01(\x0e2\x1a.tessel.cluster.TrialInputR\x05input\x12\x0e\n" +
@@ -235,7 +254,9 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\x06builds\x18\x05 \x03(\tR\x06builds\x120\n" +
 	"\x05stage\x18\x06 \x01(\x0e2\x1a.tessel.cluster.TrialStageR\x05stage\x12\x1f\n" +
 	"\vinbox_floor\x18\a \x01(\x04R\n" +
-	"inboxFloor*T\n" +
+	"inboxFloor\x12%\n" +
+	"\x05hosts\x18\b \x03(\v2\x0f.tessel.v1.HostR\x05hosts\x12\x1c\n" +
+	"\tsurvivors\x18\t \x01(\rR\tsurvivors*T\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +
@@ -263,18 +284,20 @@ func file_tessel_cluster_parking_proto_rawDescGZIP() []byte {
 var file_tessel_cluster_parking_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tessel_cluster_parking_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_tessel_cluster_parking_proto_goTypes = []any{
-	(TrialInput)(0), // 0: tessel.cluster.TrialInput
-	(TrialStage)(0), // 1: tessel.cluster.TrialStage
-	(*Trial)(nil),   // 2: tessel.cluster.Trial
+	(TrialInput)(0),       // 0: tessel.cluster.TrialInput
+	(TrialStage)(0),       // 1: tessel.cluster.TrialStage
+	(*Trial)(nil),         // 2: tessel.cluster.Trial
+	(*tesselv1.Host)(nil), // 3: tessel.v1.Host
 }
 var file_tessel_cluster_parking_proto_depIdxs = []int32{
 	0, // 0: tessel.cluster.Trial.input:type_name -> tessel.cluster.TrialInput
 	1, // 1: tessel.cluster.Trial.stage:type_name -> tessel.cluster.TrialStage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: tessel.cluster.Trial.hosts:type_name -> tessel.v1.Host
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_parking_proto_init() }

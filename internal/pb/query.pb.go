@@ -921,9 +921,9 @@ type Image struct {
 	Takeover string `protobuf:"bytes,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// The next epoch follows this, if it is above the last.
 	EpochFloor uint64 `protobuf:"varint,40,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	// While the subject is vacant: whether its last holder was fenced, and the trials that have not ended.
-	Fenced bool     `protobuf:"varint,50,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	Trials []*Trial `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
+	// While the subject is vacant: its last holder if that was fenced and may have died, and the trials that have not ended.
+	Fallen *tesselv1.Host `protobuf:"bytes,52,opt,name=fallen,proto3" json:"fallen,omitempty"`
+	Trials []*Trial       `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
 	// The newest version of each event that the journal is known to hold.
 	Forms         []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1037,11 +1037,11 @@ func (x *Image) GetEpochFloor() uint64 {
 	return 0
 }
 
-func (x *Image) GetFenced() bool {
+func (x *Image) GetFallen() *tesselv1.Host {
 	if x != nil {
-		return x.Fenced
+		return x.Fallen
 	}
-	return false
+	return nil
 }
 
 func (x *Image) GetTrials() []*Trial {
@@ -2113,7 +2113,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\trefusable\x183 \x01(\bR\trefusable\"I\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
-	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xa7\x04\n" +
+	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xb8\x04\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2127,8 +2127,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\btakeover\x18\n" +
 	" \x01(\tR\btakeover\x12\x1f\n" +
 	"\vepoch_floor\x18( \x01(\x04R\n" +
-	"epochFloor\x12\x16\n" +
-	"\x06fenced\x182 \x01(\bR\x06fenced\x12-\n" +
+	"epochFloor\x12'\n" +
+	"\x06fallen\x184 \x01(\v2\x0f.tessel.v1.HostR\x06fallen\x12-\n" +
 	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12%\n" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
@@ -2266,9 +2266,9 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.Snapshot)(nil),               // 41: tessel.v1.Snapshot
 	(*tesselv1.JournalEntry)(nil),           // 42: tessel.v1.JournalEntry
 	(*tesselv1.SetTimer)(nil),               // 43: tessel.v1.SetTimer
-	(*Trial)(nil),                           // 44: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 45: tessel.v1.Form
-	(*tesselv1.Host)(nil),                   // 46: tessel.v1.Host
+	(*tesselv1.Host)(nil),                   // 44: tessel.v1.Host
+	(*Trial)(nil),                           // 45: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 46: tessel.v1.Form
 	(*tesselv1.InboxItem)(nil),              // 47: tessel.v1.InboxItem
 	(*tesselv1.RequestID)(nil),              // 48: tessel.v1.RequestID
 }
@@ -2317,28 +2317,29 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	32, // 41: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
 	43, // 42: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
 	8,  // 43: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	44, // 44: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	45, // 45: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 46: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	46, // 47: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	47, // 48: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 49: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 50: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	32, // 51: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 52: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	45, // 53: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 54: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 55: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 56: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	48, // 57: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 58: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	48, // 59: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	40, // 60: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	44, // 44: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	45, // 45: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	46, // 46: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 47: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	44, // 48: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	47, // 49: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 50: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 51: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	32, // 52: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 53: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	46, // 54: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 55: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 56: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 57: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	48, // 58: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 59: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	48, // 60: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	40, // 61: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

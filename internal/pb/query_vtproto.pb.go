@@ -580,7 +580,6 @@ func (m *Image) CloneVT() *Image {
 	r.QuietMs = m.QuietMs
 	r.Takeover = m.Takeover
 	r.EpochFloor = m.EpochFloor
-	r.Fenced = m.Fenced
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -625,6 +624,13 @@ func (m *Image) CloneVT() *Image {
 			}
 		}
 		r.Timers = tmpContainer
+	}
+	if rhs := m.Fallen; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Host }); ok {
+			r.Fallen = vtpb.CloneVT()
+		} else {
+			r.Fallen = proto.Clone(rhs).(*tesselv1.Host)
+		}
 	}
 	if rhs := m.Trials; rhs != nil {
 		tmpContainer := make([]*Trial, len(rhs))
@@ -2474,6 +2480,30 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.Fallen != nil {
+		if vtmsg, ok := interface{}(m.Fallen).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Fallen)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Trials) > 0 {
 		for iNdEx := len(m.Trials) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Trials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2487,18 +2517,6 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
-	}
-	if m.Fenced {
-		i--
-		if m.Fenced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.EpochFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
@@ -4403,14 +4421,21 @@ func (m *Image) SizeVT() (n int) {
 	if m.EpochFloor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
-	if m.Fenced {
-		n += 3
-	}
 	if len(m.Trials) > 0 {
 		for _, e := range m.Trials {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Fallen != nil {
+		if size, ok := interface{}(m.Fallen).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Fallen)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Forms) > 0 {
 		for _, e := range m.Forms {
@@ -7458,26 +7483,6 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Fenced = bool(v != 0)
 		case 51:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trials", wireType)
@@ -7510,6 +7515,50 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 			m.Trials = append(m.Trials, &Trial{})
 			if err := m.Trials[len(m.Trials)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fallen", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fallen == nil {
+				m.Fallen = &tesselv1.Host{}
+			}
+			if unmarshal, ok := interface{}(m.Fallen).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Fallen); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 77:
@@ -12392,26 +12441,6 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Fenced = bool(v != 0)
 		case 51:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trials", wireType)
@@ -12444,6 +12473,50 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Trials = append(m.Trials, &Trial{})
 			if err := m.Trials[len(m.Trials)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fallen", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fallen == nil {
+				m.Fallen = &tesselv1.Host{}
+			}
+			if unmarshal, ok := interface{}(m.Fallen).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Fallen); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 77:

@@ -60,6 +60,16 @@ func (r *Roster) Name() string { return r.cfg.Name }
 // having only just started, has not had the time to hear.
 func (r *Roster) Silent(name string) bool { return r.cfg.Mesh.Silent(name) }
 
+// Died reports whether that lifetime of a host has ended. A server that is only silent may be frozen or
+// cut off. Nobody dials any other host, so silence is all that its end would show.
+func (r *Roster) Died(host *tesselv1.Host) bool {
+	if member, heard := r.View().Heard[host.GetName()]; heard {
+		return member.Link.boot != host.GetBoot()
+	}
+	peer, known := r.cfg.Mesh.Peer(host.GetName())
+	return !known || peer.Refuses || host.GetClass() != tesselv1.HostClass_SERVER
+}
+
 // View returns the current view.
 func (r *Roster) View() *View { return r.view.Load() }
 

@@ -96,7 +96,7 @@ func SetAside(t *pb.Trial) *tesselv1.Refusal {
 		input = "its snapshot and events"
 	default:
 	}
-	return refusal.New(refusal.Stopped, "%s is set aside, because its process died %d times in a row while it handled %s", t.Subject, t.Count, input)
+	return refusal.New(refusal.Stopped, "%s is set aside, because its process died %d times in a row while it handled %s", t.Subject, t.Deaths(), input)
 }
 
 func (v *view) listParked(q *tesselv1.ListParkedRequest) *pb.Answer {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -10,6 +11,9 @@ import (
 
 // A handler that kills its process leaves no word of it. So a host that has reason to suspect one saves a
 // trial first, and ends it when the handler has returned. The shard only keeps the count; see package host.
+
+// keptHosts bounds a trial's row. Those that it drops count as dead.
+const keptHosts = 32
 
 func trialKey(t *pb.Trial) rowKey { return trialTable.of(t.Subject).number(uint64(t.Input)) }
 
@@ -30,13 +34,14 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		if t.Count != last.GetCount()+1 {
 			return wrongState("%s has had %d trials that did not end", t.Subject, last.GetCount())
 		}
-		t.InboxFloor = h.InboxFloor
+		hosts := slices.Concat(last.GetHosts(), t.Hosts)
+		t.InboxFloor, t.Hosts = h.InboxFloor, hosts[max(len(hosts)-keptHosts, 0):]
 		m.write(trialKey(t), t)
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
-	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && last.Count >= limits.Trials:
-		last.Stage = t.Stage
+	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
+		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
 		m.write(trialKey(t), last)
 	}
 	return nil
@@ -45,7 +50,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 // excuse does not count a trial in which the inbox moved on. If an item does kill its hosts, it is soon the first. t may be nil.
 func (h *head) excuse(t *pb.Trial) {
 	if t != nil && t.Input == pb.TrialInput_INBOX_INPUT && t.Stage == pb.TrialStage_TRIAL_BEGUN && t.InboxFloor != h.InboxFloor {
-		t.Count--
+		t.Count, t.Hosts = t.Count-1, t.Hosts[:max(len(t.Hosts)-1, 0)]
 	}
 }
 
@@ -82,7 +87,7 @@ func (m *Machine) grantTrial(h *head) {
 // noteTrials tells the next holder how the last one ended, and how many have died trying to follow it.
 func (v *view) noteTrials(h *head, image *pb.Image) {
 	if image.Authority.Holder == nil {
-		image.Fenced, image.Trials = h.Run != 0, v.trials(h.subject)
+		image.Fallen, image.Trials = v.run(h.Run).GetHost(), v.trials(h.subject)
 	}
 	for _, t := range image.Trials {
 		h.excuse(t)
