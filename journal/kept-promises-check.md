@@ -86,3 +86,7 @@ failures kept meeting the probes. The check now passes over that line, and the c
 ## What it found
 
 One fault: [a request that was said to be queued was refused](said-to-be-queued.md).
+
+After its fix, seeds 1, 2, 4, 5, 7, 8 and 12 to 15 passed, the last with `-ballast 200`. Together they had 388,113 requests, 604,973 saved steps, 79,725 commitments,
+5,885 faults and moves, and 20 restores. Seeds 10 and 11 broke the old rule against doubts, as told above. In seeds 9 and 11 a forgery went unnoticed, because it picked an
+action that may be repeated. With the final check, seeds 1 and 2 took 225 and 235 s at a load average above 100 on 32 cores. The earlier check took 197 s at about 35.
