@@ -56,6 +56,8 @@ The extras ran one at a time on the runtime of 09dcc66 with none of these fixes,
 | 1270 | A clock that was 1 s ahead fired a timer a few milliseconds early. | The site's time is right to within a round trip. The checker now allows 1 s while one clock is ahead, and nothing while none is. |
 | 5072, 10798, 11193 | A request with 2 s to live was saved after a cut, just after a lookup had not found it. | Its holder had decided it in time, and its shard had no leader to fence that holder. The day now goes by the entry's time. |
 
+Those came from about 2,300 days. After them, seeds 200000 to 200999 all passed.
+
 ## Wrong guesses
 
 - The register first compared the host of a pin with the one that was asked for. A drain moves a pin, so about 3 days in 100 failed wrongly. It now asks only whether there is a pin.
@@ -70,12 +72,14 @@ Seeds 3000 to 3039, side by side on a busy machine, took this much CPU each: 3.3
 
 ## Commitments at 5,000 a second
 
-Five servers ran for 90 s, with two kills, two freezes, three cuts, a drain and a rolling restart. One run each, on a 32-core machine that was busy with other work.
+Five servers ran for 90 s, with two kills, two freezes, three cuts, a drain and a rolling restart. Two runs each, on a 32-core machine that was busy with other work.
 
 | crane | commitments | carried out once | cancelled, never run | left in doubt | needlessly |
 | --- | --- | --- | --- | --- | --- |
 | can be asked | 450,428 | 450,413 | 15, all under a chosen key that a check closed | 0 | 0 |
+| | 450,428 | 450,411 | 17, the same | 0 | 0 |
 | cannot be asked | 450,428 | 450,195 | 0 | 233 | 0 |
+| | 450,428 | 450,009 | 0 | 419 | 0 |
 
 Before commitments were released again, the short version without a check cancelled 2 of 12,016 that had never run.
 For these runs the stand-in crane's client was changed to time out in two parts. With one timer, a host that wakes from a freeze could drop the
