@@ -22,6 +22,8 @@ type commitments struct {
 	firstCheckAt time.Duration
 
 	awaitedSlots, offeredSlots []*line
+	// keptSlots are those of calls that ended in this turn, which it may use again.
+	keptSlots []*slots
 	// streak counts the slots that it has kept since it last waited for one.
 	slotsHeld, streak int
 	// tickets are for the releases of the step that is being drafted.

@@ -73,6 +73,10 @@ func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if i := slices.Index(a.keptSlots, l.slots); i >= 0 && !l.breaker.open {
+		a.keptSlots = slices.Delete(a.keptSlots, i, i+1)
+		return l.breaker.issue(l == &l.retried), true
+	}
 	// Only a subject that was called may pass those that wait before it.
 	first := called || l.waiting() == 0 || l == &l.untried && l.waiters.Len() == 0 && l.breaker.wary()
 	switch {
@@ -115,7 +119,7 @@ func (s *slots) give(n int) {
 	}
 }
 
-// keepSlot frees a slot for the subject's own next commitment, if that waits after an outage. The
+// keepSlot keeps a slot for the subject's own next commitment, if that waits after an outage. The
 // step that settles the one can then release the other, and the backlog costs few extra entries.
 func (a *incarnation) keepSlot(s *slots) bool {
 	if a.streak >= longestStreak || !slices.Contains(a.awaitedSlots, &s.untried) {
@@ -126,17 +130,23 @@ func (a *incarnation) keepSlot(s *slots) bool {
 	if !s.breaker.backlog {
 		return false
 	}
-	s.used--
-	a.offeredSlots, a.streak = append(a.offeredSlots, &s.untried), a.streak+1
+	a.keptSlots, a.streak = append(a.keptSlots, s), a.streak+1
+	a.offeredSlots = append(a.offeredSlots, &s.untried)
 	return true
 }
 
-// passOnSlots offers what the subject left of the slots that it was called to.
+// passOnSlots offers what the subject left of the slots that it kept or was called to.
 func (a *incarnation) passOnSlots() {
+	if a.offeredSlots == nil {
+		return // A plain step does not write to its duties.
+	}
+	for _, s := range a.keptSlots {
+		s.give(1)
+	}
 	for _, s := range a.offeredSlots {
 		s.give(0)
-		a.offeredSlots = nil // In the loop, so that a plain step does not write to its duties.
 	}
+	a.keptSlots, a.offeredSlots = nil, nil
 }
 
 func without[T comparable](list []T, item T) []T {
