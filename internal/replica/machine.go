@@ -56,7 +56,6 @@ func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error 
 		if format := batches[i].Format; format == 0 || format > shard.BatchFormat {
 			return fmt.Errorf("shard %d, entry %d has format %d; this version reads 1 to %d", m.shard, entry.Index, format, shard.BatchFormat)
 		}
-		m.commands.Add(uint64(len(batches[i].Commands)))
 	}
 	done := 0
 	for i, batch := range batches {
@@ -76,6 +75,7 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	if err != nil {
 		return err
 	}
+	m.commands.Add(applied.Handled)
 	for i, batch := range batches {
 		if batch.Compare == nil {
 			m.watch.applied(entries[i].Through.Term, batch.ClockMs, batch.OutageMs > 0)

@@ -86,7 +86,8 @@ func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
 // Raft returns the replica's Raft group.
 func (r *Replica) Raft() *consensus.Group { return r.group }
 
-// Commands counts the commands that the replica has applied since it started.
+// Commands counts the commands that its subjects have handled since the replica started. Leaders are balanced by
+// this, so it leaves out the steps of a backlog or a move. Those pass, and moving a leader for them only makes more.
 func (r *Replica) Commands() uint64 { return r.commands.Load() }
 
 func (r *Replica) run(ctx context.Context) {

@@ -29,6 +29,8 @@ type Applied struct {
 	Results [][]*pb.Result
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
+	// Handled counts the new entries that handle a request, a message or a timer.
+	Handled uint64
 	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
 	// over with work pending, perhaps with repeats.
 	Stirred []string

@@ -186,6 +186,9 @@ func (m *Machine) draftRequest(d *draft) *pb.Result {
 
 func (m *Machine) commitRequest(d *draft) {
 	handled, known := d.entry.Request, d.request
+	if handled != nil {
+		m.applied.Handled++
+	}
 	// The first result stands, even if a tractor ran the request again.
 	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 {
 		return

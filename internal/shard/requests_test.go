@@ -200,3 +200,16 @@ func TestTheCopyOfWhatATractorRanOutlastsTheMemoryOfItsID(t *testing.T) {
 		r.refused(refusal.WrongState, r.handle(other, id, "x", 1))
 	})
 }
+
+// Leaders are balanced by this count, and must not move for a backlog or for their own moves.
+func TestOnlyStepsThatHandleACommandCountAsLoad(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c")))
+	require.Zero(t, r.last.Handled)
+	r.ok(r.change(job, st.Release("c")))
+	require.Zero(t, r.last.Handled)
+	r.ok(r.handle(job, id(1), "x", 0))
+	require.EqualValues(t, 1, r.last.Handled)
+	r.ok(r.handOver(""))
+	require.Zero(t, r.last.Handled)
+}
