@@ -81,6 +81,7 @@ func (c *Client) takeRoutes(l *link, routes *tesselv1.Routes) error {
 		c.learn()
 	}
 	c.linksChanged()
+	c.leaveSuspects(l)
 	return nil
 }
 

@@ -131,12 +131,29 @@ func (c *Client) reasonToLeave(k *call, now time.Time) string {
 		return "did not answer in time"
 	case !k.link.usable() && c.pick(k.destination()) != nil:
 		return "fell silent"
+	case c.leaderOf(k.destination()).suspects(k.link):
+		return "had not answered when the leader took it for failed"
 	case c.ticks-k.queuedAt >= overtakenTicks:
 		if leader := c.leaderOf(k.destination()); leader != nil && leader != k.leader && leader != k.link {
 			return "had not answered when another server became the leader"
 		}
 	}
 	return ""
+}
+
+// suspects reports whether a server takes another for failed.
+func (l *link) suspects(other *link) bool {
+	return l != nil && len(l.routes.Suspects) > 0 && other.routes != nil &&
+		slices.Contains(l.routes.Suspects, int32(slices.Index(l.routes.Servers, ownAddress(other.routes))))
+}
+
+// leaveSuspects moves calls at once to a server that has taken over from those that it suspects.
+func (c *Client) leaveSuspects(accuser *link) {
+	for _, s := range c.servers {
+		if s.link != nil && accuser.suspects(s.link) {
+			c.sweepLink(s.link, time.Now())
+		}
+	}
 }
 
 func (c *Client) unpark(now time.Time) {

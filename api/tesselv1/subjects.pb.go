@@ -178,7 +178,9 @@ type Routes struct {
 	// Tells clusters apart, since an address may lead elsewhere from where a client stands.
 	Cluster string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Changes when the site is restored from a backup. It is 0 on a tractor, and while the server does not know its site.
-	Era           uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
+	// Indexes of the servers that this one suspects have failed. Send again what waits there for a shard that this one leads.
+	Suspects      []int32 `protobuf:"varint,20,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Routes) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Routes) GetSuspects() []int32 {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
 }
 
 type GetOutcomeRequest struct {
@@ -1446,14 +1455,15 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
 	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\x12 \n" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
-	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\"\x90\x01\n" +
+	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\"\xac\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\x11R\aleaders\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\x11R\x04self\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\tR\acluster\x12\x10\n" +
-	"\x03era\x18\x06 \x01(\x04R\x03era\"h\n" +
+	"\x03era\x18\x06 \x01(\x04R\x03era\x12\x1a\n" +
+	"\bsuspects\x18\x14 \x03(\x05R\bsuspects\"h\n" +
 	"\x11GetOutcomeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +

@@ -134,8 +134,8 @@ func TestEachWindowHasItsOwnWaits(t *testing.T) {
 
 	windows := l.figures([]*generator{a, b}).Windows
 	require.Len(t, windows, 2)
-	require.Equal(t, "window=1970-01-01T00:00:01Z requests=2 p50_ms=0.100 p99_ms=0.100 p999_ms=0.100", windows[0].String())
-	require.Equal(t, "window=1970-01-01T00:00:06Z requests=1 p50_ms=0.200 p99_ms=0.200 p999_ms=0.200", windows[1].String())
+	require.Equal(t, "window=1970-01-01T00:00:01Z requests=2 p50_ms=0.100 p99_ms=0.100 p999_ms=0.100 max_ms=0.100", windows[0].String())
+	require.Equal(t, "window=1970-01-01T00:00:06Z requests=1 p50_ms=0.200 p99_ms=0.200 p999_ms=0.200 max_ms=0.200", windows[1].String())
 }
 
 func TestTheSameSeedGivesTheSameEvents(t *testing.T) {

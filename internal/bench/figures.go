@@ -38,12 +38,13 @@ type Window struct {
 	Start          time.Time
 	Requests       int64
 	P50, P99, P999 time.Duration
+	Max            time.Duration
 }
 
 // String gives the start by the wall clock, so that a window can be found in the servers' logs and metrics.
 func (w Window) String() string {
-	return fmt.Sprintf("window=%s requests=%d p50_ms=%.3f p99_ms=%.3f p999_ms=%.3f",
-		w.Start.UTC().Format(time.RFC3339), w.Requests, w.P50.Seconds()*1e3, w.P99.Seconds()*1e3, w.P999.Seconds()*1e3)
+	return fmt.Sprintf("window=%s requests=%d p50_ms=%.3f p99_ms=%.3f p999_ms=%.3f max_ms=%.3f",
+		w.Start.UTC().Format(time.RFC3339), w.Requests, w.P50.Seconds()*1e3, w.P99.Seconds()*1e3, w.P999.Seconds()*1e3, w.Max.Seconds()*1e3)
 }
 
 // Cost is what the servers consumed.

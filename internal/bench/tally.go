@@ -73,7 +73,7 @@ func (l *Load) figures(generators []*generator) Figures {
 		whole.Merge(waits)
 		f.Windows = append(f.Windows, Window{
 			Start: l.origin.Add(l.start + time.Duration(i)*window), Requests: waits.TotalCount(),
-			P50: quantile(waits, 50), P99: quantile(waits, 99), P999: quantile(waits, 99.9),
+			P50: quantile(waits, 50), P99: quantile(waits, 99), P999: quantile(waits, 99.9), Max: quantile(waits, 100),
 		})
 		f.WorstP99 = max(f.WorstP99, quantile(waits, 99))
 	}

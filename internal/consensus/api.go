@@ -108,6 +108,8 @@ type Transport interface {
 	Dial(ctx context.Context, to NodeID) (io.ReadWriteCloser, error)
 	// Silent is the process-level failure detector. It must be cheap.
 	Silent(NodeID) bool
+	// Suspect is a quicker one, which only starts elections. It holds of a node that is silent too.
+	Suspect(NodeID) bool
 }
 
 // Config sets up an Engine.

@@ -34,7 +34,8 @@ type benchLink struct {
 	from NodeID
 }
 
-func (l benchLink) Silent(NodeID) bool { return false }
+func (l benchLink) Silent(NodeID) bool  { return false }
+func (l benchLink) Suspect(NodeID) bool { return false }
 
 func (l benchLink) Dial(context.Context, NodeID) (io.ReadWriteCloser, error) {
 	return nil, errors.ErrUnsupported

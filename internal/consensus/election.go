@@ -57,7 +57,7 @@ func (g *Group) rank() time.Duration {
 		if id == g.self {
 			break
 		}
-		if id != g.election.lost && !g.engine.silent(id) {
+		if id != g.election.lost && !g.engine.suspect(id) {
 			rank++
 		}
 	}
@@ -103,7 +103,7 @@ func (g *Group) checkLeader() {
 	}
 	// Raft's own clock stands still in a replica that may not campaign.
 	timedOut := !g.mayCampaign() && g.engine.now-g.election.heardAt >= electionTimeout
-	if timedOut || g.engine.silent(leader) {
+	if timedOut || g.engine.suspect(leader) {
 		g.forgetLeader()
 	}
 }
@@ -136,7 +136,7 @@ func (g *Group) electionUnderWay() bool {
 		return !g.election.refused
 	}
 	vote := NodeID(g.log.vote)
-	return vote != 0 && vote != g.self && g.election.lostTerm != g.log.term && !g.engine.silent(vote)
+	return vote != 0 && vote != g.self && g.election.lostTerm != g.log.term && !g.engine.suspect(vote)
 }
 
 func (g *Group) quorumAlive() bool {

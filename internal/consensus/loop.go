@@ -172,4 +172,15 @@ func (e *Engine) advance() {
 	})
 }
 
+// Suspect says that Transport.Suspect has begun to hold of some node. It spares elections the wait for a poll.
+func (e *Engine) Suspect() {
+	e.post(func() {
+		for _, g := range e.ordered {
+			g.pollElection(false)
+		}
+	})
+}
+
+func (e *Engine) suspect(id NodeID) bool { return id != e.config.ID && e.config.Transport.Suspect(id) }
+
 func (e *Engine) silent(id NodeID) bool { return id != e.config.ID && e.config.Transport.Silent(id) }

@@ -148,6 +148,8 @@ func (n *node) Dial(_ context.Context, to NodeID) (io.ReadWriteCloser, error) {
 	return ours, nil
 }
 
+func (n *node) Suspect(peer NodeID) bool { return n.Silent(peer) }
+
 func (n *node) Silent(peer NodeID) bool {
 	c := n.cluster
 	c.mu.Lock()

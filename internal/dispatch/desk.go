@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -192,6 +193,8 @@ func (d *desk) review() {
 	d.mu.Lock()
 	view := d.Roster.View()
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
+	// The leader fences a host that it suspects, so there is no use in waiting for that one.
+	suspects := view.Heard[leader.Name].GetSuspects()
 	for j := range d.open.All {
 		if j.began = cmp.Or(j.began, now); outlived(j.arrived, now) {
 			j.began = j.arrived
@@ -199,7 +202,7 @@ func (d *desk) review() {
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
 			// Without a leader its holder cannot save it, so the caller hears sooner.
-			if j.at == view.Link(j.at.Name) && (age < searchTime || age < workTime && leader.Name != "") {
+			if j.at == view.Link(j.at.Name) && !slices.Contains(suspects, j.at.Name) && (age < searchTime || age < workTime && leader.Name != "") {
 				continue
 			}
 			j.why = refusal.New(refusal.Unavailable, "%s did not answer", j.at.Name)

@@ -39,6 +39,12 @@ type Expecter interface {
 	Expect(requests []*tesselv1.SendRequest)
 }
 
+// Rerouter is a Backend whose routes change.
+type Rerouter interface {
+	// Rerouted returns a channel that closes when Routes may have changed.
+	Rerouted() <-chan struct{}
+}
+
 // Operator is what only the operator's calls need of a site.
 type Operator interface {
 	// Status waits for a version of the site map, for as long as ctx allows.

@@ -85,7 +85,12 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 	defer heartbeat.Stop()
 	var told *tesselv1.Routes
 	var toldRevoked []byte
+	var rerouted <-chan struct{}
+	rerouter, reroutes := s.home.Backend.(Rerouter)
 	for beat := true; ; {
+		if reroutes && rerouted == nil {
+			rerouted = rerouter.Rerouted()
+		}
 		batch, err := out.take()
 		if err != nil {
 			return err
@@ -107,6 +112,8 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		select {
 		case <-out.ready:
 			beat = false
+		case <-rerouted:
+			beat, rerouted = false, nil
 		case <-heartbeat.C:
 			beat = true
 		case <-stream.Context().Done():

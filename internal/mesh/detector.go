@@ -18,10 +18,13 @@ const (
 func (m *Mesh) detect() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	last := m.cfg.Env.Clock.Uptime()
+	last, period := m.cfg.Env.Clock.Uptime(), tick
 	for {
 		now := m.cfg.Env.Clock.Uptime()
-		m.advance(now - last)
+		if next := m.advance(now - last); next != period {
+			period = next
+			ticker.Reset(period)
+		}
 		last = now
 		select {
 		case <-m.ctx.Done():
@@ -31,30 +34,45 @@ func (m *Mesh) detect() {
 	}
 }
 
-func (m *Mesh) advance(elapsed time.Duration) {
-	counted := min(elapsed, longestTick)
-	for _, p := range m.advancePeers(elapsed, counted) {
-		if p.met {
+// advance returns the time until the next tick.
+func (m *Mesh) advance(elapsed time.Duration) time.Duration {
+	fallen, brisk := m.advancePeers(elapsed, min(elapsed, longestTick))
+	for _, p := range fallen {
+		if !p.Silent {
+			m.log.Warn("a peer is a suspect, so its work moves", "peer", p.Name, "unheard", p.suspicion.gap.Round(time.Millisecond))
+		} else if p.met {
 			m.log.Warn("a peer fell silent", "peer", p.Name)
 		} else {
 			m.log.Warn("a peer has not been heard yet", "peer", p.Name, "address", p.address)
 		}
 	}
+	if brisk {
+		return briskTick
+	}
+	return tick
 }
 
-// advancePeers returns copies of the peers that it has marked as silent.
-func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer) {
+// advancePeers returns copies of the peers that it has marked as suspect or silent, and whether any link is brisk.
+func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, brisk bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.awake += counted
 	for _, p := range m.peers {
 		p.listen(counted)
+		if p.Suspect != p.suspicion.suspect {
+			p.Suspect = p.suspicion.suspect
+			m.noteChange(p)
+			if p.Suspect {
+				fallen = append(fallen, *p)
+			}
+		}
 		if !p.Silent && p.Silence >= SilenceLimit {
 			m.markSilent(p)
 			fallen = append(fallen, *p)
 		}
 		if p.link != nil {
 			p.link.keepAlive(elapsed)
+			brisk = brisk || p.link.pulse.brisk() || p.link.peerBrisk.Load()
 		}
 		if p.forgettable() {
 			delete(m.peers, p.Name)
@@ -66,7 +84,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer) {
 	if len(m.changed) > 0 {
 		m.news.Ring()
 	}
-	return fallen
+	return fallen, brisk
 }
 
 // forgettable keeps a peer while one of its frames is in a handler, so that the
@@ -85,7 +103,8 @@ func (p *peer) forgettable() bool {
 
 // markSilent also drops the link, which may be a black hole. The caller holds the lock.
 func (m *Mesh) markSilent(p *peer) {
-	p.Silent = true
+	p.Silent, p.Suspect = true, false
+	p.suspicion.clear()
 	m.dropLink(p)
 	m.noteChange(p)
 	m.news.Ring()
@@ -105,7 +124,14 @@ func (p *peer) listen(span time.Duration) {
 	l.unheard += span
 	p.Silence += span
 	l.deafWord.Add(-int64(span))
-	if l.received.Swap(false) {
+	arrived := l.received.Swap(false)
+	if l.peerBrisk.Load() {
+		// A late tick means that this process was held up, and its reader too.
+		p.suspicion.pass(min(span, briskTick), arrived)
+	} else if arrived {
+		p.suspicion.clear()
+	}
+	if arrived {
 		l.unheard = 0
 		if !l.peerDeaf() {
 			p.Silence = 0
@@ -123,12 +149,16 @@ func (l *link) keepAlive(elapsed time.Duration) {
 		beat = kindDeaf
 	}
 	l.idle += elapsed
-	if l.out.wrote.Swap(false) && beat == kindHearing {
+	wrote := l.out.wrote.Swap(false)
+	if wrote && beat == kindHearing {
 		l.idle = elapsed
 	}
+	wasBrisk := l.pulse.brisk()
+	l.pulse.pass(elapsed, l.sentNow.Swap(0))
+	brisk := l.pulse.brisk()
 	// Half a tick of slack keeps a slightly early tick from skipping its turn.
-	if beat != l.lastBeat || l.idle >= heartbeatGap-tick/2 {
+	if beat != l.lastBeat || brisk != wasBrisk || brisk && !wrote || l.idle >= heartbeatGap-tick/2 {
 		l.lastBeat, l.idle = beat, 0
-		l.out.heartbeat(beat)
+		l.out.heartbeat(beat, brisk)
 	}
 }

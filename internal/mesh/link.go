@@ -31,7 +31,13 @@ type link struct {
 	waiting  atomic.Bool  // the reader wants bytes, so it is not in a handler
 	deafWord atomic.Int64 // how much longer the peer's word holds that it does not hear us
 
+	// peerBrisk says that the peer has promised a frame at every tick.
+	peerBrisk atomic.Bool
+	// sentNow counts the calls of SendNow since the last tick.
+	sentNow atomic.Int64
+
 	// Guarded by Mesh.mu.
+	pulse    pulse
 	born     time.Duration // by Mesh.awake
 	unheard  time.Duration
 	idle     time.Duration
@@ -154,8 +160,10 @@ func (m *Mesh) deliver(l *link, f frame) error {
 		}
 	case kindHearing:
 		l.deafWord.Store(0)
+		l.peerBrisk.Store(f.channel == briskBeat)
 	case kindDeaf:
 		l.deafWord.Store(int64(deafWordLasts))
+		l.peerBrisk.Store(f.channel == briskBeat)
 	case kindStatus:
 		m.update(l, func(p *peer) {
 			if !bytes.Equal(p.Status, f.body) {

@@ -100,7 +100,7 @@ func (m *Mesh) Handle(ch Channel, f func(from string, frame []byte)) { m.handler
 func (m *Mesh) HandleStreams(f func(from string, stream io.ReadWriteCloser)) { m.onStream = f }
 
 // Watch adds a function, before Start, to be called after a peer's Boot,
-// Status, Silent or Generation changed, or it was forgotten. Calls come from
+// Status, Suspect, Silent or Generation changed, or it was forgotten. Calls come from
 // one goroutine that holds no lock; changes close together may share a call.
 func (m *Mesh) Watch(f func(peer string)) { m.watchers = append(m.watchers, f) }
 
@@ -159,9 +159,12 @@ func (m *Mesh) send(to string, ch Channel, frame []byte, offered bool) bool {
 }
 
 // SendNow is Send for a caller that gathers its own batches. On an idle link it
-// writes a small frame itself, which spares a goroutine's waking.
+// writes a small frame itself, which spares a goroutine's waking. A steady run of these makes the link brisk.
 func (m *Mesh) SendNow(to string, ch Channel, frame []byte) bool {
 	l := m.linkTo(to)
+	if l != nil {
+		l.sentNow.Add(1)
+	}
 	return l != nil && l.out.writeNow(ch, frame) || m.Send(to, ch, frame)
 }
 

@@ -141,7 +141,13 @@ func (o *outbox) setStatus(status []byte) {
 	o.setUrgent(&o.status, frame{kind: kindStatus, body: status})
 }
 
-func (o *outbox) heartbeat(beat kind) { o.setUrgent(&o.beat, frame{kind: beat}) }
+func (o *outbox) heartbeat(beat kind, brisk bool) {
+	f := frame{kind: beat}
+	if brisk {
+		f.channel = briskBeat
+	}
+	o.setUrgent(&o.beat, f)
+}
 
 func (o *outbox) setUrgent(slot **frame, f frame) {
 	o.mu.Lock()

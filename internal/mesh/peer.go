@@ -17,6 +17,8 @@ type Peer struct {
 	Silent bool
 	// Refuses says that its address has refused a connection since its last link, so its process has ended.
 	Refuses bool
+	// Suspect says that a peer which is not yet silent has gone unheard for far longer than is usual on its busy link.
+	Suspect bool
 	// Silence is how long the peer has gone unheard. It can be under
 	// SilenceLimit for a silent peer whose process is known to be dead.
 	Silence time.Duration
@@ -37,6 +39,8 @@ type peer struct {
 	lastDial time.Duration // by Mesh.awake
 	dials    int
 	pace     pace
+
+	suspicion suspicion
 }
 
 // troubled reports whether a new link would be better than what there is.
@@ -90,6 +94,12 @@ func (m *Mesh) Silent(name string) bool {
 	return name != m.cfg.Name && m.awake >= SilenceLimit
 }
 
+// Suspect reports whether a process is a suspect, or silent.
+func (m *Mesh) Suspect(name string) bool {
+	p, _ := m.Peer(name)
+	return p.Suspect || m.Silent(name)
+}
+
 // linkTo returns the current link to a peer, or nil.
 func (m *Mesh) linkTo(name string) *link {
 	m.mu.RLock()
@@ -113,7 +123,7 @@ func (m *Mesh) update(l *link, change func(*peer)) {
 func (m *Mesh) peerNamed(name string) *peer {
 	p := m.peers[name]
 	if p == nil {
-		p = &peer{Peer: Peer{Name: name, Silence: m.awake, Silent: m.awake >= SilenceLimit}, lastDial: -slowDialGap, pace: newPace()}
+		p = &peer{Peer: Peer{Name: name, Silence: m.awake, Silent: m.awake >= SilenceLimit}, lastDial: -slowDialGap, pace: newPace(), suspicion: newSuspicion()}
 		m.peers[name] = p
 	}
 	return p

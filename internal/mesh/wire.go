@@ -22,6 +22,9 @@ const (
 	kindLastPiece
 )
 
+// briskBeat, in a heartbeat's channel byte, promises a frame at every brisk tick until the next heartbeat.
+const briskBeat Channel = 1
+
 type frame struct {
 	kind    kind
 	channel Channel

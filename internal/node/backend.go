@@ -26,6 +26,11 @@ func (n *lifetime) backend() backend { return backend{n.dispatcher, n.router, n}
 
 func (b backend) Routes() *tesselv1.Routes { return b.node.roster.View().Routes }
 
+func (b backend) Rerouted() <-chan struct{} {
+	_, changed := b.node.roster.Watch()
+	return changed
+}
+
 func (b backend) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
 	return b.node.rescuer.Abandon(ctx, servers, yes)
 }

@@ -67,6 +67,8 @@ func (t raftTransport) connect(ctx context.Context, to string, backup bool) (io.
 
 func (t raftTransport) Silent(id consensus.NodeID) bool { return t.mesh.Silent(t.name(id)) }
 
+func (t raftTransport) Suspect(id consensus.NodeID) bool { return t.mesh.Suspect(t.name(id)) }
+
 // sender returns the Raft id of a server of this very site that has no twin, or else zero.
 func (t raftTransport) sender(name string, siteID uint64) consensus.NodeID {
 	if m := t.maps.Map(); m.GetSiteId() == siteID && t.twins.Trusts(name) {
@@ -84,6 +86,11 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine], serve
 		}
 		if id := t.sender(from, binary.LittleEndian.Uint64(frame[end:])); id != 0 {
 			e.Receive(id, frame[:end])
+		}
+	})
+	t.mesh.Watch(func(name string) {
+		if e := engine.Load(); e != nil && t.mesh.Suspect(name) {
+			e.Suspect()
 		}
 	})
 	var streams bulk.Acceptor

@@ -76,7 +76,9 @@ type Presence struct {
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
-	ClockSkewMs   int64                  `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	ClockSkewMs int64 `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	// Those among the ones that it hears which are suspects, and soon may be silent.
+	Suspects      []string               `protobuf:"bytes,91,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	Code          *tesselv1.Code         `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
 	Unreadable    []*tesselv1.Unreadable `protobuf:"bytes,78,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -307,6 +309,13 @@ func (x *Presence) GetClockSkewMs() int64 {
 		return x.ClockSkewMs
 	}
 	return 0
+}
+
+func (x *Presence) GetSuspects() []string {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
 }
 
 func (x *Presence) GetCode() *tesselv1.Code {
@@ -864,7 +873,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xd6\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xf2\n" +
 	"\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
@@ -901,7 +910,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
-	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12#\n" +
+	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
+	"\bsuspects\x18[ \x03(\tR\bsuspects\x12#\n" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x125\n" +
 	"\n" +
 	"unreadable\x18N \x03(\v2\x15.tessel.v1.UnreadableR\n" +

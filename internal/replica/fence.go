@@ -17,7 +17,7 @@ const (
 	loneFenceAfter = 2 * time.Second
 )
 
-// fenceSilentRuns ends each run whose host has restarted, or is silent to this
+// fenceSilentRuns ends each run whose host has restarted, or is suspect or silent to this
 // server and to another. A needless fence costs time, never a right answer.
 func (r *Replica) fenceSilentRuns(ctx context.Context, _ *tenure) {
 	recheck := time.NewTicker(fenceRecheck)
@@ -27,7 +27,7 @@ func (r *Replica) fenceSilentRuns(ctx context.Context, _ *tenure) {
 		view, changed := r.Roster.Watch()
 		now, stillUnheard := r.Clock.Uptime(), map[uint64]time.Duration{}
 		for _, run := range r.state.Runs() {
-			if run.Host.IsTractor() || view.Hears(run.Host) {
+			if run.Host.IsTractor() || view.Hears(run.Host) && !view.Heard[r.Roster.Name()].Doubts(run.Host.Name) {
 				continue
 			}
 			since, known := unheardSince[run.Id]
@@ -50,22 +50,22 @@ func (r *Replica) fenceSilentRuns(ctx context.Context, _ *tenure) {
 	}
 }
 
-// judge returns the fence for a run that this server does not hear, or nil if it is too soon.
+// judge returns the fence for a run that this server suspects or does not hear, or nil if it is too soon.
 func (r *Replica) judge(view *roster.View, run *pb.Run, unheard time.Duration) *pb.Fence {
 	name := run.Host.GetName()
-	if successor, restarted := view.Heard[name]; restarted {
+	if successor, heard := view.Heard[name]; heard && !view.Hears(run.Host) {
 		return &pb.Fence{Run: run.Id, Reason: name + " restarted", Stopped: slices.Contains(successor.StoppedBoots, run.Host.Boot)}
 	}
-	if unheard >= loneFenceAfter || r.Roster.Silent(name) && r.seconded(view, name) {
+	if unheard >= loneFenceAfter || (r.Roster.Silent(name) || view.Hears(run.Host)) && r.seconded(view, name) {
 		return &pb.Fence{Run: run.Id, Reason: name + " fell silent"}
 	}
 	return nil
 }
 
-// seconded reports whether another server does not hear the host either.
+// seconded reports whether another server doubts the host too.
 func (r *Replica) seconded(view *roster.View, host string) bool {
 	for name, member := range view.Heard {
-		if name != r.Roster.Name() && member.Class == tesselv1.HostClass_SERVER && !slices.Contains(member.Hears, host) {
+		if name != r.Roster.Name() && member.Class == tesselv1.HostClass_SERVER && member.Doubts(host) {
 			return true
 		}
 	}

@@ -87,7 +87,8 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	change(own)
 
 	old := r.View()
-	heard, strangers := r.listen(old, own.SiteId)
+	heard, strangers, suspects := r.listen(old, own.SiteId)
+	own.Suspects = suspects
 	own.Hears = own.Hears[:0]
 	for name := range heard {
 		own.Hears = append(own.Hears, name)
@@ -124,7 +125,7 @@ func (r *Roster) Lead(group uint32, term uint64) {
 	})
 }
 
-func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, strangers []string) {
+func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, strangers, suspects []string) {
 	heard = map[string]Member{}
 	for _, peer := range r.cfg.Mesh.Peers() {
 		if peer.Silent || peer.Boot == 0 {
@@ -145,8 +146,11 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 		} else {
 			heard[peer.Name] = member
 		}
+		if peer.Suspect {
+			suspects = append(suspects, peer.Name)
+		}
 	}
-	return heard, strangers
+	return heard, strangers, suspects
 }
 
 // silentSince leaves out workers, whose names come and go without limit.

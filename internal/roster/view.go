@@ -35,6 +35,11 @@ type Member struct {
 // Runs reports whether the member has the code for a kind.
 func (m Member) Runs(kind string) bool { return slices.Contains(m.GetKinds(), kind) }
 
+// Doubts reports whether the member suspects a process, or does not hear it.
+func (m Member) Doubts(name string) bool {
+	return name != m.Link.Name && m.Presence != nil && (slices.Contains(m.Suspects, name) || !slices.Contains(m.Hears, name))
+}
+
 // Leader is the server that claims a shard in the latest term. The zero Leader means none.
 type Leader struct {
 	Link Link
@@ -120,6 +125,11 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 		return int32(slices.Index(view.Routes.Servers, heard[name].GetApiAddress()))
 	}
 	view.Routes.Self = index(self)
+	for _, name := range heard[self].Suspects {
+		if i := index(name); i >= 0 {
+			view.Routes.Suspects = append(view.Routes.Suspects, i)
+		}
+	}
 	for _, leader := range view.Leaders[:shards] {
 		view.Routes.Leaders = append(view.Routes.Leaders, index(leader.Link.Name))
 	}
