@@ -19,7 +19,7 @@ const (
 	// yieldTime is how long a voter stands back for a better candidate.
 	yieldTime = 100 * time.Millisecond
 	// The time between two attempts grows from minRetry to maxRetry.
-	minRetry = 20 * time.Millisecond
+	minRetry = 10 * time.Millisecond
 	maxRetry = 500 * time.Millisecond
 )
 

@@ -30,35 +30,50 @@ type suspicion struct {
 	gap time.Duration
 	// noise and falseAlarm are the longest gaps that ended, without and with an alarm. Both fade.
 	noise, falseAlarm float64
-	suspect           bool
+	// seconded says that another server suspects the peer, in this gap.
+	seconded, suspect bool
 }
 
 func newSuspicion() suspicion { return suspicion{noise: float64(firstNoise)} }
 
 // patience is the gap that makes a suspect. A link that is too noisy never has one before it is silent.
 func (s *suspicion) patience() time.Duration {
+	if s.seconded {
+		return leastPatience
+	}
 	return max(leastPatience, time.Duration(max(2*s.noise, 1.5*s.falseAlarm)))
 }
 
 // pass accounts for some time on a brisk link, in which something arrived or not.
 func (s *suspicion) pass(span time.Duration, arrived bool) {
+	s.noise *= math.Exp2(-float64(span) / float64(noiseHalfLife))
+	s.falseAlarm *= math.Exp2(-float64(span) / float64(alarmHalfLife))
 	if !arrived {
 		s.gap += span
 		s.suspect = s.suspect || s.gap >= s.patience()
 		return
 	}
-	s.noise *= math.Exp2(-float64(span) / float64(noiseHalfLife))
-	s.falseAlarm *= math.Exp2(-float64(span) / float64(alarmHalfLife))
-	if s.suspect {
+	// A stall that comes again keeps the memory of its alarm fresh.
+	if s.suspect || s.falseAlarm > float64(leastPatience) && float64(s.gap) <= 1.5*s.falseAlarm {
 		s.falseAlarm = max(s.falseAlarm, float64(s.gap))
-	} else {
+	}
+	if !s.suspect {
 		s.noise = max(s.noise, float64(s.gap))
 	}
 	s.clear()
 }
 
 // clear ends a gap that says nothing of the link, as when the peer was really gone.
-func (s *suspicion) clear() { s.gap, s.suspect = 0, false }
+func (s *suspicion) clear() { s.gap, s.seconded, s.suspect = 0, false, false }
+
+// Second says that another server suspects a peer. An election needs two that do, and should not wait for the more patient one.
+func (m *Mesh) Second(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[name]; p != nil && p.suspicion.gap > 0 {
+		p.suspicion.seconded = true
+	}
+}
 
 // pulse decides whether this end of a link is brisk.
 type pulse struct {

@@ -145,6 +145,9 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 			strangers = append(strangers, peer.Name)
 		} else {
 			heard[peer.Name] = member
+			for _, name := range member.Suspects {
+				r.cfg.Mesh.Second(name)
+			}
 		}
 		if peer.Suspect {
 			suspects = append(suspects, peer.Name)
@@ -168,5 +171,5 @@ func silentSince(old *View, heard map[string]Member, now time.Time) map[string]t
 
 // posesAsServer reports whether a presence would get a process replicas, or its shards' traffic.
 func posesAsServer(p *pb.Presence) bool {
-	return p.Class != tesselv1.HostClass_WORKER || len(p.Leads)+len(p.Groups)+len(p.StoppedBoots) > 0 || p.ApiAddress+p.PeerAddress != ""
+	return p.Class != tesselv1.HostClass_WORKER || len(p.Suspects)+len(p.Leads)+len(p.Groups)+len(p.StoppedBoots) > 0 || p.ApiAddress+p.PeerAddress != ""
 }
