@@ -219,6 +219,10 @@ func (g *Group) onNoted(from NodeID, reply *report) {
 	l.witnesses[from] = w
 	if w.firstHeard == g.log.lastIndex() && w.index > g.onServers(positionServers) {
 		_ = g.raft().Propose(nil) // the later entry that the witness needs; dropped only during a transfer
+		if !g.settled() {
+			// Raft has seen no acknowledgement in this term, so it sends a follower more only after a heartbeat.
+			g.raft().Tick()
+		}
 		g.handleReady()
 	}
 	g.releaseAcks()
