@@ -1,6 +1,6 @@
 # Checking from outside that nothing is given up
 
-The rules for commitments, failing handlers and late commands changed a great deal after the first release. This list was made from the brief, the design's
+The rules for commitments, failing handlers and late commands changed a great deal after the first release. This list was made from the project's
 requirements and the manual. [independent-check.md](independent-check.md) says how the black-box check began. Its rules are in *italics*.
 
 ## What is promised, and what judges it
