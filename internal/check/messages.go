@@ -47,7 +47,8 @@ func (s *subject) checkMail(w *written) {
 // checkCaused is for the entry of a message or a timer. Only an event shows that its handler ran.
 func (s *subject) checkCaused(e *tesselv1.Entry) {
 	for _, event := range e.Events {
-		if s.journal.tally.Add(event.Data); e.Cause.From == "" {
+		s.journal.tally.Add(event.Data)
+		if e.Cause.From == "" {
 			s.checkFiring(e, event.Data)
 		} else {
 			file(&s.journal.heard, e.Cause.From, message{e.Cause.FromPosition, e.Position, xxhash.Sum64(event.Data)})

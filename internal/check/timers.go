@@ -33,7 +33,8 @@ func (c *checker) timerFact(name string, t timer) Fact {
 func (s *subject) foldTimers(e *tesselv1.Entry) {
 	j := &s.journal
 	for _, set := range e.Timers {
-		if delete(j.timers, set.Name); set.Due == nil {
+		delete(j.timers, set.Name)
+		if set.Due == nil {
 			continue
 		}
 		if j.timers == nil {

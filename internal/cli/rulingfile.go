@@ -60,7 +60,8 @@ func readRulings(in io.Reader, defaults rulingRow) ([]rulingRow, error) {
 			continue
 		}
 		row, err := parseRuling(header, cells, defaults)
-		if row.line, _ = table.FieldPos(0); err != nil {
+		row.line, _ = table.FieldPos(0)
+		if err != nil {
 			mistakes = append(mistakes, fmt.Errorf("line %d: %w", row.line, err))
 		}
 		rows = append(rows, row)

@@ -43,7 +43,8 @@ func resolveManyCommand() *cobra.Command {
 			return err
 		}
 		if len(args) > 0 {
-			if defaults.state = parseState(args[0]); !defaults.state.Settled() {
+			defaults.state = parseState(args[0])
+			if !defaults.state.Settled() {
 				return fmt.Errorf("the ruling must be fulfilled or cancelled, not %q", args[0])
 			}
 		}
@@ -173,7 +174,8 @@ func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv
 		if cmp.Or(row.id, c.Id) != c.Id {
 			continue
 		}
-		if all = append(all, c); !c.State.Settled() {
+		all = append(all, c)
+		if !c.State.Settled() {
 			unsettled = append(unsettled, c)
 		}
 	}
@@ -227,7 +229,8 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 			request.IdempotencyKey = next.commitment.IdempotencyKey
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
-				if next.fail(err); next.why.Retryable() {
+				next.fail(err)
+				if next.why.Retryable() {
 					stop()
 				}
 			case decided.Pending:

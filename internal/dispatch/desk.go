@@ -196,7 +196,8 @@ func (d *desk) review() {
 	// The leader fences a host that it suspects, so there is no use in waiting for that one.
 	suspects := view.Heard[leader.Name].GetSuspects()
 	for j := range d.open.All {
-		if j.began = cmp.Or(j.began, now); outlived(j.arrived, now) {
+		j.began = cmp.Or(j.began, now)
+		if outlived(j.arrived, now) {
 			j.began = j.arrived
 		}
 		parked, age := j.at.Name == "", now-j.began

@@ -59,7 +59,8 @@ func (l *lookups) add(id string, run func()) bool {
 		line.bySubject = map[string]int{}
 	}
 	line.bySubject[id]++
-	if line.jobs.Push(lookup{id, run}); line.jobs.Len() == 1 {
+	line.jobs.Push(lookup{id, run})
+	if line.jobs.Len() == 1 {
 		l.tasks.Go(func(ctx context.Context) { l.work(ctx, line) })
 	}
 	return true
@@ -74,7 +75,8 @@ func (l *lookups) work(ctx context.Context, line *lookupLine) {
 		job.run()
 		line.mu.Lock()
 		line.jobs.Pop()
-		if line.bySubject[job.subject]--; line.bySubject[job.subject] == 0 {
+		line.bySubject[job.subject]--
+		if line.bySubject[job.subject] == 0 {
 			delete(line.bySubject, job.subject)
 		}
 		l.pending.Add(-1)

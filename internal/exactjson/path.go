@@ -118,7 +118,8 @@ func copyEntry(m reflect.Value, text string) (key, entry reflect.Value, err erro
 	if key, err = parseKey(m.Type().Key(), text); err != nil {
 		return key, entry, err
 	}
-	if entry = m.MapIndex(key); !entry.IsValid() {
+	entry = m.MapIndex(key)
+	if !entry.IsValid() {
 		return key, entry, fmt.Errorf("the map has no key %q", text)
 	}
 	return addressable(key), addressable(entry), nil

@@ -88,7 +88,8 @@ func (r *regions) patches() (_ []patch, err error) {
 			count++
 		}
 		sharers := rest[:count]
-		if rest = rest[count:]; count == 1 && len(outer.others) == 0 {
+		rest = rest[count:]
+		if count == 1 && len(outer.others) == 0 {
 			continue
 		}
 		source, end := pathOf(outer.first), outer.start

@@ -104,7 +104,8 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch boo
 func (a *incarnation) stillAtWork(ctx context.Context, c *tesselv1.Commitment) bool {
 	h := a.table.host
 	here := make(chan bool, 1)
-	if h.AtWork(a.id, c.Id, func(atWork bool) { here <- atWork }); await(ctx, here) {
+	h.AtWork(a.id, c.Id, func(atWork bool) { here <- atWork })
+	if await(ctx, here) {
 		return true
 	}
 	if h.inquire == nil || c.Release == nil {

@@ -28,7 +28,8 @@ type runEnding struct {
 
 // admitAttempt counts before it looks, so that a count of zero during a wind-down is final.
 func (e *runEnding) admitAttempt(id string) bool {
-	if e.attempts.Add(1); !e.windingDown.Load() {
+	e.attempts.Add(1)
+	if !e.windingDown.Load() {
 		return true
 	}
 	e.attempts.Add(-1)

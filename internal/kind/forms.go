@@ -78,7 +78,8 @@ func Tally(list []*tesselv1.Unreadable, more *tesselv1.Unreadable) []*tesselv1.U
 	if i < 0 {
 		return append(list, more)
 	}
-	if list[i].Subjects += more.Subjects; more.Subject < list[i].Subject {
+	list[i].Subjects += more.Subjects
+	if more.Subject < list[i].Subject {
 		list[i].Subject, list[i].Reason = more.Subject, more.Reason
 	}
 	return list

@@ -97,7 +97,8 @@ func (o *outbox) takePieces(size int) (pieces []frame) {
 	for size >= 0 && o.answers.Len() > 0 {
 		rest := &o.answers.Items()[0]
 		piece := frame{kind: kindPiece, channel: rest.channel, body: rest.body[:min(len(rest.body), pieceSize)]}
-		if rest.body = rest.body[len(piece.body):]; len(rest.body) == 0 {
+		rest.body = rest.body[len(piece.body):]
+		if len(rest.body) == 0 {
 			piece.kind = kindLastPiece
 			o.answers.Pop()
 		}

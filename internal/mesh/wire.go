@@ -56,7 +56,8 @@ func (r *frameReader) next() (frame, error) {
 		if len(r.pieces)+len(f.body) > int(r.limit) {
 			return frame{}, r.tooLarge()
 		}
-		if r.pieces = append(r.pieces, f.body...); f.kind == kindLastPiece {
+		r.pieces = append(r.pieces, f.body...)
+		if f.kind == kindLastPiece {
 			f.kind, f.body, r.pieces = kindData, r.pieces, nil
 			return f, nil
 		}

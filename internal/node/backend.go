@@ -58,7 +58,8 @@ func (n *lifetime) visitSite(name string) *gateway.Site {
 func (n *lifetime) wayTo(receiver, key string) (via *lifetime, shard uint32, _ *tesselv1.Refusal) {
 	via = n
 	if site, _, _ := strings.Cut(receiver, "/"); receiver != "" && site != n.cfg.Site {
-		if via = n.visits.to(site); via == nil {
+		via = n.visits.to(site)
+		if via == nil {
 			return nil, 0, refusal.New(refusal.UnknownSite, "the site %q is not in the config of %s", site, n.cfg.Name)
 		}
 	}

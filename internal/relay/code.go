@@ -30,7 +30,8 @@ type announcedCode struct {
 // take moves the code out of a heartbeat. It checks all that status will repeat of the tractor's words.
 func (a *announcedCode) take(tractor *pb.TractorLink) *tesselv1.Refusal {
 	code := tractor.Code
-	if tractor.Code, tractor.CannotRead = nil, refusal.Clip(tractor.CannotRead); code == nil {
+	tractor.Code, tractor.CannotRead = nil, refusal.Clip(tractor.CannotRead)
+	if code == nil {
 		return nil
 	}
 	if encoded, err := proto.Marshal(code); err != nil || len(encoded) > maxCodeBytes {

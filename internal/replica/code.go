@@ -41,7 +41,8 @@ func (r *Replica) mayHave(link *pb.TractorLink) bool {
 
 // offer calls a tractor to the subject that waits for it. If it cannot read that after all, any host may have it.
 func (r *Replica) offer(link *pb.TractorLink, now *pb.Authority) {
-	if r.Fleet.Wake(link.Subject); link.CannotRead != "" && r.hasReader(link.Subject) {
+	r.Fleet.Wake(link.Subject)
+	if link.CannotRead != "" && r.hasReader(link.Subject) {
 		unpin := &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, IfAwaiting: link.Name, Reason: link.Name + " cannot read it"}
 		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}})
 	}

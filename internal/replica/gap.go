@@ -47,7 +47,8 @@ func (s *Set) HearClock(frame []byte) []byte {
 		}
 		return nil
 	}
-	if report.Answer = true; r != nil {
+	report.Answer = true
+	if r != nil {
 		report.Applied, report.Reading, report.Timed = r.watch.report()
 	}
 	return report.encode()

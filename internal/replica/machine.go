@@ -85,7 +85,8 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	for i, entry := range entries {
 		if entry.Waiter != nil {
 			p := entry.Waiter.(*proposal)
-			if p.finish(applied.Results[i]); len(p.done) > 0 {
+			p.finish(applied.Results[i])
+			if len(p.done) > 0 {
 				m.saves.add(p.since, m.Clock.Uptime())
 			}
 		}

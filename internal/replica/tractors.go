@@ -65,7 +65,8 @@ func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.T
 		if held == nil {
 			continue
 		}
-		if link.Holds = len(held.Subjects) > 0; link.Holds {
+		link.Holds = len(held.Subjects) > 0
+		if link.Holds {
 			link.Subject = held.Subjects[0]
 		}
 		silent = append(silent, link)

@@ -26,7 +26,8 @@ func (r *Replica) wakePending(ctx context.Context, t *tenure) {
 	r.wakeInSlices(ctx, t, r.search(ctx, false, vacant))
 	for after := ""; ; {
 		pause := sweepPause
-		if after = r.sweep(t, after); after == "" {
+		after = r.sweep(t, after)
+		if after == "" {
 			pause = sweepRest
 		}
 		select {
@@ -84,7 +85,8 @@ func (r *Replica) search(ctx context.Context, inboxes bool, match func(shard.Pen
 					found = append(found, p.Subject)
 				}
 			}
-			if after = last; !yield(found) || last == "" || !wait.Sleep(ctx, searchPause) {
+			after = last
+			if !yield(found) || last == "" || !wait.Sleep(ctx, searchPause) {
 				return
 			}
 		}

@@ -89,7 +89,8 @@ func (q *queue) resume() {
 
 func (q *queue) startRound() {
 	q.paused, q.unsent = false, q.first
-	if q.round++; q.round == callRound {
+	q.round++
+	if q.round == callRound {
 		q.round++
 	}
 	q.sendRest()

@@ -135,7 +135,8 @@ func Stalled(tables Reader) (*tesselv1.Stalled, error) {
 	err := guard(func() {
 		v := newView(tables)
 		items, handlers, subjects := v.parkedLists()
-		if s.Parked = v.parkedCount(); s.Parked > 0 {
+		s.Parked = v.parkedCount()
+		if s.Parked > 0 {
 			items.visit(v, "", nil, func(_ []byte, p *tesselv1.Parked) bool {
 				s.ParkedExample = example(p)
 				return false

@@ -177,7 +177,8 @@ func (k *Keeper) run(ctx context.Context) {
 		case <-k.offers:
 		case <-listened:
 			listened = nil
-			if view = k.cfg.Roster.View(); k.mayFound(view) {
+			view = k.cfg.Roster.View()
+			if k.mayFound(view) {
 				k.found(view)
 			}
 		case <-complain.C:

@@ -103,7 +103,8 @@ func (s *Spool) check(i int) (found segment, _ error) {
 		body = body[:min(uint64(len(body)), s.starts[i+1]-start)]
 	}
 	end := start
-	if found.frames = decodeFrames(start, body); len(found.frames) > 0 {
+	found.frames = decodeFrames(start, body)
+	if len(found.frames) > 0 {
 		end = found.frames[len(found.frames)-1].End
 	} else if err := s.checkHeader(start, content); err != nil {
 		return found, err

@@ -137,7 +137,8 @@ func (k *Keeper) endActions(ctx context.Context, shard uint32) error {
 			// After a failure they are tried again, since Busy may not name them twice.
 			busy = append(busy, k.Host.Busy(shard)...)
 			slices.Sort(busy)
-			if busy = slices.Compact(busy); k.moveEach(ctx, shard, busy, false) == nil {
+			busy = slices.Compact(busy)
+			if err := k.moveEach(ctx, shard, busy, false); err == nil {
 				busy = nil
 			}
 		}

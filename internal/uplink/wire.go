@@ -76,7 +76,8 @@ func (j *Joiner) Add(up *pb.Up) (call *pb.Call, size int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	if size = len(body) + weight; size > MaxCallBytes {
+	size = len(body) + weight
+	if size > MaxCallBytes {
 		return nil, 0, errTooLarge
 	}
 	if err = call.UnmarshalVTUnsafe(body); err == nil && call.GetCommand().GetUpload() == nil {

@@ -120,7 +120,8 @@ func (f *file) Close() (err error) {
 		return os.ErrClosed
 	}
 	inner, c := f.inner, f.cache
-	if f.inner, f.closed = nil, true; inner != nil {
+	f.inner, f.closed = nil, true
+	if inner != nil {
 		err = inner.Close()
 	}
 	c.mu.Lock()

@@ -136,7 +136,8 @@ func (v *View) Owed(match func(*tesselv1.Commitment) bool) []*tesselv1.Commitmen
 func (v *View) oldest(most int, match func(*tesselv1.Commitment) bool) (found []*tesselv1.Commitment) {
 	for _, id := range v.opened {
 		if c := v.owed[id]; c != nil && match(c) {
-			if found = append(found, c); len(found) == most {
+			found = append(found, c)
+			if len(found) == most {
 				break
 			}
 		}

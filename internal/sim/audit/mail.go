@@ -30,7 +30,8 @@ func (p *post) note(entry *tesselv1.Entry) {
 		unset(cause.Timer)
 	}
 	for _, timer := range entry.GetTimers() {
-		if unset(timer.Name); timer.Due != nil {
+		unset(timer.Name)
+		if timer.Due != nil {
 			p.timers = append(p.timers, timer.Name)
 		}
 	}

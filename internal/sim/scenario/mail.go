@@ -29,7 +29,8 @@ func (p *Plan) parseMailing(f fields, to Members) mailing {
 	if m.Due.Max > MostDue {
 		fail(f.at["due"], "due may be at most %v, so that every timer fires before the run has settled", MostDue)
 	}
-	if to = optional(f, "tell_to", to, p.subjectsOf); m.Tell > 0 {
+	to = optional(f, "tell_to", to, p.subjectsOf)
+	if m.Tell > 0 {
 		m.TellTo = to.AllSubjects()
 	}
 	return m

@@ -54,7 +54,8 @@ func hostsByEpoch(ctx context.Context, at *reach.Site, subject *tesselv1.Descrip
 			return hosts, err
 		}
 		for _, linked := range page.Entries {
-			if request.After = linked.Entry.Position; linked.Entry.Begin != nil {
+			request.After = linked.Entry.Position
+			if linked.Entry.Begin != nil {
 				hosts[linked.Entry.Epoch] = linked.Entry.Begin.Host
 			}
 		}

@@ -79,7 +79,8 @@ func (l *ledger) begin(method string, request any) (end func(error)) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.events++; l.about == nil {
+	l.events++
+	if l.about == nil {
 		l.about = map[string][]*decision{}
 	}
 	d := &decision{wants: wants, at: time.Now(), began: l.events, ended: math.MaxInt, err: errors.New("no answer yet")}
