@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/version"
 )
@@ -219,74 +218,6 @@ func (m *Machine) unparkTimer(h *head, name string) {
 func (v *view) heldByFirstRelease(h *head) bool {
 	host := v.authority(h.SubjectRow).Holder.GetHost()
 	return host.IsTractor() && version.Of(host.Version) == version.First
-}
-
-// unpark is an operator's command, or that of a server whose caller waits; see refusable.go.
-func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
-	if refused := cmp.Or(checkSubject(u.Subject), m.checkInTime(u), checkName("a refusal's code", u.Discard.GetCode()), checkReason(u.Discard.GetReason())); refused != nil {
-		return refuse(refused)
-	}
-	h := m.head(u.Subject)
-	if u.IfRefusable {
-		if refused := m.checkRefusable(h, u.Id); refused != nil {
-			return refuse(refused)
-		}
-	}
-	if u.Discard != nil {
-		return m.discard(h, u.Id, u.Discard)
-	}
-	if h.position == 0 && h.InboxItems == 0 && len(m.trials(h.subject)) == 0 {
-		return refuse(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
-	}
-	m.retryNow(h.subject)
-	m.grantTrial(h)
-	return nil
-}
-
-func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result {
-	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool {
-		return row.Id == id || id != 0 && row.InboxSequence == id
-	})
-	if m.setAside(h) != nil {
-		row = m.withdraw(h, row, id)
-	}
-	switch {
-	case row == nil:
-		return refuse(refusal.New(refusal.NotFound, "%s has no parked item %d; if it was decided or discarded, the journal says so", h.subject, id))
-	case m.heldByFirstRelease(h):
-		return refuse(wrongState("the tractor that holds %s runs a release that would run the item; upgrade or dock it first", h.subject))
-	case row.Item.Discard != nil:
-		return &pb.Result{QueuedAs: row.InboxSequence}
-	}
-	sender := SenderOf(row.Item)
-	row.Item.Discard = why
-	if row.InboxSequence != 0 {
-		// Its holder may be deciding it, perhaps offline. The discard applies if that try fails.
-		m.writeParked(h, sender, row)
-		return &pb.Result{QueuedAs: row.InboxSequence}
-	}
-	m.evict(h, sender, row)
-	if next := m.firstParked(h, sender); next == nil || next.Id > row.Id {
-		m.clearRetry(retry{parkedAlarm, h.subject, string(sender)})
-		m.offer(h, sender, row.Id, catchUp)
-	}
-	m.save(h)
-	return nil
-}
-
-// withdraw takes an item that is to be discarded out of the inbox of a subject that no host runs. row may be nil.
-func (m *Machine) withdraw(h *head, row *tesselv1.Parked, id uint64) *tesselv1.Parked {
-	if row != nil {
-		id = row.InboxSequence
-	}
-	item := read[tesselv1.InboxItem](m.view, inboxKey(h.subject, id))
-	if item == nil || SenderOf(item) == "" {
-		return row
-	}
-	m.dequeue(h, item)
-	row = m.parkedRow(h, item)
-	row.InboxSequence, row.Item.Discard = 0, nil
-	return row
 }
 
 // echoParked marks all parked items, as they may have been decided after a backup. A timer's echo is in its own row.
