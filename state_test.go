@@ -148,6 +148,18 @@ func TestOldEventsAndSnapshotsAreUpgraded(t *testing.T) {
 	}
 }
 
+func TestADoThatFindsItsLeaseLapsedIsTriedAgain(t *testing.T) {
+	k := tessel.Define[int]("k")
+	a := tessel.Action[int, int](k, "a", nil)
+	do := func(ctx context.Context, _ tessel.Call[int]) ([]byte, error) { return nil, tessel.CheckLease(ctx) }
+	bound, err := k.Bind(a.With(tessel.Performer[int]{Do: do}))
+	require.NoError(t, err)
+	for want, lease := range map[kind.Ending]error{kind.Done: nil, kind.NotSent: errors.New("lapsed")} {
+		ctx := kind.WithLease(t.Context(), func(context.Context) error { return lease })
+		require.Equal(t, want, bound.Hosted().Performers["a"].Do(ctx, promised("a", 1, `3`)).Ending)
+	}
+}
+
 func TestPerformerErrorsAreInDoubtUnlessClassified(t *testing.T) {
 	cause := errors.New("cause")
 	k := tessel.Define[int]("k")
