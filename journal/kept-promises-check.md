@@ -30,7 +30,7 @@ requirements and the manual. [independent-check.md](independent-check.md) says h
 | A restored site releases nothing again on any proof, but harmless work starts again. | *a restored site starts only new work*, *a restored site settles truthfully*, *harmless work starts again after a restore* |
 | A caller without the role changes nothing. | *a caller without the role changes nothing* |
 
-The check does not judge these. They rest on their authors' tests.
+The check does not judge these. They rest on their packages' own tests.
 
 | Promise | Test |
 | --- | --- |
