@@ -6,6 +6,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -65,7 +66,6 @@ func BenchmarkStopAndReturn(b *testing.B) {
 	phase("stop", 2, func() bool { return len(exited) == 0 })
 	b.ReportMetric((<-exited).Seconds(), "exit-s")
 
-	returned := time.Now()
 	require.NoError(b, server.Start())
 	phase("return", 5, never)
 
@@ -80,20 +80,19 @@ func BenchmarkStopAndReturn(b *testing.B) {
 		require.Equal(b, 1, calls, "calls for %s", id)
 	}
 
-	var atStop, atReturn atomic.Int64
+	var byStop, following atomic.Int64
 	s.spread(sampled, 64, func(n int) error {
 		entries, err := s.reader.VerifiedJournal(b.Context(), subjectNumber(n*b.N/sampled))
 		for _, e := range entries {
 			switch {
-			case e.Entry.HandOver == nil || e.Entry.Time.AsTime().Before(stopped):
-			case e.Entry.Time.AsTime().Before(returned):
-				atStop.Add(1)
-			default:
-				atReturn.Add(1)
+			case strings.HasSuffix(e.Entry.HandOver.GetReason(), "is draining"):
+				byStop.Add(1)
+			case e.Entry.HandOver != nil && e.Entry.Time.AsTime().After(stopped):
+				following.Add(1)
 			}
 		}
 		return err
 	})
-	b.ReportMetric(float64(atStop.Load())*float64(b.N)/sampled, "stop-entries")
-	b.ReportMetric(float64(atReturn.Load())*float64(b.N)/sampled, "return-entries")
+	b.ReportMetric(float64(byStop.Load())*float64(b.N)/sampled, "stop-entries")
+	b.ReportMetric(float64(following.Load())*float64(b.N)/sampled, "following-entries")
 }
