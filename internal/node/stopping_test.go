@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -170,6 +171,37 @@ func TestAStopLetsActionsEndAndHoldsNoneUp(t *testing.T) {
 					require.Len(t, starts, 1, id)
 					require.Less(t, starts[0].Sub(at.(time.Time)), 150*time.Millisecond, id)
 				}
+			})
+		})
+	}
+}
+
+func TestAServerThatReturnsLeadsNothingUntilAllItsReplicasHaveCaughtUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const rate, size = 128 << 10, 3 << 20
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.LogBudget, cfg.CopyRate = 16<<10, rate }
+		stop(t, s.Found(), "s1")
+		pad(t, s, "s/log/large", size/(32<<10))
+		s.Disks["s1"] = vfs.NewCrashableMem()
+		s.Start("s1")
+		began := time.Now()
+		s.Await("its first leader", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s1").GetLeads() > 0 })
+		require.Greater(t, time.Since(began), size/rate*time.Second, "one of its shards was still being copied")
+	})
+}
+
+func TestAStopSharesItsLeadersOut(t *testing.T) {
+	for _, name := range []string{"s1", "s2", "s3"} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				time.Sleep(15 * time.Second) // Founding may leave the leaders uneven.
+				stop(t, s, name)
+				time.Sleep(time.Second)
+				status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+				stay := s.Servers()
+				require.InDelta(t, nodetest.Host(status, stay[0]).Leads, nodetest.Host(status, stay[1]).Leads, 1)
 			})
 		})
 	}

@@ -24,6 +24,9 @@ type counts struct {
 	at       time.Duration
 	commands map[uint32]uint64
 	load     map[uint32]uint32
+	// committed has each replica's commit index, and behind says that one had not applied up to its last.
+	committed map[uint32]uint64
+	behind    bool
 
 	handedOver, fencedWrites uint64
 	stalled                  *tesselv1.Stalled
@@ -70,7 +73,7 @@ func (k *Keeper) reportElections(ctx context.Context) {
 
 func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 	next := counts{
-		at: now, commands: map[uint32]uint64{}, load: map[uint32]uint32{},
+		at: now, commands: map[uint32]uint64{}, load: map[uint32]uint32{}, committed: map[uint32]uint64{},
 		handedOver: k.handedOver.Load(), fencedWrites: k.Host.Stats().FencedWrites,
 	}
 	if k.Replicas != nil {
@@ -78,7 +81,12 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 	}
 	next.stalled = next.stalled.Plus(k.Host.Stalled())
 	for i := range m.GetGroups() {
-		if group := uint32(i); k.Replicas != nil && k.Replicas.Raft(group) != nil {
+		if k.Replicas == nil {
+			break
+		}
+		if group, raft := uint32(i), k.Replicas.Raft(uint32(i)); raft != nil {
+			status := raft.Status()
+			next.committed[group], next.behind = status.Commit, next.behind || status.Applied < last.committed[group]
 			commands := k.Replicas.Commands(group)
 			next.commands[group] = commands
 			if earlier, known := last.commands[group]; known && commands >= earlier {
@@ -120,7 +128,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && len(p.Leads) == 0
 		}
-		p.Draining, p.Recovered, p.Status, p.Groups = draining, recovered, status, groups
+		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
 	})
 }
 

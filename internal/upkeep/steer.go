@@ -1,7 +1,9 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,7 +18,7 @@ const (
 	steerEvery = 100 * time.Millisecond
 	// changeTime bounds one change of members. One that is cut short is looked at again.
 	changeTime = 5 * time.Second
-	// returnAfter is how long a server must have been well before it gets its
+	// returnAfter is how long a server must have been well and warm before it gets its
 	// shards back, so that one which comes and goes does not keep taking them.
 	returnAfter = 10 * time.Second
 	// transferEvery spaces the transfers that are only for balance.
@@ -47,13 +49,15 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 		}
 		m, view, now := k.Maps.Map(), k.Roster.View(), k.Clock.Uptime()
 		wellSince = stillWell(wellSince, view, now)
+		leads := countLeads(view)
 		for i, place := range m.GetGroups() {
 			group := k.Replicas.Raft(uint32(i))
 			if group == nil || view.Leaders[i].Link.Name != k.Roster.Name() || changing[i].Load() {
 				continue
 			}
 			s := steering{group.Status(), place, m, view}
-			if heir := s.urgentHeir(); heir != 0 {
+			if heir := s.urgentHeir(leads); heir != 0 {
+				leads[m.Server(uint64(heir)).Name]++
 				group.Transfer(heir)
 			} else if change := s.nextChange(group); change != nil {
 				changing[i].Store(true)
@@ -77,13 +81,26 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 func stillWell(earlier map[string]time.Duration, view *roster.View, now time.Duration) map[string]time.Duration {
 	well := map[string]time.Duration{}
 	for name, member := range view.Heard {
-		if since, known := earlier[name]; known && !member.Draining {
+		if member.Draining || !warm(member) {
+			continue
+		}
+		well[name] = now
+		if since, known := earlier[name]; known {
 			well[name] = max(since, member.Since)
-		} else if !member.Draining {
-			well[name] = now
 		}
 	}
 	return well
+}
+
+// warm reports whether all of a server's replicas have caught up. Until then its disk and cores are busy with that.
+func warm(member roster.Member) bool { return member.GetRecovered() && !member.GetBehind() }
+
+func countLeads(view *roster.View) map[string]int {
+	leads := map[string]int{}
+	for _, leader := range view.Leaders[:view.Shards()] {
+		leads[leader.Link.Name]++
+	}
+	return leads
 }
 
 func (s steering) member(id consensus.NodeID) (roster.Member, bool) {
@@ -103,17 +120,27 @@ func (s steering) couldLead(id consensus.NodeID) bool {
 }
 
 // urgentHeir returns whom to hand leadership to, if the leader is draining or is to be removed next.
-func (s steering) urgentHeir() consensus.NodeID {
+// That is the server that the map names, or else a warm one that leads the fewest shards.
+func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
 	self, _ := s.member(s.status.Leader)
 	if !self.GetDraining() && (s.wanted(s.status.Leader) || len(s.status.Voters) <= len(s.place.Want)) {
 		return 0
 	}
-	for _, id := range slices.Concat([]uint64{s.place.Leader}, s.place.Want) {
-		if s.couldLead(consensus.NodeID(id)) {
-			return consensus.NodeID(id)
-		}
+	if planned := consensus.NodeID(s.place.Leader); s.couldLead(planned) {
+		return planned
 	}
-	return 0
+	heirs := slices.DeleteFunc(convert[consensus.NodeID](s.place.Want), func(id consensus.NodeID) bool { return !s.couldLead(id) })
+	if len(heirs) == 0 {
+		return 0
+	}
+	burden := func(id consensus.NodeID) int {
+		member, _ := s.member(id)
+		if !warm(member) {
+			return math.MaxInt
+		}
+		return leads[member.Link.Name]
+	}
+	return slices.MinFunc(heirs, func(a, b consensus.NodeID) int { return cmp.Compare(burden(a), burden(b)) })
 }
 
 // nextChange returns the next change of members, if any is due. A voter goes
