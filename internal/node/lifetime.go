@@ -84,6 +84,8 @@ func begin(cfg Config) (*lifetime, error) {
 func (n *lifetime) Leave(ctx context.Context) error {
 	err := errors.Join(n.upkeep.Leave(ctx), n.visits.leave(ctx))
 	if n.gateway != nil {
+		// The log has all that a checkpoint would, which can take seconds on a busy disk.
+		n.groups.state.SkipLastFlush()
 		ctx, cancel := context.WithTimeout(ctx, lastCalls)
 		defer cancel()
 		n.gateway.Finish(ctx)

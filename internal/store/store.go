@@ -78,9 +78,9 @@ type Store struct {
 	failed atomic.Bool
 
 	// gate orders the start of a call against Close, which waits for users.
-	gate    sync.RWMutex
-	closing atomic.Bool
-	users   sync.WaitGroup
+	gate                    sync.RWMutex
+	closing, skipsLastFlush atomic.Bool
+	users                   sync.WaitGroup
 
 	// opening is held to open or drop a shard, and guards found, which has the
 	// checkpoints of shards that are not yet open.
@@ -183,6 +183,9 @@ func (s *Store) Drop(id uint32) error {
 	})
 }
 
+// SkipLastFlush makes Close leave each shard at its last checkpoint, as a crash does.
+func (s *Store) SkipLastFlush() { s.skipsLastFlush.Store(true) }
+
 // Close flushes, ends all exports, and waits for the calls under way.
 func (s *Store) Close() error {
 	s.gate.Lock()
@@ -192,7 +195,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	var err error
-	if !s.failed.Load() {
+	if !s.failed.Load() && !s.skipsLastFlush.Load() {
 		err = s.flushAll()
 	}
 	s.end(ErrClosed)
