@@ -39,14 +39,16 @@ func BenchmarkStopAndReturn(b *testing.B) {
 		return binaryAppend(n, oweOne)
 	}
 	phase := func(name string, windows int, goOn func() bool) {
-		var p99s []time.Duration
+		var p99s, cpu []time.Duration
 		var worst, longest time.Duration
 		for len(p99s) < windows || goOn() {
+			used := s.serverCPU()
 			waits := s.steadily(*stopRate, window, next)
+			cpu = append(cpu, max(s.serverCPU()-used, 0).Round(10*time.Millisecond)) // It falls when a server ends.
 			worst, longest = max(worst, p99(waits)), max(longest, waits[len(waits)-1])
 			p99s = append(p99s, p99(waits).Round(100*time.Microsecond))
 		}
-		b.Logf("%s: p99 %v", name, p99s)
+		b.Logf("%s: p99 %v, servers' CPU %v", name, p99s, cpu)
 		b.ReportMetric(worst.Seconds()*1e3, name+"-p99-ms")
 		b.ReportMetric(longest.Seconds()*1e3, name+"-longest-ms")
 	}
