@@ -38,11 +38,12 @@ func (m *Mesh) detect() {
 func (m *Mesh) advance(elapsed time.Duration) time.Duration {
 	fallen, brisk := m.advancePeers(elapsed, min(elapsed, longestTick))
 	for _, p := range fallen {
-		if !p.Silent {
+		switch {
+		case !p.Silent:
 			m.log.Warn("a peer is a suspect, so its work moves", "peer", p.Name, "unheard", p.suspicion.gap.Round(time.Millisecond))
-		} else if p.met {
+		case p.met:
 			m.log.Warn("a peer fell silent", "peer", p.Name)
-		} else {
+		default:
 			m.log.Warn("a peer has not been heard yet", "peer", p.Name, "address", p.address)
 		}
 	}
