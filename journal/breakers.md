@@ -12,7 +12,7 @@ connections wrote 1,319,000 entries where 300,000 were due, and 118,000 log line
 | Where | On each host, as the number of an action's slots. A release already takes its slot first, so an open breaker writes nothing. | One for the site would save probes, but needs agreement, and a target may be out of one host's reach only. |
 | When it opens | After three failures in a row, or at once on `Retry-After` | After one, a target that times out once in a hundred calls would be throttled for ever. |
 | Coming back | A window that grows with each success, as in TCP | A fixed rate suits either a crane or a web service, and not both. |
-| Callers meanwhile | The window shrinks while releases take half as long again to save as they did | The target's own delay is too noisy a signal: a crane takes from one second to sixty. |
+| Callers meanwhile | The window shrinks while releases take longer to save than they did; see [callers-first.md](callers-first.md) | The target's own delay is too noisy a signal: a crane takes from one second to sixty. |
 | Entries | The step that settles one commitment releases the subject's next, up to 16 in a row | A commitment that waited needs a third entry for its release, which is 1.5 times a calm run. That still holds for a subject that owes only one. |
 
 ## Commitments that always fail

@@ -7,7 +7,7 @@ import "time"
 const (
 	// The averages are over about this many saves.
 	usualSaves, recentSaves = 256, 16
-	// firstSaves count as usual in any case, since there may have been none before the backlog.
+	// A backlog starts gently, so its firstSaves are near enough usual. There may have been no others, or only some in a rush long ago.
 	firstSaves = 16
 	// slack is about what waking a thread may take.
 	slack = 250 * time.Microsecond
@@ -17,6 +17,9 @@ const (
 type Gauge struct {
 	usual, recent time.Duration
 	samples       int
+	// opening counts the present backlog's first saves, and openingSum adds them up.
+	opening    int
+	openingSum time.Duration
 }
 
 // Add counts a save. backlog says whether one was being worked off at the time.
@@ -30,6 +33,13 @@ func (g *Gauge) Add(save time.Duration, backlog bool) {
 	if !backlog || g.samples < firstSaves {
 		g.samples = min(g.samples+1, usualSaves)
 		g.usual += (save - g.usual) / time.Duration(g.samples)
+	}
+	if !backlog {
+		g.opening, g.openingSum = 0, 0
+	} else if g.opening < firstSaves {
+		if g.opening, g.openingSum = g.opening+1, g.openingSum+save; g.opening == firstSaves {
+			g.usual = min(g.usual, g.openingSum/firstSaves)
+		}
 	}
 }
 

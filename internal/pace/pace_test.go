@@ -24,5 +24,7 @@ func TestSlowIsJudgedAgainstSavesWithoutABacklog(t *testing.T) {
 		require.True(t, slowAfter(30, 2*usual, true))
 		require.True(t, slowAfter(10_000, 2*usual, true), "a backlog never makes its own delay usual")
 		require.False(t, slowAfter(1000, 2*usual, false), "callers do")
+		slowAfter(16, usual, true)
+		require.True(t, slowAfter(30, 2*usual, true), "but a rush that is over is no excuse")
 	}
 }
