@@ -930,6 +930,8 @@ type HostStatus struct {
 	FencedWrites uint64 `protobuf:"varint,12,opt,name=fenced_writes,json=fencedWrites,proto3" json:"fenced_writes,omitempty"`
 	// Why it is unwell, such as a stalled or full disk.
 	Trouble string `protobuf:"bytes,13,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// How it is slower than its peers. While this is set, it gives up its shards and subjects.
+	Slowness string `protobuf:"bytes,14,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// Folders on the server that hold damaged data, which only an operator deletes.
 	SetAside []string `protobuf:"bytes,20,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// When it last started, by its own clock. Absent unless it is heard.
@@ -1061,6 +1063,13 @@ func (x *HostStatus) GetFencedWrites() uint64 {
 func (x *HostStatus) GetTrouble() string {
 	if x != nil {
 		return x.Trouble
+	}
+	return ""
+}
+
+func (x *HostStatus) GetSlowness() string {
+	if x != nil {
+		return x.Slowness
 	}
 	return ""
 }
@@ -1343,7 +1352,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12\x1a\n" +
 	"\bwarnings\x183 \x03(\tR\bwarnings\x12(\n" +
-	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\x88\x05\n" +
+	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\xa4\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1362,7 +1371,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vhanded_over\x18\v \x01(\x04R\n" +
 	"handedOver\x12#\n" +
 	"\rfenced_writes\x18\f \x01(\x04R\ffencedWrites\x12\x18\n" +
-	"\atrouble\x18\r \x01(\tR\atrouble\x12\x1b\n" +
+	"\atrouble\x18\r \x01(\tR\atrouble\x12\x1a\n" +
+	"\bslowness\x18\x0e \x01(\tR\bslowness\x12\x1b\n" +
 	"\tset_aside\x18\x14 \x03(\tR\bsetAside\x129\n" +
 	"\n" +
 	"started_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12=\n" +

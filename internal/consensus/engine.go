@@ -243,3 +243,6 @@ func (s semaphore) with(ctx context.Context, f func() error) error {
 // FlushWait is how long the flush under way has taken, leaving out time when
 // the process was frozen. It never waits.
 func (e *Engine) FlushWait() time.Duration { return time.Duration(e.flushWait.Load()) }
+
+// Flushes counts the log's flushes, and adds up their times. It never waits.
+func (e *Engine) Flushes() (uint64, time.Duration) { return e.store.wal.Flushes() }

@@ -136,7 +136,9 @@ func (s *sightings) survey(m *pb.SiteMap, view *roster.View, now time.Duration) 
 		(*s)[name] = seen
 		survey.Servers[name] = placement.Sighting{
 			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(),
-			Unwell: member.GetDraining() || member.GetStatus().GetTrouble() != "", Drained: member.GetStatus().GetSafeToStop(),
+			// A slow server's copy is better than none, so it still takes replicas.
+			Unwell:  member.GetDraining() && member.GetStatus().GetSlowness() == "" || member.GetStatus().GetTrouble() != "",
+			Drained: member.GetStatus().GetSafeToStop(),
 		}
 	}
 	for _, server := range m.Servers {

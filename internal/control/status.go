@@ -60,8 +60,18 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
-	status.Warnings = stalledWarnings(status.Stalled)
+	status.Warnings = append(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled)...)
 	return status
+}
+
+// slownessWarnings are no problems, since a slow server's copies still count.
+func slownessWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
+	for _, host := range hosts {
+		if host.Slowness != "" {
+			warnings = append(warnings, host.Name+" is slow, so it has given up its work: "+host.Slowness)
+		}
+	}
+	return warnings
 }
 
 func clockProblems(host string, presence *pb.Presence) []string {

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/limp"
 )
 
 const (
@@ -20,20 +22,13 @@ const (
 	// One such wait of stalledWait condemns the disk, and so do shorter ones that add up to maxDebt.
 	stalledWait = 500 * time.Millisecond
 	maxDebt     = time.Second
-
-	// A condemned disk must behave for a while, which doubles each time that it relapses.
-	minProbation = 15 * time.Second
-	maxProbation = 10 * time.Minute
 )
 
 // stallJudge decides whether a disk is so much slower than the others that its
 // server should give up its work. Its time is counted in samples.
 type stallJudge struct {
-	stalled bool
-	debt    time.Duration
-	// calm is the time since the last wait that counted against the disk.
-	calm      time.Duration
-	probation time.Duration
+	debt      time.Duration
+	probation limp.Probation
 
 	// lag is what other servers are told, and lagAge how long ago it was last reached.
 	lag, lagAge time.Duration
@@ -43,24 +38,15 @@ type stallJudge struct {
 func (j *stallJudge) sample(wait time.Duration, others []time.Duration) {
 	j.noteLag(wait)
 	if wait < slowWait || len(others) == 0 || wait < worseBy*slices.Sorted(slices.Values(others))[len(others)/2] {
-		j.forgive()
+		j.debt = max(j.debt-sampleEvery/4, 0)
+		j.probation.Pass(sampleEvery, false)
 		return
 	}
-	j.calm, j.debt = 0, min(j.debt+sampleEvery, maxDebt)
-	if !j.stalled && (wait >= stalledWait || j.debt == maxDebt) {
-		j.stalled, j.probation = true, min(max(2*j.probation, minProbation), maxProbation)
-	}
+	j.debt = min(j.debt+sampleEvery, maxDebt)
+	j.probation.Pass(sampleEvery, j.stalled() || wait >= stalledWait || j.debt == maxDebt)
 }
 
-func (j *stallJudge) forgive() {
-	j.calm, j.debt = j.calm+sampleEvery, max(j.debt-sampleEvery/4, 0)
-	if j.calm >= j.probation {
-		j.stalled = false
-	}
-	if j.calm >= 2*maxProbation {
-		j.probation = 0
-	}
-}
+func (j *stallJudge) stalled() bool { return j.probation.Holds() }
 
 // noteLag rounds down to a power of two, because each change is news to the whole site.
 func (j *stallJudge) noteLag(wait time.Duration) {

@@ -87,7 +87,7 @@ func (w *Watcher) judge(ctx context.Context) {
 		others := w.OtherLags()
 		judge.sample(max(w.FlushWait(), probeWait), others)
 		// An idle disk is no evidence, either that it has recovered or that it is better than another.
-		w.probing.Store(judge.stalled || slices.ContainsFunc(others, func(lag time.Duration) bool { return lag > 0 }))
+		w.probing.Store(judge.stalled() || slices.ContainsFunc(others, func(lag time.Duration) bool { return lag > 0 }))
 		w.report(&judge)
 	}
 }
@@ -96,7 +96,7 @@ func (w *Watcher) report(judge *stallJudge) {
 	now := Health{Full: w.full.Load(), Lag: judge.lag}
 	if now.Full {
 		now.Trouble = "its disk is full"
-	} else if judge.stalled {
+	} else if judge.stalled() {
 		now.Trouble = "its disk has stalled, or is far slower than the others"
 	}
 	if now == w.health {

@@ -48,7 +48,9 @@ func (n *lifetime) startServer() error {
 	n.watchDisk(files)
 	tractors := relay.New(relay.Config{Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: cfg.Env.Clock})
 	n.parts.AddStop(tractors.Close)
+	slowness := n.watchSlowness()
 	n.run(n.groups)
+	n.spawn(slowness.Run)
 	n.parts.AddStop(files.SetPatient())
 	return n.serveAPI(api, tractors)
 }

@@ -31,6 +31,8 @@ const (
 	ShardClockChannel
 	// RemindChannel carries the id of a subject that has unsettled commitments, to its holder.
 	RemindChannel
+	// ProbeChannel carries the round trips by which servers compare their speed, and their reports.
+	ProbeChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.

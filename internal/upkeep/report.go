@@ -104,9 +104,9 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	draining, self := k.leaving.Load(), m.ID(k.Roster.Name())
 	recovered := self != 0
 	if k.Replicas != nil {
-		status.Trouble = k.Replicas.Trouble()
+		status.Trouble, status.Slowness = k.Replicas.Trouble(), k.slowness()
 		state := m.Server(self).GetState()
-		draining = draining || status.Trouble != "" || state > tesselv1.ServerState_ACTIVE
+		draining = draining || status.Trouble != "" || status.Slowness != "" || state > tesselv1.ServerState_ACTIVE
 		for i, place := range m.GetGroups() {
 			if group := k.Replicas.Raft(uint32(i)); group != nil {
 				s := steering{status: group.Status(), place: place}

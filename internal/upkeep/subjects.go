@@ -131,7 +131,7 @@ func (k *Keeper) drainTarget(view *roster.View, id, kindName string, pinned bool
 
 func (k *Keeper) sweep(ctx context.Context, shard uint32, budget *rate.Limiter, where target) (found emptiness, err error) {
 	var moves errgroup.Group
-	moves.SetLimit(movesAtOnce)
+	moves.SetLimit(k.moveLimit())
 	defer func() { err = errors.Join(err, moves.Wait()) }()
 	list := &pb.ListHeld{Run: k.Host.Runs()[shard]}
 	for {

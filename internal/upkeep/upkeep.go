@@ -61,6 +61,8 @@ type Keeper struct {
 	// leaving is a drain that the process asked of itself, before it stops.
 	leaving    atomic.Bool
 	handedOver atomic.Uint64
+	// slow says how the server is slower than its peers, if it is.
+	slow atomic.Pointer[string]
 	// drains counts those that have begun. Between two, the host may have taken work.
 	drains atomic.Uint64
 	// emptied is what the latest pass over the host's subjects found, if it was draining.

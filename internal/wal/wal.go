@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -61,6 +62,9 @@ type Log struct {
 	flushed atomic.Uint64
 	toFlush chan batch
 
+	flushCount atomic.Uint64
+	flushTime  atomic.Int64
+
 	failure sync.Once
 	workers sync.WaitGroup
 }
@@ -109,6 +113,11 @@ func (l *Log) End() Position { return l.open.end() }
 // Flushed is the position up to which the log survives a power cut.
 func (l *Log) Flushed() Position { return Position(l.flushed.Load()) }
 
+// Flushes counts the flushes so far, and adds up their times. Any goroutine may call it.
+func (l *Log) Flushes() (uint64, time.Duration) {
+	return l.flushCount.Load(), time.Duration(l.flushTime.Load())
+}
+
 // Flush starts to flush the open batch, unless a flush is under way.
 func (l *Log) Flush() {
 	if len(l.open.data) == 0 || l.Flushed() < l.sealed.end() {
@@ -154,9 +163,12 @@ func (l *Log) flushBatches() error {
 	for b := range l.toFlush {
 		s := l.segments.roomFor(b)
 		putBatchHeader(b.data, s.salt, b.at)
+		began := time.Now()
 		if err := writeFlushed(s.file, b.data, s.offset(b.at)); err != nil {
 			return err
 		}
+		l.flushTime.Add(int64(time.Since(began)))
+		l.flushCount.Add(1)
 		l.segments.trim(b.trim)
 		l.flushed.Store(uint64(b.end()))
 		l.config.OnFlush()

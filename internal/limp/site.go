@@ -1,0 +1,49 @@
+package limp
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+const (
+	// reach is how many servers on each side, in order of name, are neighbours. It keeps a large site cheap.
+	reach = 2
+	// One server in shedShare may be without work, before a slow one must keep its own.
+	shedShare = 3
+)
+
+func servers(view *roster.View) (names []string) {
+	for name, member := range view.Heard {
+		if member.Class == tesselv1.HostClass_SERVER {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// neighboursOf returns the servers next to one in a ring of those that are heard.
+func neighboursOf(self string, view *roster.View) []string {
+	ring := servers(view)
+	at := slices.Index(ring, self)
+	others := slices.Concat(ring[at+1:], ring[:at])
+	if len(others) > 2*reach {
+		return slices.Delete(others, reach, len(others)-reach)
+	}
+	return others
+}
+
+// canSpare reports whether the site can do without a server's work. Of two that gave theirs up at once, the lower name goes first.
+func canSpare(self string, view *roster.View) bool {
+	all, ahead := servers(view), 0
+	sheds := func(name string) bool { return view.Heard[name].GetStatus().GetSlowness() != "" }
+	for _, name := range all {
+		yields := sheds(self) && sheds(name) && name > self
+		if name != self && view.Heard[name].Draining && !yields {
+			ahead++
+		}
+	}
+	return ahead < max(len(all)/shedShare, 1)
+}

@@ -1,0 +1,212 @@
+package limp
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/roster"
+)
+
+const (
+	// probeEvery holds only while the log is being flushed, so an idle site sends nothing.
+	probeEvery = 25 * time.Millisecond
+	// maxUnanswered bounds the probes that are remembered for one neighbour.
+	maxUnanswered = 64
+)
+
+// Config is a watcher's surroundings. Its functions must not block.
+type Config struct {
+	// Mesh must not have started.
+	Mesh   *mesh.Mesh
+	Roster *roster.Roster
+	// Flushes counts the log's flushes, and adds up their times.
+	Flushes func() (uint64, time.Duration)
+	// Changed is told why the server should give up its work, or "" when it may take it back.
+	Changed func(reason string)
+	Log     *slog.Logger
+}
+
+// Watcher times this server's neighbours, and judges it by what they report.
+type Watcher struct {
+	Config
+	began time.Time
+
+	mu         sync.Mutex
+	judge      judge
+	neighbours map[string]*neighbour
+	flushes    history
+}
+
+// neighbour has the round trips to one server.
+type neighbour struct {
+	// unanswered has the times at which those probes were sent, in order.
+	unanswered []time.Duration
+	longest    time.Duration
+	past       history
+	score      score
+}
+
+// message is a probe, its echo or a report.
+type message struct {
+	Kind   uint8
+	Sent   time.Duration
+	Report report
+}
+
+const (
+	kindProbe = iota
+	kindEcho
+	kindReport
+)
+
+// New returns a watcher that answers probes, and does the rest in Run.
+func New(cfg Config) *Watcher {
+	w := &Watcher{Config: cfg, began: time.Now()}
+	cfg.Mesh.Handle(roster.ProbeChannel, w.receive)
+	return w
+}
+
+// Run watches until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	var (
+		probed, counted    uint64
+		countedTime, pause time.Duration
+		periodEnd          = time.Now().Add(period)
+		announced          string
+	)
+	timer := time.NewTimer(probeEvery)
+	defer timer.Stop()
+	for {
+		due := time.Now().Add(probeEvery)
+		timer.Reset(probeEvery)
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		pause = max(pause, time.Since(due))
+		flushes, flushTime := w.Flushes()
+		if !time.Now().Before(periodEnd) {
+			var mean time.Duration
+			if flushes > counted {
+				mean = max((flushTime-countedTime)/time.Duration(flushes-counted), 1)
+			}
+			if reason := w.endPeriod(mean, max(pause, 1)); reason != announced {
+				announced = reason
+				w.announce(reason)
+			}
+			counted, countedTime, pause, periodEnd = flushes, flushTime, 0, time.Now().Add(period-probeEvery/2)
+		}
+		if flushes != probed {
+			probed = flushes
+			w.probe()
+		}
+	}
+}
+
+func (w *Watcher) announce(reason string) {
+	if reason != "" {
+		w.Log.Warn("this server is slow, and gives up its shards and subjects for now", "reason", reason)
+	} else {
+		w.Log.Info("this server takes work again")
+	}
+	w.Changed(reason)
+}
+
+func (w *Watcher) probe() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Since(w.began)
+	for name, n := range w.neighbours {
+		if len(n.unanswered) < maxUnanswered {
+			n.unanswered = append(n.unanswered, now)
+		}
+		w.send(name, message{Kind: kindProbe, Sent: now})
+	}
+}
+
+func (w *Watcher) send(to string, m message) {
+	frame, _ := binary.Append(nil, binary.LittleEndian, m) // Its size is fixed.
+	w.Mesh.Offer(to, roster.ProbeChannel, frame)
+}
+
+func (w *Watcher) receive(from string, frame []byte) {
+	var m message
+	if _, err := binary.Decode(frame, binary.LittleEndian, &m); err != nil {
+		return
+	}
+	if m.Kind == kindProbe {
+		w.send(from, message{Kind: kindEcho, Sent: m.Sent})
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if m.Kind == kindReport {
+		w.judge.hear(from, m.Report)
+	} else if n := w.neighbours[from]; n != nil && m.Kind == kindEcho {
+		n.answered(m.Sent, time.Since(w.began))
+	}
+}
+
+// answered also ends the earlier probes, which were lost and so count until now.
+func (n *neighbour) answered(sent, now time.Duration) {
+	if len(n.unanswered) > 0 && n.unanswered[0] <= sent {
+		n.longest = max(n.longest, now-n.unanswered[0], 1)
+		n.unanswered = slices.DeleteFunc(n.unanswered, func(at time.Duration) bool { return at <= sent })
+	}
+}
+
+// endPeriod counts a probe that is still under way, if it is the longest.
+func (n *neighbour) endPeriod(now time.Duration) {
+	if len(n.unanswered) > 0 {
+		n.longest = max(n.longest, now-n.unanswered[0])
+	}
+	n.past.add(n.longest)
+	n.longest = 0
+}
+
+// endPeriod reports to the neighbours, and returns why this server should give up its work, or "".
+func (w *Watcher) endPeriod(flush, pause time.Duration) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	view, self, earlier := w.Roster.View(), w.Roster.Name(), w.neighbours
+	w.neighbours = map[string]*neighbour{}
+	for _, name := range neighboursOf(self, view) {
+		if w.neighbours[name] = earlier[name]; earlier[name] == nil {
+			w.neighbours[name] = new(neighbour)
+		}
+		w.neighbours[name].endPeriod(time.Since(w.began))
+	}
+	w.flushes.add(flush)
+	for name, n := range w.neighbours {
+		if took := n.past.latest(); took > 0 {
+			n.score.add(took, w.usualRoundTrip(name), slowRoundTrip)
+			w.send(name, message{Kind: kindReport, Report: report{n.score, w.flushes.usual()}})
+		}
+	}
+	w.judge.endPeriod(flush, pause)
+	if w.judge.reason == "" || !canSpare(self, view) {
+		return ""
+	}
+	return w.judge.reason
+}
+
+// usualRoundTrip is the median over all neighbours but one, or zero if there is no other.
+func (w *Watcher) usualRoundTrip(except string) time.Duration {
+	var usual []time.Duration
+	for name, n := range w.neighbours {
+		if name != except {
+			usual = append(usual, n.past.usual())
+		}
+	}
+	if len(usual) == 0 {
+		return 0
+	}
+	slices.Sort(usual)
+	return usual[len(usual)/2]
+}
