@@ -54,11 +54,12 @@ func (m *Mesh) choose(conn net.Conn, h hello) (verdict, func()) {
 	if p := m.peers[h.Name]; p != nil && p.link != nil {
 		recovering := p.link.received.Load() && !p.link.peerDeaf()
 		shorter := p.link.via != "" && h.Via == ""
-		if !shorter && (!p.troubled() || recovering) {
+		if !shorter && (!p.troubled() || recovering) || h.Via == "" && m.shunsDirect(p) {
 			return verdict{Decline: "the present link works"}, nil
 		}
 	}
 	m.serial++
+	m.noteLink(h)
 	return verdict{Serial: m.serial}, m.install(conn, h, m.serial)
 }
 
@@ -71,5 +72,6 @@ func (m *Mesh) follow(conn net.Conn, h hello, serial uint64) (func(), error) {
 	if p := m.peers[h.Name]; p != nil && p.Boot == h.Boot && p.serial > serial {
 		return nil, fmt.Errorf("%w: a later link was chosen", errDeclined)
 	}
+	m.noteLink(h)
 	return m.install(conn, h, serial), nil
 }

@@ -29,7 +29,7 @@ func (m *Mesh) dialDue(p *peer) bool {
 	if p.troubled() && !p.Silent {
 		return since >= fastDialGap
 	}
-	return (p.troubled() || p.link.via != "") && since >= slowDialGap
+	return (p.troubled() || p.link.via != "" && !m.shunsDirect(p)) && since >= slowDialGap
 }
 
 // redial starts to dial a peer and, if it has been unheard for a while, a relay

@@ -39,6 +39,7 @@ type peer struct {
 	lastDial time.Duration // by Mesh.awake
 	dials    int
 	pace     pace
+	flapping flapping
 
 	suspicion suspicion
 }

@@ -31,11 +31,11 @@ type timedLoad struct {
 
 type timing struct{ began, saved time.Time }
 
-func startTimedLoad(s *sickSite, c *client.Client, padding int) *timedLoad {
+func startTimedLoad(t *testing.T, c *client.Client, padding int) *timedLoad {
 	tasks := wait.NewGroup()
 	l := &timedLoad{tasks: tasks}
 	data := pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: "e", Data: bytes.Repeat([]byte("1"), 1+padding)}}})
-	s.T.Cleanup(tasks.Stop)
+	t.Cleanup(tasks.Stop)
 	tasks.Go(func(ctx context.Context) {
 		for n := 0; wait.Sleep(ctx, 5*time.Millisecond); n++ {
 			tasks.Go(func(ctx context.Context) {
@@ -74,7 +74,7 @@ func (l *timedLoad) measure(span time.Duration) (p99, longest time.Duration) {
 func (s *sickSite) delay(name string, by time.Duration) { s.Net.SetDelay(name, fault.Anyone, by) }
 
 // keepStalling cuts a link for 100 to 300 ms at a time, with gaps of up to twice the mean.
-func (s *sickSite) keepStalling(tasks *wait.Group, a, b string, meanGap time.Duration) {
+func keepStalling(s *nodetest.Site, tasks *wait.Group, a, b string, meanGap time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(a[len(a)-1]), uint64(b[len(b)-1])))
 	tasks.Go(func(ctx context.Context) {
 		for wait.Sleep(ctx, time.Duration(random.Int64N(int64(2*meanGap)))) {
@@ -98,7 +98,7 @@ var limps = map[string]struct {
 	}, "round trips to it take 41ms", 2 * time.Second},
 	"lost packets": {func(s *sickSite, tasks *wait.Group) {
 		for _, other := range append(s.Servers()[1:], "client") {
-			s.keepStalling(tasks, "s1", other, 200*time.Millisecond)
+			keepStalling(s.Site, tasks, "s1", other, 200*time.Millisecond)
 		}
 	}, "round trips to it take", 5 * time.Second},
 	"slow flushes": {func(s *sickSite, tasks *wait.Group) {
@@ -113,7 +113,7 @@ func TestASiteRoutesAroundASlowServer(t *testing.T) {
 			t.Run(fmt.Sprint(name, " on ", servers), func(t *testing.T) {
 				inSickSite(t, servers, func(t *testing.T, s *sickSite) {
 					s.stall(time.Millisecond, s.Servers()...)
-					checked, load, faults := s.StartLoad(12, time.Second), startTimedLoad(s, s.Client(), 0), wait.NewGroup()
+					checked, load, faults := s.StartLoad(12, time.Second), startTimedLoad(t, s.Client(), 0), wait.NewGroup()
 					defer faults.Stop()
 					calm, _ := load.measure(time.Second)
 					limp.begin(s, faults)
@@ -143,7 +143,7 @@ func TestASiteThatIsSlowAllOverShedsNoServer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inSickSite(t, 5, func(t *testing.T, s *sickSite) {
 				s.stall(time.Millisecond, s.Servers()...)
-				startTimedLoad(s, s.Client(), 0)
+				startTimedLoad(t, s.Client(), 0)
 				slow(s)
 				time.Sleep(8 * time.Second)
 				status := s.AwaitHealth()
