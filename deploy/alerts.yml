@@ -38,6 +38,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is stalled, full or damaged"}
+      - alert: TesselServerSlow
+        expr: max_over_time(tessel_server_slow[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is much slower than its peers, and has given up its work"}
       - alert: TesselInDoubt
         expr: sum by (site) (tessel_commitments_in_doubt) > 0
         for: 5m

@@ -101,13 +101,16 @@ func (s Server) shards(out sink, status *tesselv1.SiteStatus) {
 }
 
 func (s Server) hosts(out sink, status *tesselv1.SiteStatus) {
-	var silentServers, unwell, silentTractors, backlog int64
+	var silentServers, unwell, slow, silentTractors, backlog int64
 	for _, h := range status.Hosts {
 		if !h.Heard && h.State != tesselv1.ServerState_REMOVED {
 			silentServers++
 		}
 		if h.Name == s.Name && h.Trouble != "" {
 			unwell = 1
+		}
+		if h.Name == s.Name && h.Slowness != "" {
+			slow = 1
 		}
 	}
 	for _, tractor := range status.Tractors {
@@ -117,6 +120,7 @@ func (s Server) hosts(out sink, status *tesselv1.SiteStatus) {
 	}
 	out.gauge("servers_silent", "Servers of the site that this one does not hear.", silentServers)
 	out.gauge("disk_trouble", "1 while this server's disk is stalled, full or damaged.", unwell)
+	out.gauge("server_slow", "1 while this server has given up its work because it is much slower than its peers.", slow)
 	out.gauge("tractors", "Tractors that the site knows.", int64(len(status.Tractors)))
 	out.gauge("tractors_silent", "Tractors of the site that have no link.", silentTractors)
 	out.gauge("tractor_backlog_steps", "Steps that the site's tractors last said they had yet to sync.", backlog)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -161,6 +162,11 @@ func TestASlowServerKeepsItsWorkWhileTheSiteCannotSpareIt(t *testing.T) {
 		load := s.StartLoad(12, 200*time.Millisecond)
 		s.delay("s1", 40*time.Millisecond)
 		s.Await("a warning", warns("s1 is slow"))
+		_, page := get(t, s.Site, "http://s1:2/metrics")
+		require.Contains(t, page, "\ntessel_server_slow 1\n")
+		code, _ := get(t, s.Site, "http://s1:2/readyz")
+		require.Equal(t, http.StatusServiceUnavailable, code)
+
 		s.setFree(nearlyFull, "s2")
 		s.Await("s1 to work again", func(status *tesselv1.SiteStatus) bool {
 			return nodetest.Host(status, "s1").Leads > 0 && len(status.Warnings) == 0

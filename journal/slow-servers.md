@@ -1,0 +1,70 @@
+# A server that is slow, and a link that keeps stalling
+
+## The problem
+
+On separate machines, one server with packets 40 ms late, 10% loss or a disk of 300 operations a second raised the site's p99 3 to 30 times, for as
+long as it lasted. Only a flush of 128 ms or more was ever noticed. And once, with no fault made, a site of five had waits of up to 28 s while two of
+its servers relinked to each other again and again.
+
+## Who judges
+
+A stalled disk already drains its own server, which moves leaders, subjects, the Go client, tractors and `/readyz`. So a slow server does the same, with
+the same probation, and only the evidence is new.
+
+| Option | Result |
+| --- | --- |
+| The site clock's round trips | Not built: one a second cannot give a verdict in 2 s, and asking every server more often grows with the square of the site. |
+| A server times its own round trips | Not built: one that is throttled sends its probes when it wakes, so they look quick. |
+| Neighbours time it, and report each period's times | Found late packets in 1.2 s, but stalling links only in 2.8 and 3.2 s. |
+| Neighbours keep the score, and report that | Kept. A lost report costs nothing: 2.4 and 2.6 s. |
+
+Each server probes at most four others, every 25 ms, and only if its log was flushed since the last probe. So an idle site sends nothing, and probes never
+outnumber flushes by more than four to one. A period's longest round trip counts, not its mean: a server that runs half the time has a mean of a quarter of its pause.
+
+The thresholds (three times, 20 ms and 10 ms) were chosen to lie between the calm figures of separate machines and the faults above. They were not tuned.
+A test of the judge found one mistake: an idle neighbour's old flush times still counted, so a site whose disks all turned slow could blame its one busy server.
+
+Slowness is a warning and no problem, since the server's copies still count and a deploy need not wait. For the same reason it is still given replicas:
+on a site of four it may be the only place for a repair.
+
+## Results
+
+p99 in ms on fake time, at 200 requests a second with flushes of 1 ms. Calm is 2.6 to 3.4 on three servers, and 4.2 to 5.4 on five.
+
+| One server has | Before, on 3 / 5 | After, on 3 / 5 |
+| --- | --- | --- |
+| packets 40 ms late | 83 / 125 | 3.7 / 4.5, from 2 s |
+| flushes of 30 ms | 71 / 79 | 2.8 / 4.5, from 2 s |
+| every link stalled half the time, for 100 to 300 ms | 303 / 335 | 3.8 / 4.9, from 5 s; about 167 over the five seconds from 2 s |
+
+The last stands for lost packets, which the rig lacks. It misses the aim of 2 s.
+
+Three real processes on a crowded machine, at 2,000 a second on 6,000 subjects, with one stopped for 50 ms in each 100, one run each: before, the p99 of
+each 5 s stayed at 55 to 64 ms. After, the server blamed its CPU in about a second, and the p99 was 48 in that window and then 7 to 8.
+
+A drain hands subjects over one by one, at 20,000 a second at most. A slow server has 1,024 under way for each shard, not 32, since each takes
+several of its long round trips. That is arithmetic, and was not measured. With 70,000 subjects the move still takes over 3 s.
+
+## The link that keeps stalling
+
+Stalls of 100 to 300 ms between two servers first showed nothing: the p99 stayed under 5 ms. Callers went straight to leaders, and the third server made each
+quorum. The link matters when requests cross it, so the test's caller knows only one server. Even then no wait passed 112 ms, until the link was also narrow.
+
+Each stall moved the link to a relay after 100 ms, and each recovery moved it back, since a direct link always won. Every change loses the frames in flight,
+and all that is unanswered is sent again. On a narrow link the repeats are not through before the next change, so the backlog grows, and with it the next repeats.
+Nobody is ever silent, as in the real case.
+
+Now a direct way that fails twice in 10 s is shunned for 4 s, doubling to a minute. The relayed link stays. With no relay, a stall is waited out for 250 ms.
+
+| Over 21 s of stalls | Before | After |
+| --- | --- | --- |
+| Links made, on a link of 400 KB/s | 88 | 8 |
+| Bytes between all servers | 31.5 MB | 31.0 MB |
+| p99 there | 3.8 s, and rising | 0.10 to 0.12 s |
+| Longest wait there | 4.9 to 6.1 s | 0.2 s |
+| p99 on a wide link | 91 ms | 3 ms |
+
+The remaining waits come when the direct way is tried again. Numbering frames and resending only the lost ones would make any change free. It was not built,
+since it keeps every frame until it is acknowledged, on the path of each step.
+
+This is a cause that gives the same signs. The real case left no trace that could prove it the same, and on five servers the rig's waits stayed under 0.4 s.
