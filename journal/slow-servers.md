@@ -27,6 +27,15 @@ A test of the judge found one mistake: an idle neighbour's old flush times still
 Slowness is a warning and no problem, since the server's copies still count and a deploy need not wait. For the same reason it is still given replicas:
 on a site of four it may be the only place for a repair.
 
+## An overloaded site shed a server
+
+At first, comparing with peers and sparing a third at most seemed enough, and a closed loop at its peak of 90,000 a second shed nothing. But offered 70,000 a second
+on six cores that other work also used, a site drained a server four times, with reasons such as "round trips to it take 617ms, against 130ms". Its p99 was 54 s, and 3,691
+requests timed out. Under overload some server is always three times worse than the rest, and the rest cannot take its work.
+
+So a neighbour that is busy itself cannot start a drain. Much the same run then shed nothing and had no errors, though it was still overloaded, with a p99 of 19 s.
+That is one run each, with different other work beside them.
+
 ## Results
 
 p99 in ms on fake time, at 200 requests a second with flushes of 1 ms. Calm is 2.6 to 3.4 on three servers, and 4.2 to 5.4 on five.

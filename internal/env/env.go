@@ -19,9 +19,11 @@ type Env struct {
 	Hardware string
 	// OpenFiles is how many file descriptors the process may have. Zero is no limit.
 	OpenFiles int
-	FS        vfs.FS
-	Net       Network
-	Clock     Clock
+	// CPUTime is how much the process has used, divided by the cores that it may use. It is nil where that is not known.
+	CPUTime func() time.Duration
+	FS      vfs.FS
+	Net     Network
+	Clock   Clock
 }
 
 // Network opens TCP connections.
@@ -50,7 +52,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

@@ -28,6 +28,11 @@ const (
 	slowScore = 5 * slowCost
 	maxScore  = 7 * slowCost
 
+	// busyCPU is how much of a period a server may use its cores, and still have room for half as much work again.
+	busyCPU = period * 2 / 3
+	// longPause is how late a server's timers are when it is short of CPU.
+	longPause = slowRoundTrip / 2
+
 	// fewestNeighbours tells a slow server from one slow link.
 	fewestNeighbours = 2
 	// reportLasts is how many periods a neighbour's word counts for.
@@ -40,6 +45,13 @@ type report struct {
 	RoundTrips score
 	// UsualFlush is the neighbour's own.
 	UsualFlush time.Duration
+	// Busy says that it has no room for more work.
+	Busy bool
+}
+
+// busy takes a server's usual CPU time in a period, pause and round trip.
+func busy(cpu, pause, roundTrip time.Duration) bool {
+	return cpu >= busyCPU || pause >= longPause || roundTrip >= slowRoundTrip
 }
 
 // score counts how a neighbour has compared with this server in one respect.
@@ -62,6 +74,7 @@ func (s *score) add(took, usual, least time.Duration) {
 
 type scores struct {
 	roundTrips, flushes score
+	busy                bool
 	// age is the periods since the last report.
 	age int
 }
@@ -85,7 +98,7 @@ func (j *judge) hear(from string, r report) {
 		s = new(scores)
 		j.neighbours[from] = s
 	}
-	s.age = 0
+	s.age, s.busy = 0, r.Busy
 	s.roundTrips = r.RoundTrips
 	s.flushes.add(j.flush, r.UsualFlush, slowFlush)
 }
@@ -113,7 +126,7 @@ func (j *judge) finding() string {
 	link, slowLink := j.majority(func(s *scores) score { return s.roundTrips })
 	disk, slowDisk := j.majority(func(s *scores) score { return s.flushes })
 	switch pause := j.pauses.usual(); {
-	case slowLink && pause >= slowRoundTrip/2:
+	case slowLink && pause >= longPause:
 		return fmt.Sprintf("it waits up to %v for a CPU, and round trips to it take %v", round(pause), link)
 	case slowLink:
 		return fmt.Sprint("round trips to it take ", link)
@@ -123,11 +136,12 @@ func (j *judge) finding() string {
 	return ""
 }
 
-// majority returns the middle one of the scores that are slow, if most are.
+// majority returns the middle one of the scores that are slow, if most are. A busy neighbour cannot start
+// a drain, which would overload it, but may prolong one, which is what made it busy.
 func (j *judge) majority(of func(*scores) score) (score, bool) {
 	var slow []score
 	for _, s := range j.neighbours {
-		if of(s).Points >= slowScore {
+		if of(s).Points >= slowScore && (!s.busy || j.probation.Holds()) {
 			slow = append(slow, of(s))
 		}
 	}

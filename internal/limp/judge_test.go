@@ -35,7 +35,7 @@ func only(slow int, took time.Duration) times {
 // world is a site of three. It is calm for the periods before 0.
 type world struct {
 	// link is the round trip between two servers, given the third.
-	link, flush, pause times
+	link, flush, pause, cpu times
 }
 
 // between makes each link as slow as the slower of its ends.
@@ -64,7 +64,7 @@ func (w world) run(periods int) (time.Duration, string) {
 		for from := 1; from <= 2; from++ {
 			flushes[from].add(at(w.flush, from))
 			roundTripScores[from].add(at(w.link, 3-from), usual.usual(), slowRoundTrip)
-			j.hear(fmt.Sprint(from), report{roundTripScores[from], flushes[from].usual()})
+			j.hear(fmt.Sprint(from), report{roundTripScores[from], flushes[from].usual(), busy(at(w.cpu, from), at(w.pause, from), usual.usual())})
 		}
 		if j.endPeriod(at(w.flush, 0), at(w.pause, 0)); j.reason != "" {
 			return time.Duration(p+1) * period, j.reason
@@ -121,6 +121,9 @@ func TestAServerThatIsNoSlowerThanItsPeersIsLeftAlone(t *testing.T) {
 		"a long pause now and then":  {link: between(sometimes(4, 20)), flush: sometimes(4, 20)},
 		"a short pause every second": {link: between(sometimes(1, 5)), flush: sometimes(1, 5)},
 		"all pause in turn":          {link: between(inTurns), flush: inTurns},
+		"a peer has no CPU to spare": {link: between(only(0, 90*ms)), cpu: only(1, 150*ms)},
+		"its peers wait for CPUs":    {link: between(only(0, 90*ms)), pause: all},
+		"its peers are behind too":   {link: func(third, _ int) time.Duration { return [3]time.Duration{40 * ms, 900 * ms, 900 * ms}[third] }},
 		"the other disks are idle":   {flush: othersIdle},
 	} {
 		after, reason := w.run(3000)

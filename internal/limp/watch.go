@@ -26,6 +26,8 @@ type Config struct {
 	Roster *roster.Roster
 	// Flushes counts the log's flushes, and adds up their times.
 	Flushes func() (uint64, time.Duration)
+	// CPUTime is as in env.Env, and may be nil.
+	CPUTime func() time.Duration
 	// Changed is told why the server should give up its work, or "" when it may take it back.
 	Changed func(reason string)
 	Log     *slog.Logger
@@ -36,10 +38,11 @@ type Watcher struct {
 	Config
 	began time.Time
 
-	mu         sync.Mutex
-	judge      judge
-	neighbours map[string]*neighbour
-	flushes    history
+	mu           sync.Mutex
+	judge        judge
+	neighbours   map[string]*neighbour
+	flushes, cpu history
+	cpuTime      time.Duration
 }
 
 // neighbour has the round trips to one server.
@@ -183,13 +186,19 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) string {
 		w.neighbours[name].endPeriod(time.Since(w.began))
 	}
 	w.flushes.add(flush)
-	for name, n := range w.neighbours {
-		if took := n.past.latest(); took > 0 {
-			n.score.add(took, w.usualRoundTrip(name), slowRoundTrip)
-			w.send(name, message{Kind: kindReport, Report: report{n.score, w.flushes.usual()}})
-		}
+	if w.CPUTime != nil {
+		now := w.CPUTime()
+		w.cpu.add(max(now-w.cpuTime, 1))
+		w.cpuTime = now
 	}
 	w.judge.endPeriod(flush, pause)
+	for name, n := range w.neighbours {
+		if took := n.past.latest(); took > 0 {
+			usual := w.usualRoundTrip(name)
+			n.score.add(took, usual, slowRoundTrip)
+			w.send(name, message{Kind: kindReport, Report: report{n.score, w.flushes.usual(), busy(w.cpu.usual(), w.judge.pauses.usual(), usual)}})
+		}
+	}
 	if w.judge.reason == "" || !canSpare(self, view) {
 		return ""
 	}

@@ -9,7 +9,7 @@ import (
 // watchSlowness has this server give up its work while it is much slower than its peers.
 func (n *lifetime) watchSlowness() *limp.Watcher {
 	return limp.New(limp.Config{
-		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, Log: n.cfg.Log,
+		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, CPUTime: n.cfg.Env.CPUTime, Log: n.cfg.Log,
 		Changed: func(reason string) { n.upkeep.SetSlowness(reason) },
 	})
 }
