@@ -60,9 +60,10 @@ func TestAFailingTargetShowsInStatusAndInWhatWaitsForIt(t *testing.T) {
 			}
 			return nil, tessel.TryLater(errors.New("the bell is stuck"), 20*time.Second)
 		}})
-		site.Await("the breaker to show", func(status *tesselv1.SiteStatus) bool {
-			return slices.ContainsFunc(status.Problems, func(p string) bool { return strings.Contains(p, "porch/ring") && strings.Contains(p, "stuck") })
+		status := site.Await("the breaker to show", func(status *tesselv1.SiteStatus) bool {
+			return slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "porch/ring") && strings.Contains(w, "stuck") })
 		})
+		require.Empty(t, status.Problems, "a rolling restart would wait for the target")
 		time.Sleep(time.Second)
 		require.Equal(t, tesselv1.Wait_BREAKER, owed().Wait.GetCause())
 		require.Contains(t, owed().Wait.Reason, "the bell is stuck")
@@ -70,7 +71,7 @@ func TestAFailingTargetShowsInStatusAndInWhatWaitsForIt(t *testing.T) {
 		time.Sleep(21 * time.Second)
 		require.Equal(t, tesselv1.CommitmentState_FULFILLED, owed().State)
 		require.Nil(t, owed().Wait)
-		site.AwaitHealth()
+		require.Empty(t, site.AwaitHealth().Warnings)
 	})
 }
 

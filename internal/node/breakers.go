@@ -25,8 +25,8 @@ func actionNames(kinds []kind.Hosted) (names []string) {
 	return names
 }
 
-// breakerProblems has one line for each action, however many hosts hold it back.
-func breakerProblems(hosts []*tesselv1.HostStatus) (problems []string) {
+// breakerWarnings has one line for each action, however many hosts hold it back.
+func breakerWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
 	holders, reasons := map[string][]string{}, map[string]string{}
 	for _, host := range hosts {
 		for _, b := range host.Breakers {
@@ -35,9 +35,9 @@ func breakerProblems(hosts []*tesselv1.HostStatus) (problems []string) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(holders)) {
-		problems = append(problems, fmt.Sprintf("calls of %s fail, and are held back on %s: %s", name, strings.Join(holders[name], ", "), reasons[name]))
+		warnings = append(warnings, fmt.Sprintf("calls of %s fail, and are held back on %s: %s", name, strings.Join(holders[name], ", "), reasons[name]))
 	}
-	return problems
+	return warnings
 }
 
 // Query adds to a shard's answer what hosts have announced of why its commitments wait.

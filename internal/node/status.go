@@ -86,7 +86,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	_, missing := n.roster.CallRoll(ctx)
 	status := control.Status(m, n.awaitHandOvers(ctx, m), missing)
 	status.Problems = append(status.Problems, n.maps.Obstacles()...)
-	status.Problems = append(status.Problems, breakerProblems(status.Hosts)...)
+	status.Warnings = append(status.Warnings, breakerWarnings(status.Hosts)...)
 	status.Tractors = n.fleet.List()
 	if outage := n.fleet.Outage(); outage != "" {
 		status.Problems = append(status.Problems, outage)

@@ -22,8 +22,8 @@ func (at *site) unwell() error {
 		return err
 	}
 	for _, problem := range status.Problems {
-		// Tractors, workers and failing targets say nothing about the site's copies.
-		if !strings.Contains(problem, "tractor") && !strings.Contains(problem, "worker") && !strings.HasPrefix(problem, "calls of ") {
+		// Tractors and workers say nothing about the site's copies.
+		if !strings.Contains(problem, "tractor") && !strings.Contains(problem, "worker") {
 			return fmt.Errorf("%s has problems: %q", at.name, status.Problems)
 		}
 	}
