@@ -75,3 +75,7 @@ Counting entries by sort, in an outage of 60 s with 192,000 commitments, showed 
 
 Hosts catch up at different speeds, so one's shards looked busier. In a shorter run a leader moved a few seconds after the breakers closed. Its subjects followed it, and their
 hand-overs counted as load too. The second row also keeps a slot for the subject's next commitment, which another subject could take before.
+
+On one or two cores `TestAnOutageCostsAFewProbesAndLosesNothing` still wrote up to 3,484 entries, against its limit of 3,300. Keeping the slot did not mend that, and nor did longer streaks.
+The journals showed why: each call that ended freed two slots, and a waiting subject took them in an entry of its own. More cores had hidden this by bunching the ends.
+A backlog's subject is now called only once an eighth of the window is free. The runs above are from before this change.

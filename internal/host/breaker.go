@@ -92,6 +92,15 @@ func (b *breaker) hasRoom(used int, retried bool) bool {
 	return used < int(b.window)
 }
 
+// gathered is how many free slots wait for one more before a subject of a backlog is called.
+// Each call costs an entry, which then releases several commitments.
+func (b *breaker) gathered() int {
+	if !b.backlog {
+		return 0
+	}
+	return int(b.window) / 8
+}
+
 func (b *breaker) wary() bool { return b.open || b.window < waryWindow }
 
 func (b *breaker) issue(retried bool) ticket {

@@ -107,7 +107,7 @@ func (s *slots) give(n int) {
 	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() {
 		l = &s.untried
 	}
-	if s.breaker.hasRoom(s.used, l == &s.retried) && l.waiters.Len() > 0 {
+	if s.breaker.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
 		next = l.waiters.Pop()
 	}
 	s.mu.Unlock()
