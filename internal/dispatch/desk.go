@@ -193,7 +193,7 @@ func (d *desk) review() {
 	d.mu.Lock()
 	view := d.Roster.View()
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
-	// The leader fences a host that it suspects, so there is no use in waiting for that one.
+	// The leader is likely to fence a host that it suspects, so a request leaves that one while it has time for another.
 	suspects := view.Heard[leader.Name].GetSuspects()
 	for j := range d.open.All {
 		j.began = cmp.Or(j.began, now)
@@ -202,8 +202,12 @@ func (d *desk) review() {
 		}
 		parked, age := j.at.Name == "", now-j.began
 		if !parked {
-			// Without a leader its holder cannot save it, so the caller hears sooner.
-			if j.at == view.Link(j.at.Name) && !slices.Contains(suspects, j.at.Name) && (age < searchTime || age < workTime && leader.Name != "") {
+			waits := !slices.Contains(suspects, j.at.Name)
+			if age >= searchTime {
+				// Without a leader its holder cannot save it, so the caller hears sooner.
+				waits = age < workTime && leader.Name != ""
+			}
+			if waits && j.at == view.Link(j.at.Name) {
 				continue
 			}
 			j.why = refusal.New(refusal.Unavailable, "%s did not answer", j.at.Name)

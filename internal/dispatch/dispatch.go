@@ -212,6 +212,9 @@ func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, req *tesselv1.Send
 		d.sendToTractor(req, at, done)
 	case at.host == d.Roster.Name():
 		d.Host.Handle(req, done)
+	case d.Roster.View().Heard[d.Roster.Name()].Doubts(at.host):
+		// A request comes back by itself. A wake does not, so that is still sent to a suspect.
+		done(refusal.Receipt(refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", at.host)))
 	default:
 		return at.host
 	}

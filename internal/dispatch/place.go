@@ -18,7 +18,7 @@ func (d *Dispatcher) spotOf(holder *tesselv1.Host) (spot, *tesselv1.Refusal) {
 	if holder.IsTractor() {
 		return spot{host: holder.Name, tractor: true, silent: d.Fleet.Silent(holder)}, nil
 	}
-	if view := d.Roster.View(); !view.Hears(holder) || view.Heard[d.Roster.Name()].Doubts(holder.Name) {
+	if !d.Roster.View().Hears(holder) {
 		return spot{}, refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)
 	}
 	return spot{host: holder.Name}, nil
