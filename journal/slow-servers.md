@@ -51,6 +51,10 @@ The last stands for lost packets, which the rig lacks. It misses the aim of 2 s.
 Three real processes on a crowded machine, at 2,000 a second on 6,000 subjects, with one stopped for 50 ms in each 100, one run each: before, the p99 of
 each 5 s stayed at 55 to 64 ms. After, the server blamed its CPU in about a second, and the p99 was 48 in that window and then 7 to 8.
 
+With the rule about busy neighbours, that run gave 5 to 6 when calm, 34 in the first window and then 3 to 5. At 20,000 a second on 200,000 subjects the machine's other
+work mattered more. Without the change the p99 stayed at 62 to 84, and with no fault it was 9 to 26. Three runs with it found the server after about 1, 2 and 6 s.
+Two then settled at 10 to 22. In the third, later windows were 30 to 120, for a reason that was not traced.
+
 A drain hands subjects over one by one, at 20,000 a second at most. A slow server has 1,024 under way for each shard, not 32, since each takes
 several of its long round trips. That is arithmetic, and was not measured. With 70,000 subjects the move still takes over 3 s.
 
