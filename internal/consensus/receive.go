@@ -106,10 +106,15 @@ func (g *Group) futileRejection(m *raftpb.Message) bool {
 // probedJustNow limits how often a follower that takes no entries is sent them
 // again. Raft does so after each heartbeat, and every Barrier makes one.
 func (g *Group) probedJustNow(m *raftpb.Message) bool {
-	if record, ok := g.progress(m); !ok || record.State != tracker.StateProbe {
+	record, ok := g.progress(m)
+	if !ok || record.State != tracker.StateProbe {
 		return false
 	}
-	p := g.peer(NodeID(m.GetFrom()))
+	from := NodeID(m.GetFrom())
+	if !g.settled() && g.leading.acked[from] > record.Match {
+		return false // It takes them, but its acknowledgement is held until it has one more for each witness.
+	}
+	p := g.peer(from)
 	if g.engine.now < p.probeAt {
 		return true
 	}

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,9 +12,14 @@ import (
 
 // The times are fake, so they count the waits and the rounds of a failover, and none of its work.
 func TestABusyServerThatIsCutOffIsReplacedLongBeforeItIsSilent(t *testing.T) {
-	for _, servers := range []int{3, 5} {
-		t.Run(fmt.Sprint(servers), func(t *testing.T) {
-			inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
+	for name, site := range map[string]struct {
+		servers int
+		// lag delays what the last server sends.
+		lag time.Duration
+	}{"3": {3, 0}, "5": {5, 0}, "5, with witnesses that answer apart": {5, 2 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, site.servers, func(t *testing.T, s *nodetest.Site) {
+				s.Net.SetDelay(s.Server(site.servers), fault.Anyone, site.lag)
 				load := s.StartLoad(24, 40*time.Millisecond)
 				time.Sleep(12 * time.Second)
 				s.Net.CutBoth("s1", fault.Anyone)
