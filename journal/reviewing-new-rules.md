@@ -26,7 +26,7 @@ The model could not have found the second and third. It knows exactly whether a 
 ## Left as it is
 
 - A tractor of the first release makes no `Confirm`. If a server takes a commitment out of doubt and the tractor takes the subject before a waiting ruling is applied,
-  the tractor drops the ruling and starts the action. This was read and not reproduced. Putting the move behind the ruling would not cover a takeover or a crash. docs/promises.md has the limit.
+  the tractor drops the ruling and starts the action. This was read and not reproduced. Putting the move behind the ruling would not cover a takeover or a crash. It was [fixed later](rulings-for-first-tractors.md).
 - A tractor's `GetOutcome` says `SAVED` for an id that a queued request had too. That is true for the caller on board, who would otherwise never get a receipt.
 - An overdue check may close the key of a tractor that was taken over and is still at work. That costs the call, and cannot repeat it.
 - A deduplicated action goes on under a fresh key once its own is closed. No call under the old key had an effect or can have one.

@@ -45,3 +45,21 @@ func markOtherKeys(commitments []*tesselv1.Commitment) {
 		}
 	}
 }
+
+// holdForRulings tells a tractor of the first release that a commitment is still in doubt, if it has left doubt while a
+// ruling on it waits. That release drops a ruling on what is open, and starts the action with no Confirm.
+// The copy also awaits its key, which keeps the tractor from checking it: the shard would reject the answer.
+func (v *view) holdForRulings(h *head, commitments []*tesselv1.Commitment) {
+	for i, c := range commitments {
+		if c.State == tesselv1.CommitmentState_OPEN && c.Doubt != "" && v.rulingComesFirst(h, c) {
+			commitments[i] = c.CloneVT()
+			commitments[i].State, commitments[i].AwaitingKey = tesselv1.CommitmentState_IN_DOUBT, true
+		}
+	}
+}
+
+// rulingComesFirst reports whether a ruling waits, with no notice ahead of it that puts the commitment in doubt.
+func (v *view) rulingComesFirst(h *head, c *tesselv1.Commitment) bool {
+	ruling, notice := v.waiting(h, aboutRuling(c.Id)), v.waiting(h, aboutRunEnded(c.Release.GetRun()))
+	return ruling != nil && (notice == nil || notice.Sequence > ruling.Sequence)
+}

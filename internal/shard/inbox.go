@@ -19,6 +19,8 @@ func aboutRuling(commitment string) topic       { return topic{'r'}.last(commitm
 
 func aboutMove() topic { return topic{'m'} }
 
+func aboutRunEnded(run uint64) topic { return topic{'e'}.number(run) }
+
 func aboutReport(outcome byte, commitment string, release *tesselv1.Release) topic {
 	return topic{outcome}.number(release.Position).last(commitment)
 }
@@ -37,7 +39,7 @@ func about(item *tesselv1.InboxItem) topic {
 	case *tesselv1.InboxItem_Move:
 		return aboutMove()
 	case *tesselv1.InboxItem_RunEnded:
-		return topic{'e'}.number(item.RunEnded.Run)
+		return aboutRunEnded(item.RunEnded.Run)
 	case *tesselv1.InboxItem_Report:
 		outcome := byte('?')
 		if item.Report.GetUnstarted() {

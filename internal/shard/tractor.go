@@ -80,6 +80,7 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	image.Inbox = nil
 	if version.Of(q.Version) == version.First {
 		markOtherKeys(image.Commitments)
+		v.holdForRulings(h, image.Commitments)
 	}
 	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor()}
 	stretch := &pb.Recall{Subject: h.subject, Through: h.position}
