@@ -366,8 +366,10 @@ type QueuedRequest struct {
 	// Roughly when it expires, by the wall clock of the server that took it. The next two fields decide, except across a power cut.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	// It may wait for so long from queued_ms, which the shard sets by its own clock.
-	Seconds       uint32 `protobuf:"varint,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	QueuedMs      uint64 `protobuf:"varint,6,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	Seconds  uint32 `protobuf:"varint,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	QueuedMs uint64 `protobuf:"varint,6,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	// As in SendRequest. It is 0 if the first release queued the request.
+	Caller        uint64 `protobuf:"fixed64,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *QueuedRequest) GetSeconds() uint32 {
 func (x *QueuedRequest) GetQueuedMs() uint64 {
 	if x != nil {
 		return x.QueuedMs
+	}
+	return 0
+}
+
+func (x *QueuedRequest) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
 	}
 	return 0
 }
@@ -1085,14 +1094,15 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
 	"commitment\x12\x1a\n" +
-	"\bfailures\x18\x02 \x01(\rR\bfailures\"\xd0\x01\n" +
+	"\bfailures\x18\x02 \x01(\rR\bfailures\"\xe8\x01\n" +
 	"\rQueuedRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x124\n" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\aseconds\x18\x05 \x01(\rR\aseconds\x12\x1b\n" +
-	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\"~\n" +
+	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\x12\x16\n" +
+	"\x06caller\x18\a \x01(\x06R\x06caller\"~\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +

@@ -175,6 +175,7 @@ func (m *QueuedRequest) CloneVT() *QueuedRequest {
 	r.Expires = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Expires).CloneVT())
 	r.Seconds = m.Seconds
 	r.QueuedMs = m.QueuedMs
+	r.Caller = m.Caller
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -803,6 +804,12 @@ func (m *QueuedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Caller))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.QueuedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
@@ -1623,6 +1630,9 @@ func (m *QueuedRequest) SizeVT() (n int) {
 	}
 	if m.QueuedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
+	}
+	if m.Caller != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2782,6 +2792,16 @@ func (m *QueuedRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5036,6 +5056,16 @@ func (m *QueuedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

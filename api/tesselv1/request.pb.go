@@ -105,7 +105,9 @@ type SendRequest struct {
 	// inbox, and expires unhandled after this long.
 	QueueSeconds uint32 `protobuf:"varint,6,opt,name=queue_seconds,json=queueSeconds,proto3" json:"queue_seconds,omitempty"`
 	// A hint that this request may have been sent before. It only saves time.
-	Retry         bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
+	Retry bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
+	// Set by the server that takes the request, whatever was sent: a digest of who the caller is.
+	Caller        uint64 `protobuf:"fixed64,8,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *SendRequest) GetRetry() bool {
 		return x.Retry
 	}
 	return false
+}
+
+func (x *SendRequest) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 // RequestID is a SendRequest's request_id and sequence.
@@ -425,7 +434,7 @@ var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/request.proto\x12\ttessel.v1\"\xcb\x01\n" +
+	"\x17tessel/v1/request.proto\x12\ttessel.v1\"\xe3\x01\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -434,7 +443,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12#\n" +
 	"\rqueue_seconds\x18\x06 \x01(\rR\fqueueSeconds\x12\x14\n" +
-	"\x05retry\x18\a \x01(\bR\x05retry\";\n" +
+	"\x05retry\x18\a \x01(\bR\x05retry\x12\x16\n" +
+	"\x06caller\x18\b \x01(\x06R\x06caller\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xae\x02\n" +

@@ -32,6 +32,7 @@ func (m *SendRequest) CloneVT() *SendRequest {
 	r.Sequence = m.Sequence
 	r.QueueSeconds = m.QueueSeconds
 	r.Retry = m.Retry
+	r.Caller = m.Caller
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -147,6 +148,12 @@ func (m *SendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Caller))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.Retry {
 		i--
@@ -418,6 +425,9 @@ func (m *SendRequest) SizeVT() (n int) {
 	}
 	if m.Retry {
 		n += 2
+	}
+	if m.Caller != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -721,6 +731,16 @@ func (m *SendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retry = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1476,6 +1496,16 @@ func (m *SendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retry = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,6 +57,7 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		Data:    req.Data,
 		Expires: timestamppb.New(d.Clock.Now().Add(time.Duration(seconds) * time.Second)),
 		Seconds: seconds,
+		Caller:  req.Caller,
 	}}}}
 	post.Item.Refusable = req.QueueSeconds == 0
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})

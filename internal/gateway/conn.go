@@ -31,6 +31,8 @@ type conn struct {
 	// unwritten counts the bytes of the answers that gRPC has queued.
 	unwritten atomic.Int64
 	welcomed  atomic.Bool
+	// callerDigest is 0 until a request has needed it.
+	callerDigest atomic.Uint64
 
 	// The rest is guarded by owner.mu.
 	stranger *list.Element

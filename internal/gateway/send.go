@@ -17,7 +17,7 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	defer cancel()
 	named := req.RequestId != ""
 	answer := make(chan *tesselv1.Receipt, 1)
-	s.submit(&caller{answer: func(_ uint64, receipt *tesselv1.Receipt) { answer <- receipt }}, 0, req)
+	s.submit(&caller{digest: connOf(ctx).caller(), answer: func(_ uint64, receipt *tesselv1.Receipt) { answer <- receipt }}, 0, req)
 	var receipt *tesselv1.Receipt
 	select {
 	case receipt = <-answer:
@@ -35,6 +35,7 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 
 // caller is a stream, or a call with one request.
 type caller struct {
+	digest   uint64
 	inFlight load
 	// answer takes each request's receipt, and must not block.
 	answer func(tag uint64, receipt *tesselv1.Receipt)
@@ -49,6 +50,7 @@ func (s *service) submit(from *caller, tag uint64, req *tesselv1.SendRequest) {
 		from.answer(tag, s.monitor.end(began, refusal.Receipt(refused)))
 		return
 	}
+	req.Caller = from.digest
 	crowd := s.crowd.join()
 	done := func(receipt *tesselv1.Receipt) {
 		crowd.ended.Add(1)

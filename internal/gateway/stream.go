@@ -33,7 +33,8 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 }
 
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
-	from, forbidden := &caller{answer: out.put}, allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
+	from := &caller{digest: connOf(stream.Context()).caller(), answer: out.put}
+	forbidden := allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {

@@ -36,7 +36,10 @@ const (
 	// InboxItems and InboxBytes count requests and messages only.
 	InboxItems = 10_000
 	InboxBytes = 16 << 20
-	// SenderItems and SenderBytes are one sender's share of those.
+	// QueuedItems and QueuedBytes are the part of those that requests may take. The rest is kept for messages.
+	QueuedItems = InboxItems / 4 * 3
+	QueuedBytes = InboxBytes / 4 * 3
+	// SenderItems and SenderBytes are one sender's share of an inbox, and one caller's.
 	SenderItems = InboxItems / 2
 	SenderBytes = InboxBytes / 2
 	// BehindItems and BehindBytes bound what a sender adds behind an item of its own that is parked.

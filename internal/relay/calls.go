@@ -50,6 +50,7 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 		} else if call.Send.RequestId == "" {
 			reply(refusal.Receipt(refusal.New(refusal.Invalid, "a forwarded request needs an id")))
 		} else {
+			call.Send.Caller = gateway.TractorCaller(from.subject)
 			l.Site.Send(call.Send, reply)
 		}
 	default:

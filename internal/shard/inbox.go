@@ -94,6 +94,7 @@ func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
 	h.InboxItems++
 	h.MailItems += weight.items
 	h.MailBytes += weight.bytes
+	m.countInboxRequest(h, item, 1)
 	m.stir(h.subject)
 }
 
@@ -114,6 +115,7 @@ func (m *Machine) dequeue(h *head, item *tesselv1.InboxItem) {
 	h.InboxItems--
 	h.MailItems -= weight.items
 	h.MailBytes -= weight.bytes
+	m.countInboxRequest(h, item, -1)
 	// The floor spares scans the deleted rows of items that were taken.
 	if h.InboxItems == 0 {
 		h.InboxFloor = h.LastSequence

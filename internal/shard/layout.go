@@ -43,6 +43,7 @@ const (
 	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era unless that is 0
 
 	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
+	callerTable      table = 'C' // subject, caller → how many requests it has waiting, and their size
 	parkedTable      table = 'P' // subject, sender, id → Parked
 	parkedCountTable table = 'N' // → how many rows that table has
 	retryTable       table = 'a' // alarm, subject, sender or commitment id → the shard's clock at the next try, the run that failed
@@ -66,7 +67,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, parkedCountTable, requestTable:
+	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, callerTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

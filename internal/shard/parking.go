@@ -172,6 +172,7 @@ func (m *Machine) removeParked(h *head, sender Sender, row *tesselv1.Parked) {
 func (m *Machine) countParked(h *head, item *tesselv1.InboxItem, change int64) {
 	h.ParkedItems += change
 	h.ParkedBytes += change * weighItem(item).bytes
+	m.countRequest(h, item.GetRequest().GetCaller(), item, change)
 	m.put(parkedCountTable.key(), encodeNumber(m.parkedCount()+uint64(change)))
 }
 

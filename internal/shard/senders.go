@@ -114,6 +114,9 @@ func (in *intake) check(item *tesselv1.InboxItem) *tesselv1.Refusal {
 	if in.m.firstRules {
 		return checkInboxRoom(h, item)
 	}
+	if full := in.m.checkCallersRoom(h, item); full != nil {
+		return full
+	}
 	if h.ParkedItems > 0 && !in.counted {
 		if weight.exceeds(usage{h.ParkedItems, h.ParkedBytes}, parkedLimitFor(item)) {
 			return refusal.New(refusal.InboxFull, "%s has %d parked items, of %d bytes", h.subject, h.ParkedItems, h.ParkedBytes)

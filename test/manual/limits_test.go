@@ -72,6 +72,8 @@ var limitSources = map[string]string{
 	"Commitments that are open or in doubt":                              "limits.Unsettled limits.UnsettledBytes",
 	"Timers":                                                             "limits.Timers limits.TimerBytes",
 	"Requests and messages in its inbox":                                 "limits.InboxItems limits.InboxBytes",
+	"Of those, requests":                                                 "limits.QueuedItems limits.QueuedBytes",
+	"One caller's requests, in its inbox or parked":                      "limits.SenderItems limits.SenderBytes",
 	"Of those, from one subject or lane":                                 "limits.SenderItems limits.SenderBytes",
 	"What a sender adds behind a [parked](kinds.md#when-a-handler-fails) item of its own": "limits.BehindItems limits.BehindBytes",
 	"Its parked items, for a request that asks to be queued":                              "limits.ParkedItemsForQueued limits.ParkedBytesForQueued",
