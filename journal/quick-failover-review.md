@@ -21,6 +21,7 @@ Then 16 of 16 took at most 42 ms, and 100 failovers without the delay at most 48
 - Under load, a site with round trips of 14 to 26 ms moved no subject, and nor did one with flushes of 30 ms. Both are now tests.
 - 48 sites each had 15 stalls of 70 to 380 ms, as little as 100 ms apart. They had 3 or 5 servers, near or 20 ms apart, cuts one way or both, and actions of 5 to 900 ms with no check.
   Every commitment was fulfilled, and every action ran once. A smaller form is `TestNeedlessFailoversCancelNothingAndLeaveNothingInDoubt`.
+- Another 48 such sites had three servers stopped and started in turn: alone, with a stall of the same or another server, or beside a slow one. Again every action ran once, and none stayed in doubt.
 - By reading: a suspicion ends with the first byte on any link, or with silence. A client leaves a suspect only for a leader that it still hears.
 - By reading: timers and wakes take turns at slices, a slice's least rate grows with its wait, and a batch without `most_alarms` fires as the first release's did.
 - By reading: a request that has stopped being refusable cannot become so again by way of a retry's copy, since the parked row decides.
@@ -34,7 +35,8 @@ It was not. An idle site still flushes every few seconds, and the score was gone
 
 ## Left as it is
 
-- With round trips of 20 ms, the longest wait in those runs was 0.5 to 1.5 s, against 0.3 to 0.5 s in near sites. The cause was not traced.
+- With round trips of 20 ms, the longest stalls become silences, and callers waited up to 1.5 s. In the one run that was traced, three such silences followed each other for 1.3 s.
+- With those round trips, a stall of 95 ms on one server just as another stopped cost 0.95 s in three sites of six. The cause was not traced.
 - A server that can send but not hear is no suspect, since its bytes arrive. It is replaced only once it is silent.
 - A needless fence ends the pins of its run, as a real failure does.
 - Timers whose handlers take over 20 ms make their shard's backlog slow down to its least rate. By the formula, a steady 500 a second in one shard would then fire about 4 s late. This was not measured.
