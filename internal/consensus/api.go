@@ -146,6 +146,9 @@ type Status struct {
 	Voters, Learners []NodeID
 	Witnesses        []NodeID
 	Commit, Applied  uint64
+	// MembersSaved is set on the leader once a quorum has flushed that the membership is committed.
+	// Until then a restart may need the answer of a replica that was removed.
+	MembersSaved bool
 	// Followers is set only on the leader, in order of ID.
 	Followers []Follower
 	// Recovering is true from a start until this replica provably holds

@@ -156,6 +156,11 @@ func (g *Group) serveChanges() {
 		c.result <- err
 		return true
 	})
+	// The caller of a change may have given up, or have asked an earlier leader.
+	if g.leading.membersKnownAt == g.log.lastIndex() && g.writable() {
+		must(g.raft().Propose(nil))
+		g.handleReady()
+	}
 }
 
 // serveChange takes one step. When the membership is as wanted it commits one

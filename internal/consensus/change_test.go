@@ -248,3 +248,36 @@ func (cl *cluster) rotate(ctx context.Context) (changes int) {
 	}
 	return changes
 }
+
+// Only the leader learns that c's removal is committed, and the caller gives up. Later the leader's disk is lost.
+func TestARemovalCountsAsSavedOnlyOnceItCanOutliveADisk(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.start(d)
+		cl.change((*Group).AddLearner, d)
+		cl.change((*Group).Promote, d)
+		cl.converge()
+		removal := cl.status(a).Commit + 1
+		cl.only(func(_ NodeID, m message) bool { return m.from != a || m.raft.GetCommit() < removal })
+		ctx, cancel := context.WithTimeout(context.Background(), 2*pollInterval)
+		defer cancel()
+		require.Error(t, cl.node(a).group(0).Remove(ctx, c))
+		require.Equal(t, []NodeID{a, b, d}, cl.status(a).Voters)
+		require.False(t, cl.status(a).MembersSaved)
+
+		// The next leader has no caller, and nothing to write.
+		cl.crash(a, b, c, d)
+		cl.heal()
+		cl.images[a] = emptyImage()
+		cl.start(a, b, c, d)
+		cl.await("the removal to be saved", func() bool {
+			leader := cl.leader(0)
+			return leader != nil && len(cl.status(leader.id).Voters) == minVoters && cl.status(leader.id).MembersSaved
+		})
+		time.Sleep(time.Second)
+		leader := cl.leader(0).id
+		cl.crash(a, b, c, d)
+		cl.images[leader] = emptyImage()
+		cl.start(a, b, d)
+		cl.converge()
+	})
+}

@@ -122,3 +122,24 @@ func TestAMembershipFromAFormerVoterShowsThatEntriesAreLost(t *testing.T) {
 		cl.converge()
 	})
 }
+
+// d is promoted, and comes back as it was before it had caught up. Only b has lost a copy that counted.
+func TestANewReplicaDoesNotCountAsALostCopy(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.start(d)
+		cl.only(func(to NodeID, m message) bool { return to != d || len(m.raft.GetEntries()) == 0 })
+		cl.change((*Group).AddLearner, d)
+		time.Sleep(2 * tickInterval)
+		require.True(t, cl.status(d).Recovering)
+		early := cl.backup(d)
+		cl.heal()
+		cl.change((*Group).Promote, d)
+		cl.crash(d)
+		cl.change((*Group).Remove, c)
+		cl.write(0, 3, 0)
+		cl.crash(a, b, c)
+		cl.images[b], cl.images[d] = emptyImage(), early
+		cl.start(a, b, d)
+		cl.converge()
+	})
+}

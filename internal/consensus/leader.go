@@ -25,6 +25,9 @@ type leading struct {
 	flushes
 	// changeIndex is the last membership entry proposed.
 	changeIndex uint64
+	// membersKnownAt is where the log ended when the membership was applied, or else when the term began.
+	// Each later entry is stored with a commit index that covers the membership.
+	membersKnownAt uint64
 
 	transferTo    NodeID
 	transferUntil time.Duration

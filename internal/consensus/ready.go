@@ -175,6 +175,7 @@ func (g *Group) noteLeadership() {
 	if g.leads() {
 		g.logger.Debug("leading", "term", g.leadership.Term)
 		g.leading.flushes = flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
+		g.leading.membersKnownAt = g.log.lastIndex()
 		g.notified.Store(true)
 	}
 	g.dropStaleCopy()
@@ -217,7 +218,7 @@ func (g *Group) switchMembers(next members) {
 }
 
 func (g *Group) setMembers(m members) {
-	g.members = m
+	g.members, g.leading.membersKnownAt = m, g.log.lastIndex()
 	g.learnView(m)
 	g.publish()
 }

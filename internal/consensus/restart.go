@@ -172,20 +172,18 @@ func (g *Group) learnView(m members) {
 // be a voter has promised nothing, and it may be there to replace a dead one.
 // So for it a healthy quorum is enough.
 func (g *Group) missingVoters() []NodeID {
-	voters := g.possibleVoters()
-	var missing []NodeID
-	healthy := 0
-	for _, id := range except(voters, g.self) {
-		if answer := g.restart.answers[id]; answer == nil {
-			missing = append(missing, id)
-		} else if !answer.recovering && g.view.isVoter(id) {
-			healthy++
-		}
-	}
-	if !slices.Contains(voters, g.self) && healthy >= g.view.quorum() {
+	if g.promisedNothing() {
 		return nil
 	}
-	return missing
+	return slices.DeleteFunc(except(g.possibleVoters(), g.self), func(id NodeID) bool { return g.restart.answers[id] != nil })
+}
+
+// promisedNothing reports whether a healthy quorum has shown that this replica is no voter.
+func (g *Group) promisedNothing() bool {
+	if slices.Contains(g.possibleVoters(), g.self) {
+		return false
+	}
+	return len(g.those(g.view.voters, g.restart.answers, func(r *report) bool { return !r.recovering })) >= g.view.quorum()
 }
 
 // waitingFor lists the servers that keep this replica from taking part.
@@ -234,7 +232,7 @@ func (g *Group) joinIfAnswered() {
 	if g.node != nil || g.view.index == 0 || !g.answered() {
 		return
 	}
-	if g.hasSourcesWord() || g.untouchedSeed() {
+	if g.hasSourcesWord() || g.untouchedSeed() || g.promisedNothing() {
 		g.log.emptied = false // there was nothing to lose
 	}
 	r := &g.restart

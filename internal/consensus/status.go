@@ -31,7 +31,7 @@ func (g *Group) publish() {
 	s := &Status{
 		Leader: g.leadership.Leader, Term: max(g.leadership.Term, g.log.term),
 		Voters: g.members.voters, Learners: g.members.learners, Witnesses: g.members.witnesses,
-		Commit: g.log.commit, Applied: g.applied.index,
+		Commit: g.log.commit, Applied: g.applied.index, MembersSaved: g.leads() && g.log.commit > g.leading.membersKnownAt,
 		Followers: g.followers(), Recovering: g.restart.recovering, WaitingFor: g.waitingFor(), LostCopies: g.lostCopies(),
 	}
 	g.published.status.Store(s)

@@ -206,8 +206,9 @@ func (s steering) spareVoter() (spare consensus.NodeID) {
 	return spare
 }
 
-// reached reports whether the group has become what is wanted.
+// reached reports whether the group has become what is wanted, and can no longer forget it.
+// The replicas that left are then erased, and their servers may be stopped for good.
 func (s steering) reached() bool {
-	return len(s.status.Learners) == 0 && len(s.status.Voters) == len(s.place.Want) &&
+	return s.status.MembersSaved && len(s.status.Learners) == 0 && len(s.status.Voters) == len(s.place.Want) &&
 		!slices.ContainsFunc(s.status.Voters, func(id consensus.NodeID) bool { return !s.wanted(id) })
 }
