@@ -132,7 +132,7 @@ func (a *incarnation) rest(ready bool) ending {
 	case a.busy():
 		return endWaiting
 	}
-	a.invited = 0
+	a.invited, a.invitedIfPinned = 0, 0
 	if a.epoch == 0 {
 		a.view = nil
 	}
@@ -179,14 +179,19 @@ func (a *incarnation) loseIfFenced() {
 	}
 }
 
-// lose ends the incarnation, with nothing in flight. Only a later Handle or Wake can begin another.
+// lose ends the incarnation, with nothing in flight. Only a later Handle or Wake can begin another, unless the
+// subject is now pinned to this host. The shard sends one wake for that, which may come before the news of the loss.
 func (a *incarnation) lose() {
 	a.fence()
+	a.invitedIfPinned = 0
+	if a.wakesRead != a.wakes && a.table.host.provisional == nil {
+		a.invitedIfPinned = a.invited
+	}
 	a.run, a.epoch, a.invited, a.fenced = 0, 0, 0, false
 	if a.table.host.provisional != nil {
 		a.saved = 0 // What was accepted may since have been rejected.
 	}
-	a.loader, a.woken, a.wakesRead = loader{}, false, a.wakes
+	a.loader, a.woken, a.wakesRead = loader{}, a.invitedIfPinned != 0, a.wakes
 	a.refusals, a.retries, a.findings = nil, nil, nil
 	a.stopAlarm()
 	for _, at := range a.ended {

@@ -116,8 +116,10 @@ func (a *incarnation) loaded(l *load, err error) {
 		a.fail(refusal.New(refusal.Unavailable, "the shard's image of %s is behind what it has saved", a.id))
 	case a.leaving != nil && !l.bare:
 		// Only a strict load can tell a hand-over that there is nothing to do.
-	case a.epoch != 0 && (!held || authority.Epoch != a.epoch),
-		!held && (l.view == nil || l.bare || a.invited != l.run):
+	case a.epoch != 0 && (!held || authority.Epoch != a.epoch), !held && l.bare:
+		a.lose()
+	case !held && !a.mayBegin(l):
+		a.wakesRead = l.wakes // This load has answered those.
 		a.lose()
 	case refusal.Is(err, refusal.Stopped), refusal.Is(err, refusal.Offline):
 		a.halt(refusal.From(err))
@@ -126,6 +128,11 @@ func (a *incarnation) loaded(l *load, err error) {
 	default:
 		a.install(l, held)
 	}
+}
+
+// mayBegin reports whether a load found the subject free for this host, and the shard's leader has chosen this host for it.
+func (a *incarnation) mayBegin(l *load) bool {
+	return l.view != nil && (a.invited == l.run || a.invitedIfPinned == l.run && l.image.Authority.GetPinnedTo() == a.Self().Name)
 }
 
 func (a *incarnation) install(l *load, held bool) {

@@ -20,6 +20,8 @@ type work struct {
 
 	// invited is the run that may begin an epoch. Losing the subject clears it.
 	invited uint64
+	// invitedIfPinned is the same for a wake that came as the last epoch ended.
+	invitedIfPinned uint64
 	// draft is nil outside a whole turn, and drafted is the flight for its latest step.
 	draft   *decide.Draft
 	drafted *flight

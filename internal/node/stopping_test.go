@@ -76,9 +76,6 @@ func TestAStopPassesPinsOn(t *testing.T) {
 			_, err := c.Send(t.Context(), nodetest.Append(subject, "first"))
 			require.NoError(t, err)
 			pin(subject, "s1")
-			// One that is pinned to the host that held it may sleep until its next request.
-			_, err = c.Send(t.Context(), nodetest.Append(subject, "second"))
-			require.NoError(t, err)
 			awaitHolder(t, c, subject, "s1")
 		}
 		// A takeover tells the holder nothing.
