@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -253,13 +254,47 @@ func TestASubjectThatOnlyDiedBesideAnotherIsCleared(t *testing.T) {
 	})
 }
 
+func TestHostsThatDieWhileWritesStallCondemnNoSubject(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(queued("q", script{Note: "innocent"}, time.Hour))
+		for range 2 * limits.Trials {
+			n := s.start("unlucky")
+			// Reads are quick. A write is saved, but the host hears so only 300 ms later, and dies meanwhile if it was a trial's note.
+			var died atomic.Bool
+			n.setRefuse(func(c *pb.Command) *pb.Result {
+				n.answers.shut()
+				if c.GetTrial() != nil {
+					died.Store(true)
+				} else if !died.Load() {
+					time.AfterFunc(300*time.Millisecond, n.answers.open)
+				}
+				return nil
+			})
+			pass(3 * time.Second)
+			n.Close()
+			pass(time.Second)
+		}
+		require.Empty(t, s.describe(box).Parked)
+
+		s.start("slow").delay.Store(int64(300 * time.Millisecond))
+		pass(30 * time.Second)
+		require.Equal(t, []string{"innocent"}, s.notes(box))
+	})
+}
+
 func TestHostsThatOvertakeEachOtherCondemnNoSubject(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		s.post(queued("q", script{Note: "innocent"}, time.Hour))
 		var slow []*node
 		for range limits.Trials {
 			n := s.start("slow")
-			n.answers.shut()
+			n.setRefuse(func(c *pb.Command) *pb.Result {
+				if trial := c.GetTrial(); trial != nil && trial.Stage == pb.TrialStage_TRIAL_BEGUN {
+					n.answers.shut()
+					n.refuse.Store(nil)
+				}
+				return nil
+			})
 			slow = append(slow, n)
 			pass(4 * time.Second)
 		}

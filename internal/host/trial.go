@@ -25,6 +25,8 @@ const (
 	youngFor = 30 * time.Second
 	// aloneFor bounds how long one trial keeps others waiting, as its shard may be out of reach.
 	aloneFor = time.Second
+	// steadyWrite is how soon a steady shard saves a command. Each miss doubles it, so that a site which is always slow gets its trials.
+	steadyWrite = 100 * time.Millisecond
 	// keptBuilds bounds the builds that a subject is known to have killed.
 	keptBuilds = 8
 )
@@ -122,7 +124,7 @@ func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, 
 	builds := append(without(slices.Clone(last.Builds), h.build), h.build)
 	begun.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
 	h.goroutines.Go(func() {
-		begun.makeWay = t.awaitSoleTrial(subject, trialBackoff.After(int(last.Deaths())))
+		begun.makeWay = t.awaitSoleTrial(trialBackoff.After(int(last.Deaths())))
 		if begun.makeWay != nil {
 			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", last.Deaths())
 			begin()
@@ -152,11 +154,11 @@ func (l *load) restoreOnTrial() (end func()) {
 
 func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 
-// awaitSoleTrial returns once a pause has passed, no other trial runs, and a majority of the shard has just answered.
-// It returns nil if the host closes first.
-func (t *table) awaitSoleTrial(subject string, pause time.Duration) (makeWay func()) {
+// awaitSoleTrial returns once a pause has passed, no other trial runs, and the shard has just saved a command quickly.
+// A read would not do: it needs no disk, and a trial's note stands for as long as two writes take. It returns nil if the host closes first.
+func (t *table) awaitSoleTrial(pause time.Duration) (makeWay func()) {
 	h := t.host
-	for wait.Sleep(h.ctx, pause) {
+	for quick := steadyWrite; wait.Sleep(h.ctx, pause); quick = min(2*quick, aloneFor) {
 		select {
 		case h.soleTrial <- struct{}{}:
 		case <-h.ctx.Done():
@@ -164,11 +166,14 @@ func (t *table) awaitSoleTrial(subject string, pause time.Duration) (makeWay fun
 		}
 		makeWay = sync.OnceFunc(func() { <-h.soleTrial })
 		alone := time.AfterFunc(aloneFor, makeWay)
-		_, _ = t.query(&pb.Query{Query: &pb.Query_Parked{Parked: &tesselv1.ListParkedRequest{Subject: subject, Limit: 1}}})
-		if alone.Stop() {
+		asked, results := h.clock.Uptime(), make(chan *pb.Result, 1)
+		t.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: t.run.Load()}}}, func(r *pb.Result) { results <- r })
+		saved := await(h.ctx, results) != nil
+		if alone.Stop() && saved && h.clock.Uptime()-asked <= quick {
 			time.AfterFunc(aloneFor, makeWay)
 			return makeWay
 		}
+		makeWay()
 	}
 	return nil
 }
