@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,8 @@ type machine struct {
 	luck dice
 	// boots counts the starts of its kernel.
 	boots int
+	// starts are the times at which its lives began.
+	starts []time.Time
 	// It runs while it is installed in its site, and no fault has killed it.
 	installed, powered, paused bool
 	conditions                 timeline.Conditions
@@ -219,7 +222,7 @@ func (m *machine) boot(disk scenario.Disk) {
 	cfg := m.cfg
 	cfg.Env = l.freezer.wrap(env.Env{Machine: fmt.Sprint(cfg.Name, "/", m.boots), Hardware: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
 	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
-	m.life, m.last = l, l
+	m.life, m.last, m.starts = l, l, append(m.starts, time.Now())
 	m.setDisk()
 	work := m.program(l, cfg)
 	m.lives.Go(func() { m.live(l, work) })

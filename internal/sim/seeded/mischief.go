@@ -61,8 +61,6 @@ type meddler struct {
 	decisions ledger
 
 	mu sync.Mutex
-	// blackouts are the times at which an ambush restarted a whole site.
-	blackouts []record.Time
 	// stale has the requests that must never run.
 	stale []staleRequest
 }
@@ -196,11 +194,6 @@ func (m *meddler) ambush(ctx context.Context, d dice, lasts time.Duration) {
 	if d.oneIn(3) {
 		m.cutOneWay(ctx, d, speaker, pick(d, all...), lasts)
 		return
-	}
-	if len(victims) == len(all) {
-		m.mu.Lock()
-		m.blackouts = append(m.blackouts, m.cluster.Now())
-		m.mu.Unlock()
 	}
 	for _, victim := range victims {
 		victim.reboot(pick(d, disks...))

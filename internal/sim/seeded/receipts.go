@@ -16,10 +16,13 @@ import (
 // of earlier ones may rightly give up before the faults are lifted.
 const lastSteps = scenario.GiveUpAfter / 2
 
+// clocksAskedEvery is how long a process may go on using a reading of a server's clock that has since been put right.
+const clocksAskedEvery = time.Second
+
 // demandReceipts fails unless the caller of each of the last steps was told that
 // it is saved. The one other right answer is that a queued request expired, if a
 // server came back meanwhile, after which that may go by wall clocks, and those of two servers were far out.
-func demandReceipts(job *runner.Job, blackouts []record.Time) error {
+func demandReceipts(job *runner.Job, servers []*machine) error {
 	manifest, err := job.Record.Manifest()
 	if err != nil {
 		return err
@@ -29,16 +32,18 @@ func demandReceipts(job *runner.Job, blackouts []record.Time) error {
 		return err
 	}
 	sinceStart := func(at record.Time) time.Duration { return time.Duration(at - manifest.Start) }
-	var ambushes []time.Duration
-	for _, at := range blackouts {
-		ambushes = append(ambushes, sinceStart(at))
+	var restarts []time.Duration
+	for _, server := range servers {
+		for _, at := range server.starts {
+			restarts = append(restarts, sinceStart(record.TimeOf(at)))
+		}
 	}
 	unsaved := slices.DeleteFunc(sent, func(step record.Sent) bool {
 		if excusedOnBoard(job.Plan, manifest.Start, step, answers[step.Step]) {
 			return true
 		}
 		return sinceStart(step.Meant) < job.Plan.Duration-lastSteps || slices.ContainsFunc(answers[step.Step], func(a record.Answer) bool {
-			return a.Status == record.Saved || a.Code == string(refusal.Expired) && wallClocksMisled(job.Plan, ambushes, sinceStart(step.Meant), sinceStart(a.At))
+			return a.Status == record.Saved || a.Code == string(refusal.Expired) && wallClocksMisled(job.Plan, restarts, sinceStart(step.Meant), sinceStart(a.At))
 		})
 	})
 	if len(unsaved) == 0 {
@@ -69,16 +74,13 @@ func readCalls(evidence *record.Record) (sent []record.Sent, answers map[record.
 	return sent, answers, err
 }
 
-// wallClocksMisled is also given the restarts that are not in the plan.
+// wallClocksMisled is given the times at which servers really started, whatever had stopped them.
 func wallClocksMisled(plan *scenario.Plan, restarts []time.Duration, from, to time.Duration) bool {
 	restart := slices.ContainsFunc(restarts, func(at time.Duration) bool { return from <= at && at <= to })
 	var servers, subjects []uint32 // Each subject stands for the server that ran it, which may be any.
 	for _, hit := range plan.Hits {
-		if hit.At <= to && from <= hit.Until {
-			restart = restart || hit.Fault.Verb == scenario.Kill
-			if hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps {
-				servers, subjects = append(servers, hit.Members.Servers...), append(subjects, hit.Members.Subjects...)
-			}
+		if hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps && hit.At <= to && from <= hit.Until+clocksAskedEvery {
+			servers, subjects = append(servers, hit.Members.Servers...), append(subjects, hit.Members.Subjects...)
 		}
 	}
 	slices.Sort(servers)

@@ -52,7 +52,7 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	if err != nil {
 		return "", err
 	}
-	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job, m.blackouts), unrecovered)
+	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job, m.machines), unrecovered)
 }
 
 func failureIn(result *check.Result) error {

@@ -1,0 +1,45 @@
+# Work left undone
+
+Three of 12,000 fresh seeded days left work undone, and one test of stops met a pinned subject that ran nowhere. The causes of the days were read from their logs.
+
+## A pin to the subject's own holder
+
+The shard sends one wake when a subject falls vacant with a pin, and the sweep repeats wakes only for subjects with work pending. A host that lost a subject forgot every wake
+that it had been given. So if the wake came before the news of the loss, the subject stayed vacant until its next request, and a stop or a drain then ended its pin.
+
+We had suspected only a hand-over whose result comes late. Reading found two more ways, and all three failed a new test every time. In a takeover the wake itself is what
+tells the holder of its loss. And a load that began before the pin can answer a wake that came after it.
+
+| Option | Verdict |
+| --- | --- |
+| Send a request in the test's set-up | It had been done, and hid the fault. Taken out. |
+| A host wakes itself after a hand-over to itself | Covers one way of three. Not built. |
+| Keep every unanswered wake | A wake for the inbox would let a draining host take back what it had just given up. Not built. |
+| Keep an unanswered wake, and begin only if the next load shows a pin to this host | Chosen. It costs one load, and only when a wake and a loss cross. |
+
+A wake that is lost on its way, or with its leader, is still not repeated for a pinned subject with no work.
+
+## Seed 5052191: a sound subject was set aside
+
+Its hosts were killed four times while a [trial](deadly-handlers.md) stood. The third and fourth deaths came 270 and 371 ms after the host had found the shard steady,
+though the network took 0.3 ms. In the third, two servers logged stalled flushes in that time. The check for steadiness was a read, which needs no disk, and it allowed a second.
+But a note stands for as long as two writes take, and counts even if its host never heard that it was saved.
+
+The check is now a write, which must be saved within 100 ms. Each miss doubles that, up to a second, or a site that is always slow would never run the subject again.
+In the new test, eight hosts get quick reads and writes of 300 ms, and each dies if it saves a note. They set the subject aside before, and now count one death.
+This makes such a day rarer, and cannot rule it out: nothing tells a death just before the handler from one inside it.
+
+The drains that the verdict called unfinished were not the failure. The first was called off after 336 ms.
+
+## Seeds 5049077 and 5056179: the judge
+
+In both, a queued request expired early across a restart, and most of the site's clocks had been wrong by the same amount. The promises exclude that, and the judge meant to excuse it.
+
+- In 5056179 all three clocks were two days slow when the request was sent, and two servers then restarted. The judge knew only of planned kills, and of ambushes of a whole site.
+  These were an orderly restart and a damaged disk.
+- In 5049077 two clocks were a minute slow, which a server's log shows had moved the site's time. They were put right 0.5 s before the request was sent, and the site lost power 0.3 s after.
+  Each process asks for the others' clocks once a second, and the judge did not allow for that.
+
+Asking again as soon as a clock jumps would shorten that second to a round trip, and not remove it. It was not built.
+
+The judge now takes the times at which servers really started, and counts a wrong clock for a second longer. It no longer takes a tractor's kill, or a server that merely stayed down, for a restart.
