@@ -41,7 +41,9 @@ type TractorStatus struct {
 	// As in Host.
 	Version uint32 `protobuf:"varint,77,opt,name=version,proto3" json:"version,omitempty"`
 	// Why its code cannot run its subject, if it cannot. The subject then stays on a server.
-	CannotRead    string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
+	CannotRead string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
+	// Its handlers that have run for over 10 s. It is 0 while the tractor is silent.
+	HungHandlers  uint32 `protobuf:"varint,9,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *TractorStatus) GetCannotRead() string {
 	return ""
 }
 
+func (x *TractorStatus) GetHungHandlers() uint32 {
+	if x != nil {
+		return x.HungHandlers
+	}
+	return 0
+}
+
 // RejectedStep is a provisional entry that will never be in the journal.
 type RejectedStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +221,7 @@ var File_tessel_v1_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xf9\x02\n" +
+	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\x9e\x03\n" +
 	"\rTractorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -224,7 +233,8 @@ const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\x12actions_wait_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x10actionsWaitUntil\x12\x18\n" +
 	"\aversion\x18M \x01(\rR\aversion\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
-	"cannotRead\"b\n" +
+	"cannotRead\x12#\n" +
+	"\rhung_handlers\x18\t \x01(\rR\fhungHandlers\"b\n" +
 	"\fRejectedStep\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +

@@ -37,6 +37,7 @@ func (m *TractorStatus) CloneVT() *TractorStatus {
 	r.ActionsWaitUntil = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ActionsWaitUntil).CloneVT())
 	r.Version = m.Version
 	r.CannotRead = m.CannotRead
+	r.HungHandlers = m.HungHandlers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -116,6 +117,11 @@ func (m *TractorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.HungHandlers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HungHandlers))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ActionsWaitUntil != nil {
 		size, err := (*timestamppb1.Timestamp)(m.ActionsWaitUntil).MarshalToSizedBufferVT(dAtA[:i])
@@ -272,6 +278,9 @@ func (m *TractorStatus) SizeVT() (n int) {
 	if m.ActionsWaitUntil != nil {
 		l = (*timestamppb1.Timestamp)(m.ActionsWaitUntil).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HungHandlers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HungHandlers))
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -561,6 +570,25 @@ func (m *TractorStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungHandlers", wireType)
+			}
+			m.HungHandlers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HungHandlers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 77:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -1054,6 +1082,25 @@ func (m *TractorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungHandlers", wireType)
+			}
+			m.HungHandlers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HungHandlers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 77:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

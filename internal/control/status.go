@@ -16,10 +16,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
-// Status describes a site from one server's map and view, and the hosts that
+// Status describes a site from one server's map, view and tractors, and the hosts that
 // missed its roll call. It needs no leader, so it answers when nothing else can.
-func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteStatus {
-	status := &tesselv1.SiteStatus{Site: view.Routes.Site}
+func Status(m *pb.SiteMap, view *roster.View, missing []string, tractors []*tesselv1.TractorStatus) *tesselv1.SiteStatus {
+	status := &tesselv1.SiteStatus{Site: view.Routes.Site, Tractors: tractors}
 	if m == nil {
 		status.Problems = []string{"this server waits for one that knows the site, or for all of the site's founders"}
 	}
@@ -37,6 +37,11 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string) *tesselv1.SiteSt
 		status.Stalled = status.Stalled.Plus(host.Stalled)
 		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
 		status.Problems = append(status.Problems, clockProblems(host.Name, view.Heard[host.Name].Presence)...)
+	}
+	for _, tractor := range tractors {
+		if hung := uint64(tractor.HungHandlers); hung > 0 {
+			status.Stalled = status.Stalled.Plus(&tesselv1.Stalled{HungHandlers: hung, HungHandlerExample: tractor.Subject + ", on " + tractor.Name})
+		}
 	}
 	status.Problems = append(status.Problems, stalledRemovals(m)...)
 	for _, name := range view.Strangers {

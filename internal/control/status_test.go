@@ -17,7 +17,7 @@ func TestARemovalThatWaitsForAnUndrainSaysSo(t *testing.T) {
 		{Name: "s3", State: tesselv1.ServerState_DRAINING}, {Name: "s4", State: tesselv1.ServerState_LEAVING},
 	}}
 	view := &roster.View{Leaders: make([]roster.Leader, 1), Routes: new(tesselv1.Routes)}
-	require.Contains(t, Status(m, view, nil).Problems, stalled)
+	require.Contains(t, Status(m, view, nil, nil).Problems, stalled)
 	m.Servers[2].State = tesselv1.ServerState_ACTIVE
-	require.NotContains(t, Status(m, view, nil).Problems, stalled)
+	require.NotContains(t, Status(m, view, nil, nil).Problems, stalled)
 }

@@ -49,6 +49,16 @@ func (c *ownCode) cannotRead() string {
 	return cmp.Or(c.stopped, c.lacks)
 }
 
+// hungHandlers counts the calls of it that have run for too long.
+func (c *ownCode) hungHandlers() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.host == nil {
+		return 0
+	}
+	return uint32(c.host.Stalled().HungHandlers)
+}
+
 // compare reports whether the verdict has changed.
 func (c *ownCode) compare(needs kind.Forms) (changed bool) {
 	c.mu.Lock()

@@ -264,10 +264,10 @@ func latest(records []*record) *record {
 func (f *Fleet) status(r *record) *tesselv1.TractorStatus {
 	status := &tesselv1.TractorStatus{
 		Name: r.Name, Subject: r.Subject, Server: r.server, Holds: r.Holds, BacklogSteps: r.BacklogSteps, BacklogBytes: r.BacklogBytes,
-		Version: r.Version, CannotRead: r.CannotRead,
+		Version: r.Version, CannotRead: r.CannotRead, HungHandlers: r.HungHandlers,
 	}
 	if now := f.clock.Uptime(); !r.linked(now) {
-		status.Server, status.SilentSince = "", timestamppb.New(f.clock.Now().Add(r.heardAt-now))
+		status.Server, status.HungHandlers, status.SilentSince = "", 0, timestamppb.New(f.clock.Now().Add(r.heardAt-now))
 	} else if r.QuietMs > 0 {
 		status.ActionsWaitUntil = timestamppb.New(f.clock.Now().Add(r.heardAt - now + time.Duration(r.QuietMs)*time.Millisecond))
 	}

@@ -84,10 +84,9 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 		m, changed = n.maps.Watch()
 	}
 	_, missing := n.roster.CallRoll(ctx)
-	status := control.Status(m, n.awaitHandOvers(ctx, m), missing)
+	status := control.Status(m, n.awaitHandOvers(ctx, m), missing, n.fleet.List())
 	status.Problems = append(status.Problems, n.maps.Obstacles()...)
 	status.Warnings = append(status.Warnings, breakerWarnings(status.Hosts)...)
-	status.Tractors = n.fleet.List()
 	if outage := n.fleet.Outage(); outage != "" {
 		status.Problems = append(status.Problems, outage)
 	}

@@ -375,6 +375,7 @@ type TractorLink struct {
 	Code *tesselv1.Code `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
 	// As in tessel.v1.TractorStatus.
 	CannotRead    string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
+	HungHandlers  uint32 `protobuf:"varint,11,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +499,13 @@ func (x *TractorLink) GetCannotRead() string {
 		return x.CannotRead
 	}
 	return ""
+}
+
+func (x *TractorLink) GetHungHandlers() uint32 {
+	if x != nil {
+		return x.HungHandlers
+	}
+	return 0
 }
 
 // TractorLinks is a server's report of all the links in use that it has.
@@ -1260,7 +1268,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
 	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
-	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\"\x84\x03\n" +
+	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\"\xa9\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1279,7 +1287,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12#\n" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
-	"cannotRead\"v\n" +
+	"cannotRead\x12#\n" +
+	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\"v\n" +
 	"\fTractorLinks\x121\n" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +

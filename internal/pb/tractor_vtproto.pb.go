@@ -157,6 +157,7 @@ func (m *TractorLink) CloneVT() *TractorLink {
 	r.QuietMs = m.QuietMs
 	r.Version = m.Version
 	r.CannotRead = m.CannotRead
+	r.HungHandlers = m.HungHandlers
 	if rhs := m.Code; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Code }); ok {
 			r.Code = vtpb.CloneVT()
@@ -920,6 +921,11 @@ func (m *TractorLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.HungHandlers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HungHandlers))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.QuietMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietMs))
@@ -1937,6 +1943,9 @@ func (m *TractorLink) SizeVT() (n int) {
 	}
 	if m.QuietMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuietMs))
+	}
+	if m.HungHandlers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HungHandlers))
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -3300,6 +3309,25 @@ func (m *TractorLink) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuietMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungHandlers", wireType)
+			}
+			m.HungHandlers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HungHandlers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6003,6 +6031,25 @@ func (m *TractorLink) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuietMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungHandlers", wireType)
+			}
+			m.HungHandlers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HungHandlers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

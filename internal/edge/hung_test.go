@@ -1,0 +1,55 @@
+package edge_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/kind"
+)
+
+// sleepy is a kind that takes 20 s over a command with "slow" in it.
+type sleepy struct{ kind.Kind }
+
+type sleepyState struct{ kind.State }
+
+func (k sleepy) New() kind.State { return sleepyState{k.Kind.New()} }
+
+func (s sleepyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	if strings.Contains(string(in.Data), "slow") {
+		time.Sleep(20 * time.Second)
+	}
+	return s.State.Decide(in, out)
+}
+
+func TestStatusNamesAHandlerThatHangsOnATractor(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg := tr.config()
+		cfg.Kinds[0].Kind = sleepy{cfg.Kinds[0].Kind}
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.awaitHolding()
+		status := func() *tesselv1.SiteStatus {
+			status, err := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+			require.NoError(t, err)
+			return status
+		}
+
+		_, err = y.client.Send(y.ctx, tr.request("slow"))
+		require.NoError(t, err)
+		time.Sleep(8 * time.Second)
+		require.Zero(t, status().Stalled.GetHungHandlers())
+		time.Sleep(8 * time.Second)
+		require.EqualValues(t, 1, status().Stalled.GetHungHandlers())
+		require.Contains(t, status().Warnings, "a handler does not return ("+tr.subject+", on t1); that host's log has the stack")
+		time.Sleep(10 * time.Second)
+		require.Zero(t, status().Stalled.GetHungHandlers())
+		require.Empty(t, status().Warnings)
+	})
+}
