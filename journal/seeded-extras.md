@@ -58,6 +58,29 @@ The extras ran one at a time on the runtime of 09dcc66 with none of these fixes,
 
 Those came from about 2,300 days. After them, seeds 200000 to 200999 all passed.
 
+## Two failures in 6,000 more days
+
+Neither judge was changed.
+
+**4004012: a request with 2 s to live ran after 6.7 s.** It was sent to a server that was frozen for the next 3 s, and then cut off and frozen again. Only the wait on its host
+and its first step went by `queue_seconds`. Every hop before that was allowed 10 s, so a request could outlive its time in a socket and be taken as new. Now the stream from the caller, the
+wait in the first server, the hop between servers and the post to the inbox each allow `queue_seconds`, if that is less. The floor is 2 s, because a hop is timed from a reading
+that is a round trip old. The day's log does not name requests, so the hop that was to blame is inferred from the faults' times. Tests showed the stream's part before the fix.
+
+The limits still add up over hops. Carrying one age along would add up their readings' errors instead, and refuse fresh requests, so it was not built. The hop from a tractor keeps 10 s, since its reading can be as old as the link's last message.
+
+**4004115: requests with 30 s to live expired after 8 s.** They were queued for a tractor, which had nothing to do with it. Two of three clocks had been two days slow, and were put right
+0.1 s before the first was sent. The servers compare clocks once a second, so the site's time was still two days slow when it stamped their expiries. After the power cut that followed, those stamps counted.
+
+Excusing a second more in the judge was the other option, but most clocks were right for the whole life of those requests, and that is all that the promise asks. A server that knows of a
+clock that is far from the site's time now asks the others again before it stamps an expiry. That takes 10 ms or a round trip, and 200 ms at most. While the clocks agree it asks nothing.
+So if all were wrong alike, a server whose own clock is the last to be put right can still stamp a wrong expiry for a second.
+
+| seed | runs that failed before | after |
+| --- | --- | --- |
+| 4004012 | 6 of 31 | 0 of 48 |
+| 4004115 | 12 of 12 | 0 of 24 |
+
 ## Wrong guesses
 
 - The register first compared the host of a pin with the one that was asked for. A drain moves a pin, so about 3 days in 100 failed wrongly. It now asks only whether there is a pin.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
@@ -30,7 +31,9 @@ func (r *readings) forgetSilent(view *roster.View) {
 	}
 }
 
-// outlived reports whether a request has been in this process for too long to be sent on. Only a freeze does that.
-func outlived(arrived, now time.Duration) bool { return now-arrived > limits.CommandAge }
+// outlived reports whether a request has been in this process for too long to be sent on.
+func outlived(req *tesselv1.SendRequest, arrived, now time.Duration) bool {
+	return now-arrived > limits.RequestAge(req.QueueSeconds)
+}
 
-var errOutlived = refusal.New(refusal.Unavailable, "the request was held up for over %v", limits.CommandAge)
+var errOutlived = refusal.New(refusal.Unavailable, "the request was held up for over %v, or for longer than it had to live", limits.CommandAge)

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,10 +12,19 @@ import (
 	"github.com/tessel-freight/tessel/internal/dispatch"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/roster/rostertest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
+
+// noShards cannot queue a request.
+type noShards struct{ dispatch.Commander }
+
+func (noShards) Query(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
+	return nil, refusal.New(refusal.Unavailable, "no leader")
+}
 
 func TestAForwardedRequestDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -23,23 +33,26 @@ func TestAForwardedRequestDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
 		start := func(name string, boot uint64) *dispatch.Dispatcher {
 			p := rostertest.Process{Env: env.Env{Net: net.Boot(name), Clock: clock}, Name: name, Boot: boot, Listens: true}
 			return rostertest.Start(t, p, func(m *mesh.Mesh, members *roster.Roster) *dispatch.Dispatcher {
-				return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: holder{}, Clock: clock})
+				return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: holder{}, Shards: noShards{}, Clock: clock, ConfirmTime: func(context.Context) {}})
 			})
 		}
 		start(rostertest.Leader, 1)
 		origin := start("origin", 2)
-		send := func(freeze time.Duration) tesselv1.Status {
+		send := func(freeze time.Duration, queueSeconds uint32) tesselv1.Status {
 			time.Sleep(time.Second + 20*time.Millisecond)
 			receipts := make(chan *tesselv1.Receipt, 1)
-			origin.Send(&tesselv1.SendRequest{Subject: "s/k/a", RequestId: "r"}, func(r *tesselv1.Receipt) { receipts <- r })
+			origin.Send(&tesselv1.SendRequest{Subject: "s/k/a", RequestId: "r", QueueSeconds: queueSeconds}, func(r *tesselv1.Receipt) { receipts <- r })
 			time.Sleep(time.Millisecond)
 			skipper.Skip(freeze)
 			return (<-receipts).Status
 		}
-		require.Equal(t, tesselv1.Status_SAVED, send(0))
-		require.Equal(t, tesselv1.Status_REFUSED, send(10*time.Minute))
-		require.Equal(t, tesselv1.Status_SAVED, send(0))
+		require.Equal(t, tesselv1.Status_SAVED, send(0, 0))
+		require.Equal(t, tesselv1.Status_REFUSED, send(10*time.Minute, 0))
+		require.Equal(t, tesselv1.Status_SAVED, send(0, 0))
 		time.Sleep(time.Minute)
-		require.Equal(t, tesselv1.Status_SAVED, send(0), "an idle link costs a round trip, and no refusal")
+		require.Equal(t, tesselv1.Status_SAVED, send(0, 0), "an idle link costs a round trip, and no refusal")
+		require.Equal(t, tesselv1.Status_SAVED, send(5*time.Second, 0))
+		require.Equal(t, tesselv1.Status_SAVED, send(0, 1))
+		require.Equal(t, tesselv1.Status_REFUSED, send(5*time.Second, 2), "it had less time to live than the freeze")
 	})
 }

@@ -139,7 +139,7 @@ func (d *desk) redirected(h hop, host string) {
 	d.mu.Lock()
 	switch j := d.open.Find(h.tag); {
 	case j == nil || j.hop != h:
-	case outlived(j.arrived, d.Clock.Uptime()):
+	case outlived(j.req, j.arrived, d.Clock.Uptime()):
 		d.park(j, errOutlived)
 	case host == "":
 		next = d.aim(j, d.Roster.View().Link(j.at.Name), j.placed)
@@ -197,7 +197,7 @@ func (d *desk) review() {
 	suspects := view.Heard[leader.Name].GetSuspects()
 	for j := range d.open.All {
 		j.began = cmp.Or(j.began, now)
-		if outlived(j.arrived, now) {
+		if outlived(j.req, j.arrived, now) {
 			j.began = j.arrived
 		}
 		parked, age := j.at.Name == "", now-j.began

@@ -59,6 +59,8 @@ type Config struct {
 	Fleet  Fleet
 	Shards Commander
 	Clock  env.Clock
+	// ConfirmTime is called before Clock stamps an expiry; see package sitetime.
+	ConfirmTime func(context.Context)
 }
 
 // Dispatcher plays every part in a request's path: origin, leader and holder.
@@ -227,7 +229,7 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 		return
 	}
 	now := limits.Reading(d.Clock.Uptime())
-	stale := limits.TooOld(forward.HeardMs, now)
+	stale := limits.OlderThan(limits.RequestAge(forward.Request.QueueSeconds), forward.HeardMs, now)
 	reply := func(receipt *tesselv1.Receipt, place string) {
 		back := pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place, Stale: stale, UptimeMs: now}
 		if !d.Mesh.OfferAnswer(from, roster.ReturnChannel, pb.Encode(&back)) {

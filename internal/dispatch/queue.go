@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -43,15 +44,16 @@ func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 // post puts a request in its subject's inbox, unless its id is known. It gives the sequence of one that it queued.
 func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) (_ *tesselv1.Receipt, sequence uint64) {
 	shard := subject.Shard(req.Subject, len(d.desks))
+	d.ConfirmTime(ctx)
 	clock, err := d.Shards.Query(ctx, shard, &pb.Query{Relaxed: true, WantsValidity: true})
 	if err != nil {
 		return refusal.Receipt(refusal.From(err)), 0
 	}
-	if outlived(arrived, d.Clock.Uptime()) {
+	if outlived(req, arrived, d.Clock.Uptime()) {
 		return refusal.Receipt(errOutlived), 0
 	}
 	seconds := cmp.Or(req.QueueSeconds, uint32(unaskedQueueTime/time.Second))
-	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
+	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity.Within(limits.RequestAge(req.QueueSeconds)), Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
 		Id:      &tesselv1.RequestID{Name: req.RequestId, Sequence: req.Sequence},
 		Command: req.Command,
 		Data:    req.Data,

@@ -47,27 +47,16 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 		if err := out.expect(len(batch.Requests)); err != nil {
 			return err
 		}
-		refused := forbidden
-		if refused == nil {
+		if forbidden == nil {
 			s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
-			refused = s.checkAge(batch)
-		}
-		if refused == nil {
+			s.refuseOutlived(from, batch)
 			s.submitBatch(from, batch)
 			continue
 		}
 		for _, tag := range batch.Tags {
-			out.put(tag, refusal.Receipt(refused))
+			out.put(tag, refusal.Receipt(forbidden))
 		}
 	}
-}
-
-// checkAge refuses a batch that may have lain in a socket while this server was frozen or cut off.
-func (s *service) checkAge(batch *tesselv1.SendBatch) *tesselv1.Refusal {
-	if batch.HeardMs != 0 && limits.TooOld(batch.HeardMs, limits.Reading(s.clock.Uptime())) {
-		return refusal.New(refusal.Overloaded, "the request may have been on its way for over %v", limits.CommandAge)
-	}
-	return nil
 }
 
 func (s *service) submitBatch(from *caller, batch *tesselv1.SendBatch) {

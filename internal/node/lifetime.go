@@ -165,7 +165,8 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	})
 	inquiries.listen()
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router, Clock: n.clock,
+		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router,
+		Clock: n.clock, ConfirmTime: n.clock.Confirm,
 	})
 	n.parts.AddStop(n.router.Close)
 	n.parts.AddStop(n.host.Close)

@@ -1,6 +1,8 @@
 package pb
 
 import (
+	"time"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -12,6 +14,14 @@ const tokensRemembered = 64
 // ValidFrom returns the validity that begins at a reading of a shard's clock.
 func ValidFrom(term, ms uint64) *Validity {
 	return &Validity{Term: term, FromMs: ms, UntilMs: ms + uint64(limits.CommandAge.Milliseconds())}
+}
+
+// Within returns a validity that lasts for a span at most.
+func (v *Validity) Within(span time.Duration) *Validity {
+	if v == nil {
+		return nil
+	}
+	return &Validity{Term: v.Term, FromMs: v.FromMs, UntilMs: min(v.UntilMs, v.FromMs+uint64(span.Milliseconds()))}
 }
 
 // wasUsed reports whether a decision took effect under a token.

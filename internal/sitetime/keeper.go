@@ -40,12 +40,15 @@ type Keeper struct {
 	// agreed is the last time that most clocks agreed on, as of began. It holds until agreedUntil.
 	agreed      time.Time
 	agreedUntil time.Duration
+	// reasked is when Confirm last asked the servers.
+	reasked time.Duration
 }
 
 // reading is what is known of one server's clock.
 type reading struct {
 	bounds
-	at time.Duration
+	// asked and at are the ends of its round trip.
+	asked, at time.Duration
 	// site is the agreed time as that server has it, or nil.
 	site *bounds
 }
@@ -76,9 +79,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		k.update()
-		for name, member := range k.roster.View().Heard {
-			k.ask(name, member)
-		}
+		k.askAll()
 		skew := k.Skew()
 		// Half a step of slack keeps a skew near the threshold from being reported and withdrawn in turn.
 		if skew.Abs() < reportedSkew/2 || reported == 0 && skew.Abs() < reportedSkew {
@@ -131,6 +132,12 @@ func (k *Keeper) send(to string, channel mesh.Channel, q question) {
 	k.mesh.Send(to, channel, frame)
 }
 
+func (k *Keeper) askAll() {
+	for name, member := range k.roster.View().Heard {
+		k.ask(name, member)
+	}
+}
+
 func (k *Keeper) ask(name string, member roster.Member) {
 	if name != k.roster.Name() && member.GetClass() == tesselv1.HostClass_SERVER {
 		k.send(name, roster.TimeAskChannel, question{Began: k.began.UnixNano(), Asked: int64(time.Since(k.began))})
@@ -155,7 +162,7 @@ func (k *Keeper) hear(from string, frame []byte) {
 		return
 	}
 	now, theirs := time.Since(k.began), time.Unix(q.UnixSeconds, int64(q.Nanoseconds))
-	latest := reading{bounds{theirs.Add(-now), theirs.Add(-time.Duration(q.Asked))}, now, nil}
+	latest := reading{bounds{theirs.Add(-now), theirs.Add(-time.Duration(q.Asked))}, time.Duration(q.Asked), now, nil}
 	if q.Agreed {
 		latest.site = &bounds{latest.earliest.Add(-q.Skew), latest.latest.Add(-q.Skew)}
 	}

@@ -57,7 +57,7 @@ var limitSources = map[string]string{
 	"JSON nesting":                            "apijson.MaxDepth",
 	"Requests in a batch":                     "apiwire.BatchItems",
 	"Wait for one `Send`":                     "gateway.sendTimeout",
-	"One hop of a request, ruling or cancellation, and the life of a decision's token": "limits.CommandAge",
+	"One hop of a request, ruling or cancellation, and the life of a decision's token": "limits.CommandAge limits.ShortestHop",
 	"A request's wait on its host":                                   "host.longestWait",
 	"Decisions about one server or subject whose fate is remembered": "pb.tokensRemembered",
 	"A file of rulings":                                              "cli.maxRulingFileBytes",
