@@ -9,6 +9,7 @@ The question was whether a suspicion that turns out wrong costs anything but tim
 | A leader dropped the wakes of a host that it alone suspected. Nothing was fenced, so only the sweep made up for them. | A timer fired 780 ms after a stall of 90 ms had ended. The sweep takes longer the more is pending. | Only requests are held back from a suspect, since they come again by themselves. | `TestAMomentsSuspicionDoesNotLoseASubjectsWake` |
 | A request that was too old to be sent again was given up when its holder became a suspect. | A handler of 2 s was answered `unknown` after that stall, while its holder worked on. | Such a request waits until its holder answers or is silent. | `TestAMomentsSuspicionDoesNotLeaveASlowRequestInDoubt` |
 | A new leader with witnesses sometimes waited for a tick. | On five servers, 4 of 60 failovers took 84 to 108 ms instead of about 43, and failed their test. | See below. | `TestABusyServerThatIsCutOffIsReplacedLongBeforeItIsSilent` |
+| A leader that had handed a shard to a server which then failed took no proposal until Raft gave up, after a second. | Callers waited 955 ms when the heir was cut off as the leader stopped. So did those of three far sites in six, when it only stalled for 95 ms. | A transfer to a suspect is called off. The wait is now about 48 ms, and at most 0.4 s in those far sites. | `TestAShardIsNotHeldUpByAnHeirThatFailsAsItIsHandedOver` |
 | An open breaker was a problem in status. | A rolling restart would wait for as long as a target was down. | It is a warning. | `TestAFailingTargetShowsInStatusAndInWhatWaitsForIt` |
 
 The slow failovers looked like a yield in the election, but a trace showed every election over in 2 ms. Each witness needs an entry that is later than its first reply.
@@ -36,7 +37,6 @@ It was not. An idle site still flushes every few seconds, and the score was gone
 ## Left as it is
 
 - With round trips of 20 ms, the longest stalls become silences, and callers waited up to 1.5 s. In the one run that was traced, three such silences followed each other for 1.3 s.
-- With those round trips, a stall of 95 ms on one server just as another stopped cost 0.95 s in three sites of six. The cause was not traced.
 - A server that can send but not hear is no suspect, since its bytes arrive. It is replaced only once it is silent.
 - A needless fence ends the pins of its run, as a real failure does.
 - Timers whose handlers take over 20 ms make their shard's backlog slow down to its least rate. By the formula, a steady 500 a second in one shard would then fire about 4 s late. This was not measured.

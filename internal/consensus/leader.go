@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -135,11 +134,10 @@ func (g *Group) beginTransfer(to NodeID) {
 func (g *Group) continueTransfer() {
 	l := &g.leading
 	if l.transferTo == 0 {
-		// Raft gives up by itself if the target does not take over.
-		l.draining = l.draining && g.node.BasicStatus().LeadTransferee != raft.None
+		l.draining = l.draining && g.awaitHeir()
 		return
 	}
-	if g.engine.now >= l.transferUntil {
+	if g.engine.now >= l.transferUntil || g.engine.suspect(l.transferTo) {
 		l.transferTo = 0
 		return
 	}
@@ -148,6 +146,17 @@ func (g *Group) continueTransfer() {
 		g.raft().TransferLeader(uint64(l.transferTo))
 		l.transferTo = 0
 	}
+}
+
+// awaitHeir reports whether Raft's transfer is still under way. It calls off one to a
+// suspect, since Raft takes no proposal until it gives up by itself, after electionTimeout.
+func (g *Group) awaitHeir() bool {
+	heir := NodeID(g.node.BasicStatus().LeadTransferee)
+	if heir != 0 && g.engine.suspect(heir) {
+		g.raft().TransferLeader(uint64(g.self))
+		return false
+	}
+	return heir != 0
 }
 
 func (g *Group) pollHandover(tick bool) {

@@ -31,3 +31,15 @@ func TestABusyServerThatIsCutOffIsReplacedLongBeforeItIsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestAShardIsNotHeldUpByAnHeirThatFailsAsItIsHandedOver(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		load := s.StartLoad(24, 40*time.Millisecond)
+		time.Sleep(2*time.Second + 20*time.Millisecond) // Between two requests, so that it has caught up.
+		s.Net.CutBoth("s2", fault.Anyone)
+		require.NoError(t, s.Running["s1"].Leave(within(t, time.Minute)))
+		away := load.Verify()
+		t.Log(away)
+		require.Less(t, away, 300*time.Millisecond)
+	})
+}
