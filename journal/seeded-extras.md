@@ -78,7 +78,7 @@ So if all were wrong alike, a server whose own clock is the last to be put right
 
 | seed | runs that failed before | after |
 | --- | --- | --- |
-| 4004012 | 6 of 31 | 0 of 48 |
+| 4004012 | 11 of 48 | 0 of 48 |
 | 4004115 | 12 of 12 | 0 of 24 |
 
 ## Wrong guesses
