@@ -43,3 +43,13 @@ In both, a queued request expired early across a restart, and most of the site's
 Asking again as soon as a clock jumps would shorten that second to a round trip, and not remove it. It was not built.
 
 The judge now takes the times at which servers really started, and counts a wrong clock for a second longer. It no longer takes a tractor's kill, or a server that merely stayed down, for a restart.
+
+## Runs
+
+| Seed | Failed before | Failed after |
+| --- | --- | --- |
+| 5049077 | 7 of 8 | 0 of 6 |
+| 5056179 | 13 of 17 | 0 of 6 |
+| 5052191 | 0 of 9 | 0 of 6 |
+
+So only its log and the new test speak for the cause of 5052191.
