@@ -42,3 +42,9 @@ A learner that joins while no quorum is healthy keeps the mark until it has caug
 | `consensus.TestANewReplicaDoesNotCountAsALostCopy` | failed 5 of 5 | passed 100 of 100 |
 
 `upkeep.TestAMoveIsNotOverWhileOnlyTheLeaderKnowsOfIt` guards the report. Both causes were read from the sweep's logs.
+With both fixes, seed 5023180 passed 12 runs of 12, and 5045165 passed 63 of 63. Neither was run again without them, so that shows little.
+
+## Seed 5037109: cause unknown
+
+Its log was too large to keep. It passed 100 runs of 100 without the fixes, and 6 of 6 with them. Its day has removals, a join and many
+lost disks, so either cause above would fit, but nothing shows that.
