@@ -55,6 +55,10 @@ With the rule about busy neighbours, that run gave 5 to 6 when calm, 34 in the f
 work mattered more. Without the change the p99 stayed at 62 to 84, and with no fault it was 9 to 26. Three runs with it found the server after about 1, 2 and 6 s.
 Two then settled at 10 to 22. In the third, later windows were 30 to 120, for a reason that was not traced.
 
+On separate machines, at 50,000 a second on three servers, packets 40 ms late and a disk of 300 operations a second were each found within about 1.2 s. The p99 was
+back near its calm value after 5 to 10 s, where the first release's stayed at 100 to 250 ms. When the disk turned slow while another server was still on probation, it was shed only
+once that had ended. One such run had waits of up to 7.9 s, and its logs were not kept. Two more tries at it had 0.8 and 1.2 s at most, so the cause is not known.
+
 A drain hands subjects over one by one, at 20,000 a second at most. A slow server has 1,024 under way for each shard, not 32, since each takes
 several of its long round trips. That is arithmetic, and was not measured. With 70,000 subjects the move still takes over 3 s.
 
