@@ -184,11 +184,11 @@ func (m *model) change(s *modelSubject, change *Change, writer uint64, taken *te
 		require.True(m.t, c.run != 0 && (heard || c.state == inDoubt || m.ended[c.run] || taken.GetRunEnded().GetRun() == c.run), "%+v was doubted", c)
 		c.state = inDoubt
 	case change.GetSettle() != nil:
-		m.settle(c, change.GetSettle(), heard, taken)
+		m.settle(c, change.GetSettle(), writer, heard, taken)
 	}
 }
 
-func (m *model) settle(c *modelCommitment, s *tesselv1.Settlement, heard bool, taken *tesselv1.InboxItem) {
+func (m *model) settle(c *modelCommitment, s *tesselv1.Settlement, writer uint64, heard bool, taken *tesselv1.InboxItem) {
 	allowed := map[tesselv1.Basis]bool{
 		tesselv1.Basis_REPORT:    c.run != 0 && heard,
 		tesselv1.Basis_UNSTARTED: s.State == cancelled && (c.run == 0 || heard),
@@ -197,7 +197,10 @@ func (m *model) settle(c *modelCommitment, s *tesselv1.Settlement, heard bool, t
 	}
 	require.True(m.t, allowed[s.Basis], "%+v was settled by %v", c, s)
 	c.state = s.State
-	if s.Basis == tesselv1.Basis_UNSTARTED && c.granted {
+	// A call that its own run says was refused has not used the key up. No action here is
+	// repeated or restored, so that call was the only one.
+	refused := s.Basis == tesselv1.Basis_REPORT && s.State == cancelled && (c.run == writer || taken.GetReport().GetSettled().GetState() == cancelled)
+	if (s.Basis == tesselv1.Basis_UNSTARTED || refused) && c.granted {
 		delete(m.keys, c.key)
 	}
 }
