@@ -42,7 +42,7 @@ func (b backend) Choose(id, except string) string {
 
 func (b backend) CanHost(host, id string) bool {
 	view, kind := b.node.viewFor(id)
-	return view.Takes(host, kind)
+	return view.Takes(host, kind) && !view.Suspect(host)
 }
 
 // visitSite returns nil for a site that the config does not name.

@@ -58,6 +58,8 @@ type View struct {
 	Leaders []Leader
 	// Routes is the same knowledge for clients.
 	Routes *tesselv1.Routes
+	// suspicions counts the servers that suspect each host.
+	suspicions map[string]int
 
 	mixedKinds func() map[string]bool
 }
@@ -83,13 +85,16 @@ func (v *View) Hears(host *tesselv1.Host) bool {
 	return heard && member.Link.boot == host.GetBoot()
 }
 
+// Suspect reports whether two servers suspect a host, which is enough to fence it.
+func (v *View) Suspect(host string) bool { return v.suspicions[host] >= 2 }
+
 // Takes reports whether a host would take a subject of a kind now.
 func (v *View) Takes(host, kind string) bool {
 	return v.Heard[host].Runs(kind) && !v.Heard[host].Draining
 }
 
 // Choose picks a host for a subject, other than except, or returns "". It ranks
-// the hosts by a hash, so that all who choose agree. A draining host is the last resort.
+// the hosts by a hash, so that all who choose agree. A draining or suspect host is the last resort.
 func (v *View) Choose(id, kind, except string) (host string) {
 	var best uint64
 	for name, member := range v.Heard {
@@ -97,7 +102,7 @@ func (v *View) Choose(id, kind, except string) (host string) {
 			continue
 		}
 		rank := xxhash.Sum64String(name+"\x00"+id) >> 1
-		if !member.Draining {
+		if !member.Draining && !v.Suspect(name) {
 			rank |= 1 << 63
 		}
 		if host == "" || rank > best {
@@ -110,7 +115,11 @@ func (v *View) Choose(id, kind, except string) (host string) {
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
+	view.suspicions = map[string]int{}
 	for _, member := range heard {
+		for _, name := range member.Suspects {
+			view.suspicions[name]++
+		}
 		for shard, term := range member.Leads {
 			if int(shard) <= shards && term > view.Leaders[shard].Term {
 				view.Leaders[shard] = Leader{member.Link, term}
