@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/roster"
 )
 
 const (
@@ -25,6 +26,8 @@ type announcedCode struct {
 	mu    sync.Mutex
 	code  *tesselv1.Code
 	dueAt time.Duration
+	// joinedAt is lastJoin as of the last report that had the code.
+	joinedAt time.Duration
 }
 
 // take moves the code out of a heartbeat. It checks all that status will repeat of the tractor's words.
@@ -43,13 +46,24 @@ func (a *announcedCode) take(tractor *pb.TractorLink) *tesselv1.Refusal {
 	return nil
 }
 
+// lastJoin is when the newest link to a server was first heard.
+func lastJoin(view *roster.View) (at time.Duration) {
+	for _, member := range view.Heard {
+		if member.GetClass() == tesselv1.HostClass_SERVER {
+			at = max(at, member.Since)
+		}
+	}
+	return at
+}
+
 // due returns the code if a report should carry it, and takes its size from room.
-func (a *announcedCode) due(now time.Duration, room *int) *tesselv1.Code {
+// A server that has joined since the last time may have restarted, and so know no code.
+func (a *announcedCode) due(now, joinedAt time.Duration, room *int) *tesselv1.Code {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if now < a.dueAt || *room <= 0 {
+	if now < a.dueAt && joinedAt == a.joinedAt || *room <= 0 {
 		return nil
 	}
-	a.dueAt, *room = now+codeEvery, *room-a.code.SizeVT()
+	a.dueAt, a.joinedAt, *room = now+codeEvery, joinedAt, *room-a.code.SizeVT()
 	return a.code
 }

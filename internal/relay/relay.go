@@ -140,13 +140,13 @@ func (r *Relay) report(ctx context.Context) {
 	for ctx.Err() == nil {
 		report, now := new(pb.TractorLinks), r.Clock.Uptime()
 		var fresh []*link
-		codeRoom := reportCodeBytes
+		codeRoom, joinedAt := reportCodeBytes, lastJoin(r.Roster.View())
 		for _, l := range r.allLinks(nil) {
 			standing := l.standing(now)
 			if standing == nil {
 				continue
 			}
-			standing.Code = l.code.due(now, &codeRoom)
+			standing.Code = l.code.due(now, joinedAt, &codeRoom)
 			if report.Links = append(report.Links, standing); l.reported != standing.Attachment {
 				l.reported, fresh = standing.Attachment, append(fresh, l)
 			}
