@@ -47,3 +47,25 @@ There is no switch that activates a version. `ReadAhead` takes two deploys, but 
 - Narrowing a view to the readers left out the shard's leader, and following that leader crashed the holder. The first test with a canary found it.
 - A tractor told its code once for each session. A session moves to the leader's link without ending, so that server never learned it, and the subject was not given back.
   The seeded simulation found it. The first guess was a lost report; printing each arrival showed that the code was never sent. It is now told once for each link.
+
+## A deploy called a tractor offline
+
+At a load average near 100, the deploy test lost one order, sent on board a docked tractor: "this tractor is offline". The Go client does not retry
+`offline`, since it may last for hours. But the tractor gave that answer for any moment without a session, and a deploy makes such moments.
+
+The words had no "and does not hold", which points to one path: the request was given a session, and that ended before the request was sent, as it does when its server stops.
+That is from reading the code. Twelve runs, six at a time, did not hit it again. A test that ends the session at that point gets the same words.
+The wider case failed on fake time too: a request just after a docked tractor's restart, or during a short cut.
+
+| Option | Verdict |
+| --- | --- |
+| The client retries `offline` | No. Callers would wait out their deadlines for a tractor that is really away. |
+| Say `unavailable` during a short gap | No. Every caller without the Go client would still see an error in each deploy. |
+| Take the next session, and wait for one until the gap is 2.4 s old | Chosen. It outlasts the longest pause before a redial, and a tractor that has been away for longer still refuses at once. |
+
+Reads that the spool can answer do not wait. Nor does a request for a new tractor's subject, which could otherwise create the subject on a server.
+That is a precaution: with it removed, the tractor still won the race in the one seed that was tried.
+
+Five of those twelve runs failed for another reason: `host versions` said that tractors had not said what they read. A tractor's code was reported to the other servers
+every 10 s, so a restarted server lacked it for that long, and as a leader would not have given those tractors their subjects.
+It is now also reported whenever a server is newly heard. With both changes, twelve runs of twelve passed, and the slowest order took 320 ms.

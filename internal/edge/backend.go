@@ -22,12 +22,15 @@ func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	b.route(&trip{req: req, first: done})
 }
 
-func (b backend) Command(ctx context.Context, _ uint32, c *pb.Command) (*pb.Result, error) {
-	session := b.uplink.Current()
-	if session == nil {
-		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: uplink.Offline()}, nil
+func (b backend) Command(ctx context.Context, _ uint32, c *pb.Command) (result *pb.Result, err error) {
+	err = b.uplink.Try(ctx, func(session *uplink.Session) (err error) {
+		result, err = session.Command(ctx, c)
+		return err
+	})
+	if refusal.Is(err, refusal.Offline) {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.From(err)}, nil
 	}
-	return session.Command(ctx, c)
+	return result, err
 }
 
 func (b backend) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
@@ -45,9 +48,19 @@ func (b backend) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, 
 			return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}, nil
 		}
 	}
-	return b.askOnce(ctx, q)
+	return b.ask(ctx, q)
 }
 
+// ask waits out a short gap between links.
+func (t *Tractor) ask(ctx context.Context, q *pb.Query) (answer *pb.Answer, err error) {
+	err = t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
+		answer, err = session.Query(ctx, q)
+		return err
+	})
+	return answer, err
+}
+
+// askOnce is for a read that the tractor can answer from its own disk instead.
 func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	if session := t.uplink.Current(); session != nil {
 		return session.Query(ctx, q)
@@ -59,7 +72,7 @@ func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	own, unsynced := b.ledger.lookUp(q.GetOutcome())
 	if own == nil || own.Receipt.GetStatus() == tesselv1.Status_REJECTED {
 		// A rejected request may have been sent again and saved, which only the site can rule out.
-		answer, err := b.askOnce(ctx, q)
+		answer, err := b.ask(ctx, q)
 		switch known := answer.GetOutcome(); {
 		case err == nil && unsynced && known.GetReceipt().GetPosition() == 0 && !known.GetSuperseded():
 			return nil, errUnsyncedID

@@ -3,6 +3,7 @@ package edge
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/uplink"
 )
 
 // HostFinds returns what the host would answer a retry with, if it looked the id up now.
@@ -37,3 +38,6 @@ func (l *standInLink) Upload(upload *pb.Upload, _ bool, done func(*pb.Result)) {
 	result := l.shard(upload, len(l.answers) > 0)
 	l.answers = append(l.answers, func() { done(result) })
 }
+
+// Uplink returns its links to the site.
+func (t *Tractor) Uplink() *uplink.Client { return t.uplink }

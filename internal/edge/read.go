@@ -42,10 +42,14 @@ func (t *Tractor) readJournal(ctx context.Context, req *tesselv1.ReadJournalRequ
 }
 
 func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest, own *ownChain, patience time.Duration) (*tesselv1.JournalPage, error) {
-	answer, err := t.askOnce(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, WaitMs: uint32(patience.Milliseconds())})
-	page := answer.GetJournal()
 	// A plain read must see all that is saved, which a tractor that is offline cannot promise.
-	if refusal.Is(err, refusal.Offline) && (req.Provisional || len(req.AfterHash) > 0) {
+	ask, spoolWillDo := t.ask, req.Provisional || len(req.AfterHash) > 0
+	if spoolWillDo {
+		ask = t.askOnce
+	}
+	answer, err := ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, WaitMs: uint32(patience.Milliseconds())})
+	page := answer.GetJournal()
+	if refusal.Is(err, refusal.Offline) && spoolWillDo {
 		page, err = own.savedPage(req)
 	}
 	if err != nil || !req.Provisional {
@@ -74,7 +78,7 @@ func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalReques
 		return false, nil
 	}
 	ask := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: req.ProvisionalAfter, AfterHash: req.ProvisionalHash, Limit: 1}
-	_, err := t.askOnce(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
+	_, err := t.ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
 	if refusal.Is(err, refusal.WrongCursor) {
 		return true, nil
 	}

@@ -59,7 +59,7 @@ func (t *Tractor) inquire(ctx context.Context, r *trip) {
 	r.cleared = &clearance{l.claimedAt, l.saved}
 	l.mu.Unlock()
 	ask := &tesselv1.GetOutcomeRequest{Subject: req.Subject, RequestId: req.RequestId, Sequence: req.Sequence}
-	answer, err := t.askOnce(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}})
+	answer, err := t.ask(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}})
 	switch known := answer.GetOutcome(); {
 	case err != nil:
 		code := refusal.Unavailable

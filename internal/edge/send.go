@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	maxForwards = 4096
 	forwardTime = 10 * time.Second
 )
+
+var errShuttingDown = refusal.New(refusal.Unavailable, "this tractor is shutting down")
 
 // Send runs a request and returns its first answer. If that is a refusal, it is also the error.
 func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
@@ -158,7 +161,7 @@ func (t *Tractor) aside(r *trip, work func(context.Context, *trip)) {
 		work(ctx, r)
 	})
 	if !started {
-		r.refuse(refusal.New(refusal.Unavailable, "this tractor is shutting down"))
+		r.refuse(errShuttingDown)
 	}
 }
 
@@ -168,22 +171,39 @@ func (t *Tractor) reroute(ctx context.Context, r *trip) {
 }
 
 func (t *Tractor) forward(ctx context.Context, r *trip) {
-	session := t.uplink.Current()
-	if session == nil {
-		r.refuse(refusal.New(refusal.Offline, "%v, and does not hold %s", uplink.Offline().Reason, r.req.Subject))
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, forwardTime)
 	defer cancel()
 	if r.req.RequestId != "" {
-		r.first(session.Send(ctx, r.req))
+		r.first(t.sendToSite(ctx, r.req))
 		return
 	}
 	id, req := t.lanes.Take(subject.HashOf(r.req.Subject)), r.req.CloneVT()
 	req.RequestId, req.Sequence = id.Name, id.Sequence
-	receipt := session.Send(ctx, req)
+	receipt := t.sendToSite(ctx, req)
 	if !t.lanes.Finish(id, receipt) {
 		receipt = lane.Stamp(receipt, id.Name, id.Sequence)
 	}
 	r.first(receipt)
+}
+
+func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
+	offline := func() *tesselv1.Receipt {
+		return refusal.Receipt(refusal.New(refusal.Offline, "%v, and does not hold %s", uplink.Offline().Reason, req.Subject))
+	}
+	// Were this request to wait for the first link, it could create the subject on a server before the tractor claims it.
+	if req.Subject == t.cfg.Subject && t.uplink.Current() == nil && t.Status().Saved == 0 {
+		return offline()
+	}
+	var receipt *tesselv1.Receipt
+	err := t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
+		receipt, err = withError(session.Send(ctx, req))
+		return err
+	})
+	switch {
+	case receipt != nil && !refusal.Is(err, refusal.Offline):
+		return receipt
+	case t.tasks.Context().Err() != nil:
+		return refusal.Receipt(errShuttingDown)
+	}
+	return cmp.Or(receipt, offline())
 }

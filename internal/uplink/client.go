@@ -64,6 +64,8 @@ type Client struct {
 	lastTag     uint64
 	patience    int
 	ticks       int
+	// gapTicks counts the ticks since the last session ended, or since the start.
+	gapTicks int
 	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
 	leader string
 	seekAt int
@@ -82,7 +84,7 @@ func Start(cfg Config) *Client {
 // Close ends the links and their session.
 func (c *Client) Close() { c.tasks.Stop() }
 
-// Current returns nil while the tractor is offline.
+// Current returns nil while the tractor has no link.
 func (c *Client) Current() *Session {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -156,7 +158,7 @@ func (c *Client) choose() {
 	}
 	if i := slices.IndexFunc(c.links, func(l *link) bool { return l.lively && l.ctx.Err() == nil }); i >= 0 {
 		c.attachments++
-		c.session = newSession(c.links[i], c.attachments)
+		c.session, c.gapTicks = newSession(c.links[i], c.attachments), 0
 		c.links[i].heartbeat()
 		c.changed.Fire()
 	}
@@ -179,6 +181,7 @@ func (c *Client) watch(ctx context.Context) {
 			l.tick()
 		}
 		c.choose()
+		c.countGap()
 		c.mu.Unlock()
 	}
 }
