@@ -53,3 +53,22 @@ The judge now takes the times at which servers really started, and counts a wron
 | 5052191 | 0 of 9 | 0 of 6 |
 
 So only its log and the new test speak for the cause of 5052191.
+
+## Seed 6101276: a replica that had only lagged called an outage
+
+One of 20,000 later days failed, with three requests that expired within a second of being sent. Two of three clocks were two days slow when they were stamped.
+That counts only after an outage, and no server restarted while they waited. But the leader's disk stalled, and the next leader logged an outage all the same.
+
+Print statements showed that its stopwatch was marked as behind. That mark is set when a batch from a new term, or a copy, shows a time over 2 s older than the replica expects.
+The shard's clock may then have lost time, or the replica may only be late. This one had restarted and been frozen for 2.7 s, which is probably when it was marked.
+Nothing but an outage or another replica's reading took the mark away, so it stood long after the replica had caught up. The new leader asked the others for the full 300 ms, and got no reading that it could use.
+
+| Option | Verdict |
+| --- | --- |
+| Excuse it in the judge, since most clocks were wrong | Every replica stayed up, so no wall clock should have counted. Not done. |
+| Clear the mark at any later batch | That batch may be late too, and a real gap would go uncounted. Not built. |
+| Keep the reading that was expected, and clear the mark when the readings catch up with it | Chosen. It changes no reading, and so no lease. |
+
+The expected reading runs on at 98%, like the stopwatch. So a real loss that no leader logged is forgotten after 50 times its length.
+
+The seed failed 7 runs of 8 before, and 0 of 8 after. The judge was not changed.

@@ -12,9 +12,9 @@ const lostTime = 2 * time.Second
 // It never shows more than the last leader's own reading would be by now.
 type stopwatch struct {
 	mu sync.Mutex
-	// The clock of the leader of term showed at least reading at since.
-	term, reading uint64
-	since         time.Time
+	// The sighting is of the clock of the leader of term.
+	sighting
+	term uint64
 	// index is how far it has followed the log.
 	index uint64
 	// firstTerm is that of the first leader that this replica knew since it started.
@@ -22,7 +22,15 @@ type stopwatch struct {
 	// current says that a reading from that term or a later one is applied. Its leader has accounted for any outage before it.
 	current bool
 	// behind says that the clock has since lost time for which no leader has logged an outage.
+	// It ends if the readings catch up with owed, since they were then only applied late.
 	behind bool
+	owed   sighting
+}
+
+// sighting says that the shard's clock showed at least reading at since.
+type sighting struct {
+	reading uint64
+	since   time.Time
 }
 
 func (w *stopwatch) led(term uint64) {
@@ -38,17 +46,27 @@ func (w *stopwatch) set(index, reading uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
-	w.behind = w.behind || !w.since.IsZero() && w.losesTime(reading, now)
+	if !w.since.IsZero() {
+		w.noteLoss(reading, now)
+	}
 	w.index, w.term, w.reading, w.since = index, 0, reading, now
 }
 
 // carried allows for monotonic clocks that differ by 1%, which must not add up over a long term.
-func (w *stopwatch) carried(now time.Time) uint64 {
-	return w.reading + uint64(now.Sub(w.since).Milliseconds())*98/100
+func (s sighting) carried(now time.Time) uint64 {
+	return s.reading + uint64(now.Sub(s.since).Milliseconds())*98/100
 }
 
-func (w *stopwatch) losesTime(reading uint64, now time.Time) bool {
-	return w.carried(now) > reading+uint64(lostTime.Milliseconds())
+func (s sighting) losesTime(reading uint64, now time.Time) bool {
+	return s.carried(now) > reading+uint64(lostTime.Milliseconds())
+}
+
+// noteLoss is given the reading that is about to replace the present one.
+func (w *stopwatch) noteLoss(reading uint64, now time.Time) {
+	if !w.behind || w.carried(now) > w.owed.carried(now) {
+		w.owed = w.sighting
+	}
+	w.behind = w.owed.losesTime(reading, now)
 }
 
 // applied takes a batch's reading, which may be old: the last batches before an outage are applied only after it.
@@ -56,10 +74,11 @@ func (w *stopwatch) applied(term, reading uint64, outage bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
-	w.behind = !outage && (w.behind || term != w.term && w.losesTime(reading, now))
 	if term == w.term {
 		reading = max(reading, w.carried(now))
 	}
+	w.noteLoss(reading, now)
+	w.behind = w.behind && !outage
 	w.term, w.reading, w.since = term, reading, now
 	w.current = w.current || w.firstTerm != 0 && term >= w.firstTerm
 }
