@@ -44,3 +44,10 @@ may be silent before it ends, and would never be counted. So each load judges th
 The deadly timer still cost five deaths, in three runs of three.
 
 A trial in which the inbox moved on is not counted either. Four ordinary kills had set aside a subject with 100 requests of a second each, after it had handled 22.
+
+## A host that is still dying
+
+Once a busy server could be fenced as a suspect, the test on real processes failed 3 runs of 8, with a sixth death after the subject was set aside. A stack overflow takes
+about 150 ms to end its process, and the successor had loaded the subject by then. It counted its predecessor as a survivor, and so ran one more trial. The leader now
+holds back that load, for 2 s at most, until the last host has died or is heard again. It does so only when there have been enough trials to set the subject aside.
+The test then passed 12 runs of 12, with five deaths in each.

@@ -1,15 +1,32 @@
 package replica
 
-import "github.com/tessel-freight/tessel/internal/pb"
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+// A process that is dying is fenced as a suspect before it has ended. dyingTime is how long a verdict that hangs on it waits.
+const (
+	dyingTime    = 2 * time.Second
+	dyingRecheck = 10 * time.Millisecond
+)
 
 // withSurvivors keeps a subject from being suspected for hosts that were only frozen, cut off or overtaken.
 // It judges anew at each load, since a process may fall silent some time before it ends.
-func (r *Replica) withSurvivors(answer *pb.Answer) *pb.Answer {
+func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answer {
 	image := answer.GetImage()
 	if image.GetFallen() != nil && !r.Roster.Died(image.Fallen) {
 		image.Fallen = nil
 	}
 	for _, trial := range image.GetTrials() {
+		if trial.Count >= limits.Trials && len(trial.Hosts) > 0 {
+			r.awaitFate(ctx, trial.Hosts[len(trial.Hosts)-1])
+		}
 		for _, host := range trial.Hosts {
 			if !r.Roster.Died(host) {
 				trial.Survivors++
@@ -17,4 +34,13 @@ func (r *Replica) withSurvivors(answer *pb.Answer) *pb.Answer {
 		}
 	}
 	return answer
+}
+
+// awaitFate returns once a host has died or is well again, or has had the time to.
+func (r *Replica) awaitFate(ctx context.Context, host *tesselv1.Host) {
+	ctx, cancel := context.WithTimeout(ctx, dyingTime)
+	defer cancel()
+	for !r.Roster.Died(host) && r.Roster.View().Heard[r.Roster.Name()].Doubts(host.GetName()) && ctx.Err() == nil {
+		wait.Sleep(ctx, dyingRecheck)
+	}
 }
