@@ -72,3 +72,22 @@ Nothing but an outage or another replica's reading took the mark away, so it sto
 The expected reading runs on at 98%, like the stopwatch. So a real loss that no leader logged is forgotten after 50 times its length.
 
 The seed failed 7 runs of 8 before, and 0 of 8 after. The judge was not changed.
+
+## Still open
+
+Three of 20,075 fresh days failed on 98e351f. None is fixed, and no fix below has been tried. The checker found no saved step lost or repeated, and no false answer.
+
+**7156319: a busy tractor stayed on a dead link.** This is the product's fault, and the worst of the three. It failed 13 runs of 29.
+The tractor's server was removed and stopped without closing the link. `uplink`'s `link.tick` allows 150 ms more of silence for each 8 KiB sent since the server last spoke, with no cap.
+So a tractor that sends over 55 KB a second puts its own deadline off for as long as it goes on. Print statements showed 2.26 MB unanswered, and 42 s of waiting, though it had a spare link.
+In the failed day its lease lapsed, its callers were told `unknown` and gave up on 128 steps, and the site rejected its provisional steps.
+It was back only after the simulated operator had stopped asking to return its subject. The fix is to cap the allowance at one piece, since a live server speaks while a frame trickles in.
+
+**7157271: one damage was counted twice.** This is the product's fault, and it failed 6 runs of 6. The disk was damaged three times, which a server should survive.
+It was killed in `Folder.putAside`, after making the `damaged-` folder and before moving the store into it. The next try made another folder, and the fourth stopped the server.
+A listing showed `control-state`, `site-map`, `store` and one empty folder. The moment of the kill is inferred from that and the log. The fix is for `Folder.Aside` to skip empty folders.
+
+**7147094: a sound subject was set aside,** as in 5052191. It failed 0 runs of 4, so only its log speaks. Its hosts were killed 38, 32 and 18 ms after they began three trials, and an earlier death had been counted.
+We infer that the trial's own log line set off the last two ambushes: each names that host, and each delay is one that an ambush draws. The queued request and a message stayed in the inbox, and new requests were refused as `subject_stopped`.
+It is the product's known limit, which the simulator aims at. The day should bring such a subject back as an operator would, once it has checked that four kills hit its trials, and then demand the work.
+The product could make it rarer by not counting a death that other servers shared, as the one at 38 ms was.
