@@ -75,7 +75,7 @@ The seed failed 7 runs of 8 before, and 0 of 8 after. The judge was not changed.
 
 ## Still open
 
-Three of 20,075 fresh days failed on 98e351f. None is fixed, and no fix below has been tried. The checker found no saved step lost or repeated, and no false answer.
+Three of 20,075 fresh days failed on 98e351f. None is fixed, and no fix below has been tried. In 7156319 and 7147094 the checker found no saved step lost or repeated, and no false answer. 7157271 ended before the checker ran.
 
 **7156319: a busy tractor stayed on a dead link.** This is the product's fault, and the worst of the three. It failed 13 runs of 29.
 The tractor's server was removed and stopped without closing the link. `uplink`'s `link.tick` allows 150 ms more of silence for each 8 KiB sent since the server last spoke, with no cap.
