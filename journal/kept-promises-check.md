@@ -90,3 +90,32 @@ One fault: [a request that was said to be queued was refused](said-to-be-queued.
 After its fix, seeds 1, 2, 4, 5, 7, 8 and 12 to 15 passed, the last with `-ballast 200`. Together they had 388,113 requests, 604,973 saved steps, 79,725 commitments,
 5,885 faults and moves, and 20 restores. Seeds 10 and 11 broke the old rule against doubts, as told above. In seeds 9 and 11 a forgery went unnoticed, because it picked an
 action that may be repeated. With the final check, seeds 1 and 2 took 225 and 235 s at a load average above 100 on 32 cores. The earlier check took 197 s at about 35.
+
+## The last runs
+
+The check itself was unchanged, and **no rule broke**. Each run had a site of five beside two sites of three. The counts are of both, before any restore.
+
+| commit | where | seeds | requests | saved steps | commitments | the check's own faults and moves |
+| --- | --- | --- | --- | --- | --- | --- |
+| 98e351f | Seven machines, 360 s | 30 | 153,920 | 250,484 | 31,689 | 776 |
+| 98e351f | One machine, with restores | 21 to 24 | 194,094 | 308,356 | 41,100 | 2,462 |
+| 34f9237 | Seven machines, 390 s | 29 | 169,477 | 276,322 | 34,853 | 861 |
+| 34f9237 | One machine, with restores | 21 to 23 | 149,143 | 237,013 | 31,481 | 1,865 |
+
+The separate machines had TLS and `-ballast 600`. Seed 30 also met 12 power cuts that dropped unflushed writes, five of them on the servers' five machines within 3 s. It had six partitions, three freezes,
+two orderly stops, 45 s of a slow disk, 35 s of delay, 25 s of a lossy network, and machines that came back with old and empty disks. Seed 29 had the same kinds, with 16 power cuts and seven partitions.
+No process ended by itself. On one machine, all 72 forgeries were noticed in each run.
+
+Two runs on separate machines and four on one had passed before, on e85bc7b and 0c7bc6c. In the first, one commitment kept the check waiting for 70 s after the load. A deduplicated target had refused it,
+and its last repeat and the check that ended its doubt each came after the longest gap, of 30 s.
+
+### What the first two tables leave out
+
+They have the five promises of the requirements, and were compared with the 90 rows of [the manual's](../docs/promises.md).
+
+- **Nothing here judges the requirements' scale:** 800 tractors that reconnect, a drain of 20,000 subjects, a restore within 2 s, or 50,000 events a second. Those rest on the scenarios.
+- About 30 rows rest on Go tests alone. They concern damaged, full and copied disks, adding and removing servers, deploys and rollbacks, limits and open files, revocation, hung and slow handlers, and a tractor's outages and reboots.
+  The check stops and slows servers, but no rule says that `SIGTERM` puts nothing in doubt, or that a slow server hands its work over.
+- About a dozen more have a rule that the tables do not name, such as *state is the sum of the journal* and *epochs rise through a restore*.
+- *Nothing is given up unasked* passes over a commitment that a rejected step opened. Those are listed as cancelled, which the manual's promise had left out, and now says.
+- No clock was skewed, and a restore has still met no real power cut.
