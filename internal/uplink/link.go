@@ -64,12 +64,13 @@ func (l *link) stamp(up *pb.Up) {
 }
 
 func (l *link) tick() {
-	every, waiting, sending := SpareHeartbeat, l.owed, l.owedBytes
+	// A live server speaks after each piece at the latest, however much more has been sent.
+	every, waiting, sending := SpareHeartbeat, l.owed, min(l.owedBytes, pieceBytes)
 	if s := l.client.session; l.inUse() {
 		every, waiting = Heartbeat, waiting || len(s.calls) > 0
 		if s.lastLarge != 0 {
-			// The server speaks after each piece, with the next still to cross.
-			sending = max(sending, pieceBytes)
+			// The next piece has still to cross.
+			sending = pieceBytes
 		}
 	}
 	if l.quiet++; l.heard.Swap(false) || !waiting {
