@@ -73,19 +73,19 @@ The expected reading runs on at 98%, like the stopwatch. So a real loss that no 
 
 The seed failed 7 runs of 8 before, and 0 of 8 after. The judge was not changed.
 
-## Still open
+## The last sweep
 
-Three of 20,075 fresh days failed on 98e351f. None is fixed, and no fix below has been tried. In 7156319 and 7147094 the checker found no saved step lost or repeated, and no false answer. 7157271 ended before the checker ran.
+Three of 20,075 fresh days failed on 98e351f. The first two are fixed, and the third is open. In 7156319 and 7147094 the checker found no saved step lost or repeated, and no false answer. 7157271 ended before the checker ran.
 
 **7156319: a busy tractor stayed on a dead link.** This is the product's fault, and the worst of the three. It failed 13 runs of 29.
 The tractor's server was removed and stopped without closing the link. `uplink`'s `link.tick` allows 150 ms more of silence for each 8 KiB sent since the server last spoke, with no cap.
 So a tractor that sends over 55 KB a second puts its own deadline off for as long as it goes on. Print statements showed 2.26 MB unanswered, and 42 s of waiting, though it had a spare link.
 In the failed day its lease lapsed, its callers were told `unknown` and gave up on 128 steps, and the site rejected its provisional steps.
-It was back only after the simulated operator had stopped asking to return its subject. The fix is to cap the allowance at one piece, since a live server speaks while a frame trickles in.
+It was back only after the simulated operator had stopped asking to return its subject. The allowance is now capped at one piece, since a live server speaks while a frame trickles in. The seed then passed 32 runs of 32.
 
 **7157271: one damage was counted twice.** This is the product's fault, and it failed 6 runs of 6. The disk was damaged three times, which a server should survive.
 It was killed in `Folder.putAside`, after making the `damaged-` folder and before moving the store into it. The next try made another folder, and the fourth stopped the server.
-A listing showed `control-state`, `site-map`, `store` and one empty folder. The moment of the kill is inferred from that and the log. The fix is for `Folder.Aside` to skip empty folders.
+A listing showed `control-state`, `site-map`, `store` and one empty folder. The moment of the kill is inferred from that and the log. `Folder.Aside` now skips empty folders, and the seed passed 32 runs of 32.
 
 **7147094: a sound subject was set aside,** as in 5052191. It failed 0 runs of 4, so only its log speaks. Its hosts were killed 38, 32 and 18 ms after they began three trials, and an earlier death had been counted.
 We infer that the trial's own log line set off the last two ambushes: each names that host, and each delay is one that an ambush draws. The queued request and a message stayed in the inbox, and new requests were refused as `subject_stopped`.

@@ -40,8 +40,13 @@ func (f *Folder) Aside(under string) (paths []string, _ error) {
 		return nil, err
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasPrefix(name, asidePrefix) {
-			paths = append(paths, f.fs.PathJoin(f.Path(under), name))
+		if !strings.HasPrefix(name, asidePrefix) {
+			continue
+		}
+		// A kill can leave one empty. One that cannot be listed still counts.
+		path := f.fs.PathJoin(f.Path(under), name)
+		if held, err := f.fs.List(path); err != nil || len(held) > 0 {
+			paths = append(paths, path)
 		}
 	}
 	return paths, nil
