@@ -51,3 +51,12 @@ Once a busy server could be fenced as a suspect, the test on real processes fail
 about 150 ms to end its process, and the successor had loaded the subject by then. It counted its predecessor as a survivor, and so ran one more trial. The leader now
 holds back that load, for 2 s at most, until the last host has died or is heard again. It does so only when there have been enough trials to set the subject aside.
 The test then passed 12 runs of 12, with five deaths in each.
+
+## An inbox that was empty
+
+A young host put every inbox item on trial, even one that came after the load. The extra round delayed cancellations, and `TestCancelling` failed 215 runs of 1,800
+under the race detector, against none before trials existed. An item that no earlier host saw cannot have killed one, so an inbox that was empty at the load is no longer
+a suspect. The unchanged test then passed 1,800 runs of 1,800.
+
+That round had hidden a race. A timer that is due at once could be handled before the result of the step that set it, and if its handler hung, that step's caller
+waited until the handler was given up: 3 runs of 120 in `TestAHungHandlerIsNamedAndThenLeftBehind`. A timer now waits for that result, and 480 runs of 480 pass.

@@ -103,6 +103,10 @@ func (a *incarnation) stepInbox() bool {
 		a.items.Pop()
 		return true
 	}
+	// A timer can overtake the result of the step that set it, whose caller would then wait for the timer's handler.
+	if item.GetTimer().GetSetAt() > a.saved && a.inFlight.Len() > 0 {
+		return false
+	}
 	if item.GetRunEnded() == nil && !a.mayDecide(pb.TrialInput_INBOX_INPUT) {
 		return false
 	}
