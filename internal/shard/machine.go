@@ -53,7 +53,8 @@ type Machine struct {
 	wallUnixMS int64
 	// term is that batch's.
 	term uint64
-	// firstRules says that the batch that is being applied must get the first release's verdicts.
+	// format is that of the batch that is being applied, and firstRules says that it must get the first release's verdicts.
+	format     uint32
 	firstRules bool
 	rules      uint32
 	scratch    []byte

@@ -29,6 +29,9 @@ var knownSince = func() (since [256]uint32) {
 	for _, number := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 12} {
 		since[number] = FirstFormat
 	}
+	for _, number := range []int{30, 40, 50, 51} {
+		since[number] = 2
+	}
 	return since
 }()
 
@@ -76,7 +79,7 @@ func (m *Machine) adoptRules(format uint32) {
 	if format > BatchFormat {
 		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", format, BatchFormat))
 	}
-	m.firstRules = format == FirstFormat
+	m.format, m.firstRules = format, format == FirstFormat
 	if format > m.rules {
 		m.rules = format
 		m.put(rulesTable.key(), encodeNumber(uint64(format)))

@@ -34,12 +34,12 @@ func upgradeSite(t *testing.T, old release) {
 	// The first release gives up some commitments when a host stops, so this load opens none.
 	l := s.startLoad("order", names, 20*time.Millisecond, func(order *depot.Order) { order.Lift = false })
 	s.addTractor("early", "1")
-	s.awaitLog("early", "the tractor's link has version 2, and this server speaks version 1")
+	s.awaitLog("early", "the tractor's link has version 3, and this server speaks version 1")
 
 	s.hosts["s3"].Kill()
 	s.start("1", "s3")
-	s.awaitLog("s3", "the other end speaks version 1, and this process version 2")
-	s.awaitLog("s1", "the other end speaks version 2, and this process version 1")
+	s.awaitLog("s3", "the other end speaks version 1, and this process version 3")
+	s.awaitLog("s1", "the other end speaks version 3, and this process version 1")
 	beside := depot.Order{Note: "beside a new server", Lift: true}
 	s.sendVia(s.dial(s.Servers[0].API, s.Servers[1].API), request("box0", beside))
 	s.await("the crane has lifted", func() bool { return s.crane.started(beside.Note) == 1 })
@@ -71,7 +71,7 @@ func upgradeSite(t *testing.T, old release) {
 	s.tessel("", "backup", "take", file)
 	out, err := exec.Command(old.tessel, "backup", "verify", file).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(out), "it has format 2, and this version reads format 1")
+	require.Contains(t, string(out), "it has format 3, and this version reads format 1")
 }
 
 func (s *realSite) startLoadFor(span time.Duration, prefix string, names []string) *load {
@@ -84,7 +84,7 @@ func (s *realSite) requireRefusedFolder(old release, host string) {
 	before := s.sums(host)
 	s.start(old.depot, host)
 	s.await("the old program gives up", func() bool { return !s.hosts[host].Running() })
-	require.Contains(s.t, s.log(host), "it has format 2, and this version reads format 1")
+	require.Contains(s.t, s.log(host), "it has format 3, and this version reads format 1")
 	require.Equal(s.t, before, s.sums(host))
 }
 
