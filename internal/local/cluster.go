@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 
@@ -38,6 +39,8 @@ type Options struct {
 	Cores [Size][]int
 	// TLS gives the servers credentials. The cluster must be new, and takes no workers or tractors.
 	TLS bool
+	// Prepare, if set, is each server's; see Process.
+	Prepare func(*exec.Cmd)
 }
 
 // Server is one server of a cluster.
@@ -153,7 +156,7 @@ func (c *Cluster) addServer(i int, options Options) error {
 	if err != nil {
 		return err
 	}
-	process.Cores = options.Cores[i]
+	process.Cores, process.Prepare = options.Cores[i], options.Prepare
 	c.Servers = append(c.Servers, &Server{Process: process, API: api, Peer: settings.Servers[len(c.Servers)].Address, dataDir: settings.DataDir, keys: c.keys})
 	return nil
 }
