@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/pb"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -30,12 +31,15 @@ import (
 var (
 	benchSteps    = flag.Int("steps", 10_000_000, "steps that BenchmarkLayout saves")
 	benchSubjects = flag.Int("subjects", 200_000, "subjects that it spreads them over")
-	benchChosen   = flag.Bool("chosen", false, "give its steps ids that the caller chose, and not lanes")
+	benchWork     = flag.String("work", "steps", "steps; ids, which the caller chose; commitments, each opened and settled; or keys, each claimed")
+	benchEvent    = flag.Int("event", 200, "bytes in each event")
+	benchBatch    = flag.Int("batch", 200, "steps in each batch")
 	benchReads    = flag.Bool("reads", true, "go on to time reads and a copy")
 )
 
 // BenchmarkLayout fills a store on disk, and then reads it with nothing cached. Run it with -benchtime 1x.
 func BenchmarkLayout(b *testing.B) {
+	go collector.Tune(b.Context())
 	l := newLoad(b, *benchSubjects/benchShards)
 	l.save(*benchSteps)
 	if !*benchReads {
@@ -76,15 +80,22 @@ func (l *load) save(steps int) {
 	var waits []time.Duration
 	var making time.Duration
 	start, cpu, written := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), l.proc("io", "wchar:")
-	for i := range steps / benchBatch {
+	batches, lap := steps / *benchBatch, cpu
+	var tenths []int
+	for i := range batches {
 		before := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		// About Zipf's law with an exponent of 0.8.
-		batch := l.batch(i%benchShards, func() int { return int(math.Pow(l.random.Float64(), 5) * float64(l.perShard)) })
+		batch := l.batch(i%benchShards, *benchWork, func() int { return int(math.Pow(l.random.Float64(), 5) * float64(l.perShard)) })
 		making += cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - before
 		began := time.Now()
 		l.apply(i%benchShards, batch)
 		waits = append(waits, time.Since(began))
+		if (i+1)%(batches/10) == 0 {
+			now := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - making
+			tenths, lap = append(tenths, int(now-lap)/(steps/10)), now
+		}
 	}
+	l.Log("cpu-ns/step in each tenth of the run:", tenths)
 	l.ReportMetric(l.proc("status", "VmHWM:")/1024, "peak-MiB")
 	require.NoError(l, l.store.Close())
 	slices.Sort(waits)
