@@ -140,8 +140,8 @@ func fill(payload []byte, size int, source *rand.PCG) []byte {
 }
 
 func (r *request) send(payload []byte) {
-	c := r.claim
-	r.generator.load.Store.Append(Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest}, r.answered)
+	c, l := r.claim, r.generator.load
+	l.Store.Append(Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest, Due: l.origin.Add(r.intended)}, r.answered)
 }
 
 func (r *request) answered(answer Answer) {

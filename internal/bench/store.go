@@ -5,6 +5,7 @@ package bench
 
 import (
 	"context"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/local"
 )
@@ -37,6 +38,8 @@ type Append struct {
 	// If Conditional, the subject's newest event must be at position After.
 	Conditional bool
 	After       uint64
+	// Due is when it should have been sent.
+	Due time.Time
 }
 
 // Answer is how an Append ended.
