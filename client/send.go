@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 )
 
 // maxRequestBytes leaves room for names. It keeps one request from breaking the stream that others share.
@@ -25,6 +26,8 @@ type call struct {
 	lane     lane.ID
 	deadline time.Time
 	done     func(*tesselv1.Receipt)
+	// awaitUntil ends the wait for settlements, whichever attempt is under way.
+	awaitUntil time.Time
 
 	// next is the neighbour among the arrivals.
 	next  *call
@@ -94,13 +97,14 @@ func (c *Client) SendAsync(req *tesselv1.SendRequest, deadline time.Time, done f
 // start admits and dispatches a call, unless its caller has stopped waiting already.
 func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped error, done func(*tesselv1.Receipt)) *call {
 	if deadline.IsZero() {
-		deadline = time.Now().Add(defaultTimeout)
+		deadline = time.Now().Add(defaultTimeout + settle.Bound(req))
 	}
 	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
 	k.first = tesselv1.SendRequest{
 		Subject: req.GetSubject(), Command: req.GetCommand(), Data: bytes.Clone(req.GetData()),
 		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
 	}
+	k.beginAwaiting()
 	k.req, k.size, k.to = &k.first, k.first.SizeVT(), destinationOf(req.GetSubject())
 	if refused := c.admit(k, stopped); refused != nil {
 		c.mu.Lock()
@@ -164,9 +168,9 @@ func (c *Client) dispatch(k *call) {
 		}
 		return
 	}
-	if k.attempts > 0 && !k.req.Retry {
+	if k.attempts > 0 && (!k.req.Retry || k.req.AwaitSettlementMs > 0) {
 		k.req = k.req.CloneVT()
-		k.req.Retry = true
+		k.req.Retry, k.req.AwaitSettlementMs = true, k.awaitLeftMs()
 	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	c.timeIfUnswept(k)

@@ -720,7 +720,7 @@ func (x *Release) GetPosition() uint64 {
 // Settlement ends a commitment.
 type Settlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// FULFILLED or CANCELLED.
+	// FULFILLED or CANCELLED, except in a receipt whose wait ran out.
 	State CommitmentState `protobuf:"varint,1,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
 	Basis Basis           `protobuf:"varint,2,opt,name=basis,proto3,enum=tessel.v1.Basis" json:"basis,omitempty"`
 	// The host or the operator.

@@ -107,9 +107,12 @@ type SendRequest struct {
 	// A hint that this request may have been sent before. It only saves time.
 	Retry bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
 	// Set by the server that takes the request, whatever was sent: a digest of who the caller is.
-	Caller        uint64 `protobuf:"fixed64,8,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller uint64 `protobuf:"fixed64,8,opt,name=caller,proto3" json:"caller,omitempty"`
+	// If not 0, the receipt waits until each commitment that the step opens is settled, and has their settlements.
+	// It waits for no longer than this, counted from when the server got the request. The most is 60,000.
+	AwaitSettlementMs uint32 `protobuf:"varint,9,opt,name=await_settlement_ms,json=awaitSettlementMs,proto3" json:"await_settlement_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SendRequest) Reset() {
@@ -198,6 +201,13 @@ func (x *SendRequest) GetCaller() uint64 {
 	return 0
 }
 
+func (x *SendRequest) GetAwaitSettlementMs() uint32 {
+	if x != nil {
+		return x.AwaitSettlementMs
+	}
+	return 0
+}
+
 // RequestID is a SendRequest's request_id and sequence.
 type RequestID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -270,8 +280,11 @@ type Receipt struct {
 	// Set while the entry is on a tractor's own disk only: the run that wrote it.
 	// The status is then PROVISIONAL, or REFUSED if the handler refused.
 	ProvisionalRun uint64 `protobuf:"fixed64,9,opt,name=provisional_run,json=provisionalRun,proto3" json:"provisional_run,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With await_settlement_ms: one for each of commitments. If the time ran out first, its state
+	// is OPEN or IN_DOUBT as last seen, or unspecified if it could not be read, and its reason says more.
+	Settlements   []*Settlement `protobuf:"bytes,10,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -367,6 +380,13 @@ func (x *Receipt) GetProvisionalRun() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetSettlements() []*Settlement {
+	if x != nil {
+		return x.Settlements
+	}
+	return nil
+}
+
 // Refusal is the error of every call.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +454,7 @@ var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/request.proto\x12\ttessel.v1\"\xe3\x01\n" +
+	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\"\x93\x02\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -444,10 +464,11 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12#\n" +
 	"\rqueue_seconds\x18\x06 \x01(\rR\fqueueSeconds\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x16\n" +
-	"\x06caller\x18\b \x01(\x06R\x06caller\";\n" +
+	"\x06caller\x18\b \x01(\x06R\x06caller\x12.\n" +
+	"\x13await_settlement_ms\x18\t \x01(\rR\x11awaitSettlementMs\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xae\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe7\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.tessel.v1.StatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -458,7 +479,9 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\tR\trequestId\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12'\n" +
-	"\x0fprovisional_run\x18\t \x01(\x06R\x0eprovisionalRun\"[\n" +
+	"\x0fprovisional_run\x18\t \x01(\x06R\x0eprovisionalRun\x127\n" +
+	"\vsettlements\x18\n" +
+	" \x03(\v2\x15.tessel.v1.SettlementR\vsettlements\"[\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -493,15 +516,17 @@ var file_tessel_v1_request_proto_goTypes = []any{
 	(*RequestID)(nil),   // 2: tessel.v1.RequestID
 	(*Receipt)(nil),     // 3: tessel.v1.Receipt
 	(*Refusal)(nil),     // 4: tessel.v1.Refusal
+	(*Settlement)(nil),  // 5: tessel.v1.Settlement
 }
 var file_tessel_v1_request_proto_depIdxs = []int32{
 	0, // 0: tessel.v1.Receipt.status:type_name -> tessel.v1.Status
 	4, // 1: tessel.v1.Receipt.refusal:type_name -> tessel.v1.Refusal
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: tessel.v1.Receipt.settlements:type_name -> tessel.v1.Settlement
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_request_proto_init() }
@@ -509,6 +534,7 @@ func file_tessel_v1_request_proto_init() {
 	if File_tessel_v1_request_proto != nil {
 		return
 	}
+	file_tessel_v1_commitment_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

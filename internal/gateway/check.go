@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -29,6 +30,8 @@ func checkSend(req *tesselv1.SendRequest) *tesselv1.Refusal {
 		return refusal.New(refusal.TooLarge, "data has %d bytes; the limit is %d", len(req.Data), limits.RequestBytes)
 	case req.QueueSeconds > maxQueueSeconds:
 		return refusal.New(refusal.Invalid, "queue_seconds is %d; the limit is %d", req.QueueSeconds, maxQueueSeconds)
+	case settle.Bound(req) > limits.AwaitSettlement:
+		return refusal.New(refusal.Invalid, "await_settlement_ms is %d; the limit is %d", req.AwaitSettlementMs, limits.AwaitSettlement.Milliseconds())
 	case req.RequestId == "" && req.Sequence == 0:
 		return checkName("command", req.Command)
 	}

@@ -16,9 +16,11 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // Backend is one site's cluster.
@@ -102,6 +104,8 @@ type Gateway struct {
 	http     *http.Server
 	calls    gate
 	running  sync.WaitGroup
+	// awaiting reads the settlements that callers wait for.
+	awaiting *wait.Group
 }
 
 // Start serves until Close.
@@ -114,8 +118,10 @@ func Start(config Config) (*Gateway, error) {
 	}
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
+	g.awaiting = wait.NewGroup()
 	subjects := &service{
-		home: &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
+		settlements: settle.NewWaits(g.awaiting),
+		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys, onBoard: config.OnBoard,
 	}
 	routes, err := newRoutes(subjects)
@@ -149,6 +155,7 @@ func (g *Gateway) Close() error {
 	_ = g.http.Close() // Its listener and connections are the splitter's, and closed already.
 	g.grpc.Stop()
 	g.calls.close()
+	g.awaiting.Stop()
 	g.running.Wait()
 	return err
 }

@@ -8,12 +8,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Send runs one request.
 func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout+settle.Bound(req))
 	defer cancel()
 	named := req.RequestId != ""
 	answer := make(chan *tesselv1.Receipt, 1)
@@ -46,6 +47,14 @@ func (s *service) submit(from *caller, tag uint64, req *tesselv1.SendRequest) {
 	size := int64(req.SizeVT())
 	to, refused := s.admit(req, size, &from.inFlight)
 	began := s.monitor.begin()
+	var hold func(*tesselv1.Receipt)
+	if refused == nil && req.AwaitSettlementMs > 0 {
+		hold, refused = s.settlements.Hold(to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answer(tag, receipt) })
+		if refused != nil {
+			s.load.remove(size)
+			from.inFlight.remove(size)
+		}
+	}
 	if refused != nil {
 		from.answer(tag, s.monitor.end(began, refusal.Receipt(refused)))
 		return
@@ -56,7 +65,11 @@ func (s *service) submit(from *caller, tag uint64, req *tesselv1.SendRequest) {
 		crowd.ended.Add(1)
 		s.load.remove(size)
 		from.inFlight.remove(size)
-		from.answer(tag, s.monitor.end(began, receipt))
+		if receipt = s.monitor.end(began, receipt); hold != nil {
+			hold(receipt)
+		} else {
+			from.answer(tag, receipt)
+		}
 	}
 	if req.RequestId == "" {
 		done = s.identify(to.Backend.Routes().GetEra(), req, done)

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
@@ -32,6 +33,8 @@ type service struct {
 	keys    *trust.Keys
 	onBoard string
 	running *sync.WaitGroup
+
+	settlements *settle.Waits
 }
 
 // shard is where the calls for one subject go.

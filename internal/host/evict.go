@@ -75,6 +75,9 @@ func (h *Host) sweep() {
 		case <-ticker.C:
 		}
 		h.sweptAt.Store(int64(h.clock.Uptime()))
+		for _, t := range h.tables {
+			t.listeners.age()
+		}
 		for more := true; more; {
 			more = false
 			for _, t := range h.tables {

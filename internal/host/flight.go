@@ -23,6 +23,7 @@ type flight struct {
 	request *request
 	// outcomes are the attempts whose ends it records, and releases those that it allows.
 	outcomes, releases []*attempt
+	changes            []*tesselv1.CommitmentChange
 	finding            *finding
 	asked              time.Duration
 	result             atomic.Pointer[pb.Result]
@@ -112,7 +113,8 @@ func (a *incarnation) takeOff(f *flight) {
 
 func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
-	a.noteChanges(entry.Commitments)
+	f.changes = entry.Commitments
+	a.noteChanges(f.changes)
 	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
 	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {

@@ -159,6 +159,7 @@ func (a *incarnation) busyOnGround() bool {
 // discard drops all that was decided and is not saved. The subject loads again
 // once its flights have landed.
 func (a *incarnation) discard() {
+	a.giveUpOwed()
 	a.view, a.loading, a.stale = nil, nil, true
 	a.era++
 	a.inbox = inbox{wakes: a.wakes, wakesRead: a.wakesRead}

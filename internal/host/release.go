@@ -109,6 +109,11 @@ func (a *incarnation) withdrawFrom(commitment string) {
 
 // releasesSaved acts on what an accepted step releases and ends.
 func (a *incarnation) releasesSaved(f *flight) {
+	if a.table.host.provisional == nil && a.view == f.view {
+		a.table.listeners.noteSaved(f.changes)
+	} else {
+		a.table.listeners.giveUpChanged(f.changes)
+	}
 	if change := len(f.releases) - len(f.outcomes); change != 0 {
 		a.table.host.releases.Add(int64(change))
 	}
@@ -124,6 +129,7 @@ func (a *incarnation) releasesSaved(f *flight) {
 
 // undo takes back what a step that is not saved would have released and ended.
 func (a *incarnation) undo(f *flight) {
+	a.table.listeners.giveUpChanged(f.changes)
 	for _, at := range f.releases {
 		a.drop(at)
 	}

@@ -22,6 +22,7 @@ type table struct {
 	stepsSaved   atomic.Uint64
 	airborne     airborne
 	ending       runEnding
+	listeners    listeners
 
 	mu          sync.Mutex
 	subjects    roll
@@ -61,6 +62,7 @@ func newTable(h *Host, shard uint32, shards int) *table {
 func (t *table) endRun(run uint64) {
 	if t.run.CompareAndSwap(run, rand.Uint64()|1) {
 		t.host.log.Warn("the shard fenced this host's run", "shard", t.shard, "run", run)
+		t.listeners.clear()
 	}
 }
 

@@ -61,6 +61,16 @@ const (
 	OutboxBytes = 64 << 20
 )
 
+// Requests that wait for their settlements.
+const (
+	// AwaitSettlement is the longest that one may ask to wait.
+	AwaitSettlement = time.Minute
+	// AwaitingRequests is how many may wait in one process.
+	AwaitingRequests = 128 << 10
+	// SettlementsBytes bounds the settlements that one receipt gives in full. The largest fits.
+	SettlementsBytes = RequestBytes + 2*ReasonBytes
+)
+
 // Trials is how many processes in a row may die while they run a subject's handlers on trial, before it is set aside.
 const Trials = 4
 

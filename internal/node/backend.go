@@ -26,6 +26,10 @@ func (n *lifetime) backend() backend { return backend{n.dispatcher, n.router, n}
 
 func (b backend) Routes() *tesselv1.Routes { return b.node.roster.View().Routes }
 
+func (b backend) OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool {
+	return b.node.host.OnSettled(subject, id, tell)
+}
+
 func (b backend) Rerouted() <-chan struct{} {
 	_, changed := b.node.roster.Watch()
 	return changed

@@ -49,7 +49,7 @@ type Query struct {
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
 	Relaxed bool `protobuf:"varint,14,opt,name=relaxed,proto3" json:"relaxed,omitempty"`
-	// How long to wait for an entry if a journal has no new one, or a request is still queued.
+	// How long to wait for an entry if a journal has no new one, a request is still queued, or a commitment is unsettled.
 	WaitMs uint32 `protobuf:"varint,15,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Asks for Answer.validity. The query may then be empty.
 	WantsValidity bool `protobuf:"varint,13,opt,name=wants_validity,json=wantsValidity,proto3" json:"wants_validity,omitempty"`

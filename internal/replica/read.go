@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // query returns nil unless this replica leads for as long as the answer needs it to.
@@ -16,6 +17,9 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	}
 	if q.GetOutcome() != nil && q.WaitMs > 0 {
 		return r.awaitOutcome(ctx, t, q)
+	}
+	if q.GetCommitment() != nil && q.WaitMs > 0 {
+		r.awaitSettlement(ctx, t, q)
 	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
@@ -35,6 +39,33 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	case <-ctx.Done():
 	}
 	return answer
+}
+
+// awaitSettlement returns once a commitment is settled, or the query has waited enough. It may not exist yet.
+func (r *Replica) awaitSettlement(ctx context.Context, t *tenure, q *pb.Query) {
+	// A busy subject grows far more often than its waiters need to look.
+	const longestPause = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(q.WaitMs)*time.Millisecond)
+	defer cancel()
+	settledOrOver := func() bool {
+		grown, leave := r.followers.join(q.Subject())
+		defer leave()
+		if r.state.Query(q).GetCommitment().GetState().Settled() {
+			return true
+		}
+		select {
+		case <-grown:
+			return false
+		case <-t.ended:
+		case <-ctx.Done():
+		}
+		return true
+	}
+	for began := time.Now(); !settledOrOver(); {
+		if waited := time.Since(began); waited > longestPause {
+			wait.Sleep(ctx, min(waited/16, longestPause))
+		}
+	}
 }
 
 // withValidity answers a query, which may be empty, and dates the answer by the shard's clock.

@@ -1,0 +1,100 @@
+package host
+
+import (
+	"sync"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// listeners has a table's newly opened commitments, and whom to tell when each is settled.
+// An id is here from the acceptance of the step that opens it until that of the step that settles it,
+// or for two sweeps at most. So whoever finds it here cannot have missed the settlement.
+type listeners struct {
+	mu           sync.Mutex
+	young, older map[string]func(*tesselv1.Settlement)
+}
+
+// OnSettled implements settle.Notifier. A commitment has one listener at most.
+func (h *Host) OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool {
+	l := &h.table(subject).listeners
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if earlier, open := l.young[id]; !open || earlier != nil {
+		return false
+	}
+	l.young[id] = tell
+	return true
+}
+
+// noteSaved takes the changes of an accepted step, before its request is answered.
+func (l *listeners) noteSaved(changes []*tesselv1.CommitmentChange) {
+	for _, change := range changes {
+		switch c := change.Change.(type) {
+		case *tesselv1.CommitmentChange_Open:
+			l.open(change.Id)
+		case *tesselv1.CommitmentChange_Settle:
+			l.tell(change.Id, c.Settle)
+		}
+	}
+}
+
+func (l *listeners) open(id string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.young == nil {
+		l.young = map[string]func(*tesselv1.Settlement){}
+	}
+	l.young[id] = nil
+}
+
+// tell forgets a commitment. A nil settlement sends its listener to the shard.
+func (l *listeners) tell(id string, s *tesselv1.Settlement) {
+	l.mu.Lock()
+	from := l.young
+	listener, found := from[id]
+	if !found {
+		from = l.older
+		listener = from[id]
+	}
+	delete(from, id)
+	l.mu.Unlock()
+	if listener != nil {
+		listener(s)
+	}
+}
+
+// age gives up the commitments that were opened before its last call.
+func (l *listeners) age() {
+	l.mu.Lock()
+	oldest := l.older
+	l.young, l.older = nil, l.young
+	l.mu.Unlock()
+	for _, listener := range oldest {
+		if listener != nil {
+			listener(nil)
+		}
+	}
+}
+
+// clear gives up every commitment.
+func (l *listeners) clear() {
+	l.age()
+	l.age()
+}
+
+// giveUpOwed is for a view that is about to be dropped. Its commitments may be settled where this host does not see it.
+func (a *incarnation) giveUpOwed() {
+	if a.view == nil || !a.view.Owes() {
+		return
+	}
+	for _, c := range a.view.Owed(func(*tesselv1.Commitment) bool { return true }) {
+		a.table.listeners.tell(c.Id, nil)
+	}
+}
+
+// giveUpChanged is for a step that was refused, of which a late copy may yet be saved, or whose view is gone.
+func (l *listeners) giveUpChanged(changes []*tesselv1.CommitmentChange) {
+	for _, change := range changes {
+		l.tell(change.Id, nil)
+	}
+}

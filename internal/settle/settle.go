@@ -1,0 +1,199 @@
+// Package settle holds a receipt back until the commitments that its step opened are settled.
+//
+// The wait begins once the step is answered, in the process that the caller spoke to. So it
+// outlasts any failover or move, and no layer below takes it for a slow request.
+package settle
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// longPoll is how long a leader may hold one query.
+	longPoll = time.Second
+	// grace is how long past the bound a leader's last answer is waited for.
+	grace = 50 * time.Millisecond
+	// pause follows a query that failed.
+	pause = 20 * time.Millisecond
+)
+
+// Site is where settlements are read.
+type Site interface {
+	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
+}
+
+// Notifier is a Site that also runs subjects, and tells of their settlements with no read.
+type Notifier interface {
+	// OnSettled returns false if it will not tell. Otherwise it calls tell once, within
+	// seconds, with the saved settlement or with nil if that must be read. tell must not block.
+	OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool
+}
+
+// Waits is one process's requests that wait for settlements.
+type Waits struct {
+	tasks *wait.Group
+	open  atomic.Int64
+}
+
+// NewWaits returns a Waits that reads in tasks. When those stop, each wait that is reading ends.
+func NewWaits(tasks *wait.Group) *Waits { return &Waits{tasks: tasks} }
+
+// Hold takes a request that has AwaitSettlementMs, before it is sent. It returns the function that
+// must be given the request's receipt, and that passes it on to done. Neither may block.
+func (w *Waits) Hold(site Site, shards int, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
+	if w.open.Add(1) > limits.AwaitingRequests {
+		w.open.Add(-1)
+		return nil, refusal.New(refusal.Overloaded, "%d requests wait here for their settlements already", limits.AwaitingRequests)
+	}
+	h := &held{waits: w, site: site, shards: shards, subject: req.Subject, until: time.Now().Add(Bound(req)), done: done}
+	return h.answered, nil
+}
+
+// Bound is how long a request asks to wait.
+func Bound(req *tesselv1.SendRequest) time.Duration {
+	return time.Duration(req.GetAwaitSettlementMs()) * time.Millisecond
+}
+
+// held is one receipt. It waits for its commitments one after another, so it has one owner at a time.
+type held struct {
+	waits   *Waits
+	site    Site
+	shards  int
+	subject string
+	until   time.Time
+	done    func(*tesselv1.Receipt)
+
+	receipt tesselv1.Receipt
+	bytes   int
+}
+
+func (h *held) answered(r *tesselv1.Receipt) {
+	if len(r.Commitments) == 0 {
+		h.finish(r)
+		return
+	}
+	// Repeats of a request share its receipt.
+	h.receipt = tesselv1.Receipt{
+		Status: r.Status, Position: r.Position, Epoch: r.Epoch, Data: r.Data, Refusal: r.Refusal, Commitments: r.Commitments,
+		RequestId: r.RequestId, Sequence: r.Sequence, ProvisionalRun: r.ProvisionalRun,
+	}
+	h.next()
+}
+
+func (h *held) finish(receipt *tesselv1.Receipt) {
+	h.waits.open.Add(-1)
+	h.done(receipt)
+}
+
+// next waits for the first commitment that has no settlement yet.
+func (h *held) next() {
+	if len(h.receipt.Settlements) == len(h.receipt.Commitments) {
+		h.finish(&h.receipt)
+	} else if !h.listen() {
+		h.read()
+	}
+}
+
+func (h *held) awaited() string { return h.receipt.Commitments[len(h.receipt.Settlements)] }
+
+// listen reports whether this process's own host will tell.
+func (h *held) listen() bool {
+	notifier, notifies := h.site.(Notifier)
+	if !notifies {
+		return false
+	}
+	id := h.awaited()
+	// Whoever stops the timer goes on with the wait.
+	timer := time.AfterFunc(time.Until(h.until), h.read)
+	told := notifier.OnSettled(h.subject, id, func(s *tesselv1.Settlement) {
+		switch {
+		case !timer.Stop():
+		case s == nil:
+			h.read()
+		default:
+			h.add(s)
+			h.next()
+		}
+	})
+	return told || !timer.Stop()
+}
+
+// read asks the shard for all that is left.
+func (h *held) read() {
+	poll := func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, max(time.Until(h.until), 0)+grace)
+		defer cancel()
+		for len(h.receipt.Settlements) < len(h.receipt.Commitments) {
+			h.add(h.poll(ctx))
+		}
+		h.finish(&h.receipt)
+	}
+	if !h.waits.tasks.Go(poll) {
+		poll(h.waits.tasks.Context())
+	}
+}
+
+// poll returns the awaited commitment's settlement or, once the time is up, how it last stood.
+func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
+	var last *tesselv1.Commitment
+	ask := &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
+	for ctx.Err() == nil {
+		// A settlement is final, so a leader that has it need not ask a quorum.
+		left := max(time.Until(h.until), 0)
+		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: uint32((min(left, longPoll) + time.Millisecond - 1).Milliseconds())}
+		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
+		c := answer.GetCommitment()
+		if c != nil {
+			last = c
+			h.noteSaved()
+		}
+		if c.GetState().Settled() {
+			return c.Settlement
+		}
+		if !time.Now().Before(h.until) {
+			break
+		}
+		if c == nil {
+			wait.Sleep(ctx, pause)
+		}
+	}
+	return unsettled(last)
+}
+
+// noteSaved follows from finding a commitment in its shard: so is the step that opened it.
+func (h *held) noteSaved() {
+	if h.receipt.ProvisionalRun = 0; h.receipt.Status == tesselv1.Status_PROVISIONAL {
+		h.receipt.Status = tesselv1.Status_SAVED
+	}
+}
+
+func unsettled(c *tesselv1.Commitment) *tesselv1.Settlement {
+	switch {
+	case c == nil:
+		return &tesselv1.Settlement{Reason: "it could not be read in time"}
+	case c.State == tesselv1.CommitmentState_IN_DOUBT:
+		return &tesselv1.Settlement{State: c.State, Reason: c.Doubt}
+	case c.Wait != nil:
+		return &tesselv1.Settlement{State: c.State, Reason: c.Wait.Reason}
+	}
+	return &tesselv1.Settlement{State: c.State, Reason: "its action is under way"}
+}
+
+// add keeps a receipt within one message.
+func (h *held) add(s *tesselv1.Settlement) {
+	if size := s.SizeVT(); h.bytes+size <= limits.SettlementsBytes {
+		h.bytes += size
+	} else {
+		s = &tesselv1.Settlement{State: s.State, Basis: s.Basis, Reason: "the rest is too long for this receipt"}
+	}
+	h.receipt.Settlements = append(h.receipt.Settlements, s)
+}
