@@ -98,7 +98,7 @@ func TestOnlyTheSimulatorImportsTheChecker(t *testing.T) {
 
 // What a tractor links is in its memory. The simulator's tractors are there to measure that.
 func TestATractorLinksNoServer(t *testing.T) {
-	serverOnly := regexp.MustCompile(`/pebble/v2$|/raft/|/client_golang/|/cobra$|` +
+	serverOnly := regexp.MustCompile(`/pebble/v2$|/raft/|/client_golang/|/cobra$|/aws/|` +
 		`/tessel/internal/(node|store|consensus|wal|replica|mesh|dispatch|control|backup|relay|metrics)$`)
 	for _, program := range []string{"edge", "cmd/tessel-edge", "cmd/tessel-sim-tractors"} {
 		linked, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+"/"+program).Output()
