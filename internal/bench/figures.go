@@ -29,6 +29,9 @@ type Figures struct {
 	// Away is the longest wait after a fault, if there was one.
 	Away    time.Duration
 	Faulted bool
+	// With an action: the waits until it started, and how many commitments a fault left in doubt. The other figures leave those out.
+	StartP50, StartP99, StartMax time.Duration
+	Doubts                       int64
 	// Cost is nil unless the servers could be measured.
 	Cost *Cost
 }
@@ -102,5 +105,13 @@ func (f Figures) String() string {
 	put("cpu_us_per_event", f.Cost != nil && f.Saved > 0, "%.2f", cost.CPU.Seconds()*1e6/float64(f.Saved))
 	put("peak_memory_bytes", f.Cost != nil, "%d", cost.PeakMemoryBytes)
 	put("disk_bytes", f.Cost != nil, "%d", cost.DiskBytes)
+	if s.Action != NoAction {
+		put("action", true, "%s", s.Action)
+		put("keys", true, "%t", s.Keys)
+		wait("start_p50_ms", true, f.StartP50)
+		wait("start_p99_ms", true, f.StartP99)
+		wait("start_max_ms", true, f.StartMax)
+		put("in_doubt", true, "%d", f.Doubts)
+	}
 	return strings.Join(line, " ")
 }

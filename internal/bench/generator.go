@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ type generator struct {
 	picked  [ahead]int
 	turn    uint
 	payload []byte
+	// commits means that each request opens a commitment.
+	commits bool
 	// slots holds one item for each request in flight.
 	slots  chan struct{}
 	failed atomic.Bool
@@ -110,6 +113,7 @@ type request struct {
 	// source gives its payload again, which is cheaper than to keep it.
 	source   rand.PCG
 	intended time.Duration
+	order    order
 }
 
 // nextSubject draws a subject some requests before it is used, so that what the ledger knows of it is at hand.
@@ -129,6 +133,9 @@ func (g *generator) send(subject int, intended time.Duration) {
 	r := &request{generator: g, source: *g.random, intended: intended}
 	g.payload = fill(g.payload[:0], g.load.Size, g.random)
 	r.claim = g.load.ledger.open(subject, g.payload)
+	if g.commits {
+		r.order = newOrder(g.load.run, g.load.ledger.calls.nextNumber())
+	}
 	r.send(g.payload)
 }
 
@@ -141,7 +148,13 @@ func fill(payload []byte, size int, source *rand.PCG) []byte {
 
 func (r *request) send(payload []byte) {
 	c, l := r.claim, r.generator.load
-	l.Store.Append(Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest, Due: l.origin.Add(r.intended)}, r.answered)
+	a := Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest, Due: l.origin.Add(r.intended)}
+	if r.generator.commits {
+		if a.Call = r.order[:]; l.Keys {
+			a.Key = r.order.key()
+		}
+	}
+	l.Store.Append(a, r.answered)
 }
 
 func (r *request) answered(answer Answer) {
@@ -157,6 +170,29 @@ func (r *request) answered(answer Answer) {
 	if !saved {
 		g.failed.Store(true)
 	}
-	g.tally.add(g.load, r.intended, g.load.now(), saved)
+	if g.commits {
+		r.checkAction(answer)
+	}
+	if !answer.InDoubt {
+		g.tally.add(g.load, r.intended, g.load.now(), saved)
+	}
 	<-g.slots
+}
+
+func (r *request) checkAction(answer Answer) {
+	l := r.generator.load
+	if answer.Conflict {
+		return
+	}
+	started, err := l.ledger.calls.close(r.order, answer)
+	switch {
+	case err != nil:
+		l.ledger.note(&l.ledger.wrong, r.claim.subject, err)
+	case answer.InDoubt && l.faultAt.Load() == 0 && !l.Faults:
+		l.ledger.note(&l.ledger.errors, r.claim.subject, errors.New("its commitment is in doubt, though no server was hit"))
+	case answer.InDoubt:
+		l.doubts.Add(1)
+	case !started.IsZero():
+		r.generator.tally.addStart(l, r.intended, started.Sub(l.origin.Round(0)))
+	}
 }

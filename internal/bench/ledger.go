@@ -15,6 +15,8 @@ const (
 	readers = 8
 	// maxSkipped bounds the places that a store may skip, and so what a wild answer can cost.
 	maxSkipped = 1 << 16
+	// placesEach is the most that an event and its commitment take when nothing fails.
+	placesEach = 3
 	// examples is how many problems are kept in words.
 	examples = 10
 )
@@ -22,6 +24,7 @@ const (
 // ledger knows what every subject was sent and what it answered.
 type ledger struct {
 	accounts []account
+	calls    calls
 
 	mu            sync.Mutex
 	errors, wrong int64
@@ -97,7 +100,7 @@ func (a *account) admit(c claim, answer Answer) error {
 	a.saved++
 	a.sum += fingerprint(answer.Position, c.digest)
 	switch {
-	case answer.Events > a.sent || answer.Position > 2*a.sent+maxSkipped:
+	case answer.Events > a.sent || answer.Position > a.sent*placesEach+maxSkipped:
 		return fmt.Errorf("answered event %d at position %d after only %d requests", answer.Events, answer.Position, a.sent)
 	case answer.Position <= c.newest || answer.Events <= c.events:
 		return fmt.Errorf("answered event %d at position %d after acknowledging event %d at %d", answer.Events, answer.Position, c.events, c.newest)
@@ -131,6 +134,9 @@ func (l *ledger) audit(ctx context.Context, store Store) {
 		}
 	}
 	_ = reading.Wait() // Failures go to the ledger.
+	if err := l.calls.audit(); err != nil {
+		l.note(&l.wrong, 0, err)
+	}
 }
 
 func (l *ledger) readBack(ctx context.Context, store Store, subject int) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type Load struct {
 	Measuring func(ctx context.Context)
 	// MaxBacklog, if set, is how many unanswered requests end an open loop.
 	MaxBacklog int
+	// Faults means that servers may fail without a call of Fault, so a commitment in doubt is no error.
+	Faults bool
 
 	giveUp context.CancelCauseFunc
 	picker picker
@@ -40,6 +43,9 @@ type Load struct {
 	origin     time.Time
 	start, end time.Duration
 	faultAt    atomic.Int64
+	// run keeps this load's actions and keys apart from others'.
+	run    uint64
+	doubts atomic.Int64
 }
 
 // Run creates the subjects, applies the load and checks the store. It returns
@@ -52,11 +58,14 @@ func (l *Load) Run(ctx context.Context) (Figures, error) {
 	defer l.giveUp(nil)
 	l.picker = newPicker(shares(l.Subjects, l.Skew))
 	l.ledger.accounts = make([]account, l.Subjects)
-	l.origin = time.Now()
+	l.origin, l.run = time.Now(), rand.Uint64()
 	if err := l.create(ctx); err != nil {
 		return Figures{}, err
 	}
 	generators := l.apply(ctx)
+	if l.Action != NoAction {
+		l.probe(ctx)
+	}
 	if ctx.Err() == nil {
 		l.ledger.audit(ctx, l.Store)
 	}
@@ -85,6 +94,16 @@ func (l *Load) create(ctx context.Context) error {
 	return nil
 }
 
+// probe has every counter number one more call, which shows a repeat that came after the last of the load.
+func (l *Load) probe(ctx context.Context) {
+	g := l.newGenerator(0, sampled)
+	g.commits = true
+	for subject := 0; subject < min(l.Subjects, sampled) && g.acquire(ctx); subject++ {
+		g.send(subject, max(l.now(), l.end))
+	}
+	g.drain(ctx)
+}
+
 func (l *Load) apply(ctx context.Context) []*generator {
 	count := 1 + l.Rate/ratePerGenerator + l.Concurrency/concurrencyPerGenerator
 	count = min(count, max(1, runtime.GOMAXPROCS(0)/2))
@@ -99,6 +118,7 @@ func (l *Load) apply(ctx context.Context) []*generator {
 			slots, loop = MaxInFlight/count, func(g *generator, ctx context.Context) { g.openLoop(ctx, begin, i, count) }
 		}
 		g := l.newGenerator(1+i, slots)
+		g.commits = l.Action != NoAction
 		generators = append(generators, g)
 		running.Go(func() {
 			loop(g, ctx)

@@ -13,13 +13,21 @@ import (
 )
 
 // Remote loads a running cluster. Its subjects have fresh names, and stay there.
-func Remote(ctx context.Context, shape Shape, addresses []string, credential string) (Figures, error) {
-	store, err := dial(ctx, addresses, credential, rand.Uint64())
+// The target of an action by HTTP listens on listen.
+func Remote(ctx context.Context, shape Shape, addresses []string, credential, listen string) (Figures, error) {
+	if shape.Action == ByHTTP {
+		target, err := StartHTTPTarget(listen)
+		if err != nil {
+			return Figures{}, err
+		}
+		defer target.Close()
+	}
+	store, err := dial(ctx, addresses, credential, rand.Uint64(), shape.Action)
 	if err != nil {
 		return Figures{}, err
 	}
 	defer store.client.Close()
-	return (&Load{Shape: shape, Store: store}).Run(ctx)
+	return (&Load{Shape: shape, Store: store, Faults: true}).Run(ctx)
 }
 
 // Rig describes the servers that Local starts.

@@ -25,6 +25,9 @@ type Shape struct {
 	Warmup   time.Duration
 	Duration time.Duration
 	Seed     uint64
+	// With an Action each request also opens a commitment, and waits for its settlement. Keys chooses an idempotency key for each.
+	Action Action
+	Keys   bool
 }
 
 // MaxInFlight bounds the unanswered requests. An open loop that reaches it falls behind.
@@ -44,6 +47,12 @@ const (
 func (s Shape) Check() error {
 	if (s.Rate == 0) == (s.Concurrency == 0) {
 		return errors.New("give either a rate or a concurrency, above 0")
+	}
+	if s.Action != NoAction && s.Action != InProcess && s.Action != ByHTTP {
+		return fmt.Errorf("the action must be %s or %s, not %q", InProcess, ByHTTP, s.Action)
+	}
+	if s.Keys && s.Action == NoAction {
+		return errors.New("keys need an action")
 	}
 	return errors.Join(
 		within("rate", s.Rate, 0, maxRate),

@@ -1,5 +1,5 @@
-// Package bench puts a load of appends on a store, checks every answer and
-// reports one line of figures. Only tessel.go and run.go know Tessel, so the
+// Package bench puts a load of appends or commitments on a store, checks every answer and
+// reports one line of figures. Only tessel.go, target.go and run.go know Tessel, so the
 // same load can drive any store.
 package bench
 
@@ -40,6 +40,10 @@ type Append struct {
 	After       uint64
 	// Due is when it should have been sent.
 	Due time.Time
+	// Call, unless it is nil, is the body of an action that is owed from the moment the event is saved. The answer waits for its
+	// settlement. It stays unchanged until then. Key, if set, is an idempotency key that must be unique in the whole store.
+	Call []byte
+	Key  string
 }
 
 // Answer is how an Append ended.
@@ -50,6 +54,9 @@ type Answer struct {
 	Events uint64
 	// Conflict means that the condition failed, and nothing was saved.
 	Conflict bool
+	// Result is what the action answered. InDoubt means that the event is saved, and that a failure has left its action in doubt or closed its key.
+	Result  []byte
+	InDoubt bool
 	// Err means that the event was refused, or that its fate is unknown.
 	Err error
 }

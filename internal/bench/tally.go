@@ -15,6 +15,8 @@ type tally struct {
 	mu sync.Mutex
 	// windows holds waits in microseconds, by intended send time.
 	windows []*hdrhistogram.Histogram
+	// starts holds the waits until actions started.
+	starts  *hdrhistogram.Histogram
 	longest time.Duration
 	away    time.Duration
 	// saved counts the events acknowledged in the measured time, whenever they were sent.
@@ -45,6 +47,19 @@ func (t *tally) add(l *Load, intended, answered time.Duration, saved bool) {
 	_ = t.window(int(i)).RecordValue(min(wait, maxDuration).Microseconds()) // It is in range.
 }
 
+// addStart records when an action started, by the wall clock of the machine that ran it.
+func (t *tally) addStart(l *Load, intended, started time.Duration) {
+	if intended < l.start || intended >= l.end {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.starts == nil {
+		t.starts = newHistogram()
+	}
+	_ = t.starts.RecordValue(min(max(started-intended, 0), maxDuration).Microseconds()) // It is in range.
+}
+
 func (t *tally) window(i int) *hdrhistogram.Histogram {
 	for len(t.windows) <= i {
 		t.windows = append(t.windows, newHistogram())
@@ -57,10 +72,13 @@ func (l *Load) figures(generators []*generator) Figures {
 	for i := range l.ledger.accounts {
 		f.Stored += int64(l.ledger.accounts[i].saved)
 	}
-	var all tally
+	all := tally{starts: newHistogram()}
 	for _, g := range generators {
 		f.Saved += g.tally.saved
 		f.Max, f.Away, f.Lag = max(f.Max, g.tally.longest), max(f.Away, g.tally.away), max(f.Lag, g.lag)
+		if g.tally.starts != nil {
+			all.starts.Merge(g.tally.starts)
+		}
 		for i, waits := range g.tally.windows {
 			all.window(i).Merge(waits)
 		}
@@ -78,5 +96,6 @@ func (l *Load) figures(generators []*generator) Figures {
 		f.WorstP99 = max(f.WorstP99, quantile(waits, 99))
 	}
 	f.P50, f.P99, f.P999 = quantile(whole, 50), quantile(whole, 99), quantile(whole, 99.9)
+	f.StartP50, f.StartP99, f.StartMax, f.Doubts = quantile(all.starts, 50), quantile(all.starts, 99), quantile(all.starts, 100), l.doubts.Load()
 	return f
 }

@@ -23,7 +23,9 @@ import (
 
 const (
 	// patience is how long the client may keep trying one request.
-	patience     = time.Minute
+	patience = time.Minute
+	// settleTime is how long a request waits for its settlement.
+	settleTime   = 20 * time.Second
 	greetTimeout = 5 * time.Second
 )
 
@@ -31,6 +33,7 @@ const (
 type tesselStore struct {
 	client *client.Client
 	prefix string
+	target string
 	// requests are reused, since the client copies them.
 	requests sync.Pool
 }
@@ -42,12 +45,12 @@ func (s *tesselStore) name(subject int) string {
 }
 
 // dial connects to a cluster. run keeps this run's subjects apart from those of others.
-func dial(ctx context.Context, addresses []string, credential string, run uint64) (*tesselStore, error) {
+func dial(ctx context.Context, addresses []string, credential string, run uint64, action Action) (*tesselStore, error) {
 	site, err := findSite(ctx, addresses, credential)
 	if err != nil {
 		return nil, err
 	}
-	s := &tesselStore{prefix: fmt.Sprintf("%s/log/bench-%016x-", site, run)}
+	s := &tesselStore{prefix: fmt.Sprintf("%s/log/bench-%016x-", site, run), target: action.Target()}
 	s.requests.New = func() any { return &tesselv1.SendRequest{Command: "append.proto"} }
 	s.client, err = client.New(addresses, client.WithMaxInFlight(MaxInFlight), client.WithCredential(credential))
 	return s, err
@@ -89,9 +92,16 @@ func (s *tesselStore) Append(a Append, done func(Answer)) {
 	if a.Conditional {
 		command.ExpectedPosition = &a.After
 	}
+	var call tesselv1.Call
+	var await time.Duration
+	if a.Call != nil {
+		call.Target, call.Data, call.Key = s.target, a.Call, a.Key
+		command.Commitments, await = []*tesselv1.Call{&call}, settleTime
+	}
 	request, size := s.requests.Get().(*tesselv1.SendRequest), command.SizeVT()
 	defer s.requests.Put(request)
 	request.Subject, request.Data = s.name(a.Subject), slices.Grow(request.Data[:0], size)[:size]
+	request.AwaitSettlementMs = uint32(await.Milliseconds())
 	if _, err := command.MarshalToSizedBufferVT(request.Data); err != nil {
 		done(Answer{Err: err})
 		return
@@ -103,13 +113,30 @@ func answerOf(receipt *tesselv1.Receipt) Answer {
 	switch {
 	case receipt.Status == tesselv1.Status_SAVED:
 		events, _ := binary.Uvarint(receipt.Data) // A bad reply gives 0, which the ledger finds wrong.
-		return Answer{Position: receipt.Position, Events: events}
+		answer := Answer{Position: receipt.Position, Events: events}
+		for _, settlement := range receipt.Settlements {
+			answer.Result, answer.InDoubt, answer.Err = resultOf(settlement)
+		}
+		return answer
 	case receipt.Refusal.GetCode() == string(refusal.WrongPosition):
 		return Answer{Conflict: true}
 	case receipt.Refusal != nil:
 		return Answer{Err: receipt.Refusal}
 	}
 	return Answer{Err: errors.New("the receipt says " + receipt.Status.String())}
+}
+
+func resultOf(s *tesselv1.Settlement) (result []byte, inDoubt bool, err error) {
+	switch {
+	case s.State == tesselv1.CommitmentState_IN_DOUBT, s.Basis == tesselv1.Basis_KEY_CLOSED:
+		return nil, true, nil
+	case s.State != tesselv1.CommitmentState_FULFILLED:
+		return nil, false, fmt.Errorf("its commitment is %v: %s", s.State, s.Reason)
+	case s.Basis == tesselv1.Basis_LOOKUP:
+		result, err = answerIn(s.Data)
+		return result, false, err
+	}
+	return s.Data, false, nil
 }
 
 func (s *tesselStore) Read(ctx context.Context, subject int, each func(uint64, []byte)) error {
@@ -140,6 +167,7 @@ func (s *tesselStore) holder(ctx context.Context, subject int) (string, error) {
 type tesselSystem struct {
 	*tesselStore
 	cluster *local.Cluster
+	http    *HTTPTarget
 }
 
 // StartTessel starts three servers with default settings, as local.Start does.
@@ -148,15 +176,20 @@ func StartTessel(ctx context.Context, shape Shape, cores [local.Size][]int) (Sys
 }
 
 func startLocal(ctx context.Context, shape Shape, options local.Options) (System, error) {
-	cluster, err := local.Start(ctx, options)
+	http, targets, err := startTargets(shape.Action)
 	if err != nil {
 		return nil, err
 	}
-	store, err := dial(ctx, cluster.Addresses(), cluster.Credential, shape.Seed)
+	options.Targets = targets
+	cluster, err := local.Start(ctx, options)
 	if err != nil {
-		return nil, errors.Join(err, cluster.Close())
+		return nil, errors.Join(err, http.Close())
 	}
-	return tesselSystem{store, cluster}, nil
+	store, err := dial(ctx, cluster.Addresses(), cluster.Credential, shape.Seed, shape.Action)
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close(), http.Close())
+	}
+	return tesselSystem{store, cluster, http}, nil
 }
 
 func (t tesselSystem) Servers() (servers []*local.Process) {
@@ -178,5 +211,5 @@ func (t tesselSystem) DiskBytes() (int64, error) { return t.cluster.DiskBytes() 
 
 func (t tesselSystem) Close() error {
 	t.client.Close()
-	return t.cluster.Close()
+	return errors.Join(t.cluster.Close(), t.http.Close())
 }

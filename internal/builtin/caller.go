@@ -20,6 +20,8 @@ const defaultTimeout = 30 * time.Second
 type Target struct {
 	// URL is sent each commitment's body, by POST.
 	URL string
+	// Counts makes the target a Counter, and the rest but Repeat is then ignored.
+	Counts bool
 	// CheckURL, if set, is asked about commitments in doubt.
 	CheckURL string
 	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.

@@ -24,6 +24,9 @@ func Log(targets map[string]Target) tessel.Hostable {
 	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
+		if target.Counts {
+			l.targets[name] = new(Counter)
+		}
 	}
 	return l
 }

@@ -22,7 +22,7 @@ func benchCommand() *cobra.Command {
 	var addresses []string
 	cmd := &cobra.Command{
 		Use: "bench", Short: "Put a checked load on a cluster, and print one line of figures", Args: cobra.NoArgs,
-		Example: "  tessel bench --local --rate 50000\n  tessel bench --local --concurrency 4096 --server-cores 4\n  tessel bench --local --kill-at 10s --duration 20s",
+		Example: "  tessel bench --local --rate 50000\n  tessel bench --local --concurrency 4096 --server-cores 4\n  tessel bench --local --kill-at 10s --duration 20s\n  tessel bench --local --action http --concurrency 4096",
 	}
 	flags := cmd.Flags()
 	shapeFlags(flags, &shape)
@@ -30,6 +30,7 @@ func benchCommand() *cobra.Command {
 	servers, credential := serverFlag(flags), credentialFlag(flags)
 	own := flags.Bool("local", false, "start three servers in a temporary folder, and measure them too")
 	windows := flags.Bool("windows", false, "before the figures, print the waits of each 5 s, a line each")
+	listen := flags.String("listen", "", "with --server and --action http: the address at which the servers' target bench-http finds this process")
 	cmd.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	cmd.MarkFlagsMutuallyExclusive("local", "server")
 
@@ -39,6 +40,9 @@ func benchCommand() *cobra.Command {
 		}
 		if !*own && rig != (bench.Rig{}) {
 			return errors.New("--server-cores, --tls, --kill-at and --freeze-at need --local")
+		}
+		if (*listen != "") != (!*own && shape.Action == bench.ByHTTP) {
+			return errors.New("--action http needs --listen with a running cluster, and nothing else takes it")
 		}
 		if err := shape.Check(); err != nil {
 			return err
@@ -52,7 +56,7 @@ func benchCommand() *cobra.Command {
 		if *own {
 			figures, err = bench.Local(cmd.Context(), shape, rig)
 		} else {
-			figures, err = bench.Remote(cmd.Context(), shape, addresses, credential())
+			figures, err = bench.Remote(cmd.Context(), shape, addresses, credential(), *listen)
 		}
 		if err != nil {
 			return err
@@ -80,6 +84,8 @@ func shapeFlags(flags *pflag.FlagSet, shape *bench.Shape) {
 	flags.DurationVar(&shape.Duration, "duration", time.Minute, "how long to measure")
 	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
 	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
+	flags.StringVar((*string)(&shape.Action), "action", "", "open a commitment with each event, and wait for its settlement; its action runs in the servers (process) or calls this process (http)")
+	flags.BoolVar(&shape.Keys, "keys", false, "with --action: choose each commitment's idempotency key")
 }
 
 func rigFlags(flags *pflag.FlagSet, rig *bench.Rig) {

@@ -149,7 +149,12 @@ func validPort(port string) bool {
 }
 
 func (t Target) check(name string) error {
-	mistakes := []error{checkLabel("a target's name", name), checkURL(name, "url", t.URL)}
+	mistakes := []error{checkLabel("a target's name", name)}
+	if t.URL != CounterURL {
+		mistakes = append(mistakes, checkURL(name, "url", t.URL))
+	} else if t.CheckURL != "" {
+		mistakes = append(mistakes, fmt.Errorf("target %q is a counter, which has no check_url", name))
+	}
 	if t.CheckURL != "" {
 		mistakes = append(mistakes, checkURL(name, "check_url", t.CheckURL))
 	}

@@ -99,6 +99,9 @@ type Target struct {
 	Repeat string `yaml:"repeat,omitempty"`
 }
 
+// CounterURL in place of a target's URL names an action in the process, which only numbers its calls.
+const CounterURL = "builtin:counter"
+
 // Repeats has the values of a target's repeat.
 var Repeats = map[string]tesselv1.Repeat{
 	"": tesselv1.Repeat_NEVER, "never": tesselv1.Repeat_NEVER, "deduplicated": tesselv1.Repeat_DEDUPLICATED, "harmless": tesselv1.Repeat_HARMLESS,
