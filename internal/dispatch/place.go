@@ -60,6 +60,9 @@ func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 		}
 		// The receiving end of a move is gone, so any host may have the subject.
 		unpin := &pb.Takeover{Subject: id, Epoch: authority.Epoch, IfAwaiting: pin, Reason: pin + " cannot take it"}
+		if heir := view.Choose(id, parsed.Kind, pin); view.Heard[pin].GetDraining() && view.Takes(heir, parsed.Kind) {
+			unpin.To = heir // A drain passes pins on.
+		}
 		d.Leader.Submit(shard, pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}}), func(*pb.Result) {})
 		return spot{}, refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}

@@ -118,10 +118,10 @@ func (a *incarnation) stillAtWork(ctx context.Context, c *tesselv1.Commitment) b
 
 // AtWork says whether this host has a call of a commitment under way, or is about to. done must not block.
 func (h *Host) AtWork(subject, commitment string, done func(bool)) {
-	refused := h.table(subject).visit(subject, func(a *incarnation) {
+	awake := h.table(subject).visitIfAwake(subject, func(a *incarnation) {
 		done(slices.ContainsFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == commitment }))
 	})
-	if refused != nil {
+	if !awake {
 		done(false)
 	}
 }

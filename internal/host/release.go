@@ -36,14 +36,10 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if c.Doubt != "" || a.retries[c.Id].failures > 0 {
 		line = &action.starts.retried
 	}
-	if !a.table.ending.admitAttempt(a.id) {
-		return false
-	}
 	ticket, taken := a.takeSlot(line)
 	if taken {
 		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
-	} else {
-		a.table.ending.attempts.Add(-1)
+		a.table.ending.attempts.Add(1)
 	}
 	return taken
 }

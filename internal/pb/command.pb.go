@@ -1080,7 +1080,11 @@ type Fence struct {
 	// The run is known to start nothing more, so successors need not wait.
 	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// As in Upload.
-	Tractor       string `protobuf:"bytes,4,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	Tractor string `protobuf:"bytes,4,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	// The run itself hands all its subjects over. Its pins stay, and its releases stay open until a later fence.
+	Yield bool `protobuf:"varint,110,opt,name=yield,proto3" json:"yield,omitempty"`
+	// The run's host may well be alive, so subjects that are pinned to it stay so.
+	KeepsPins     bool `protobuf:"varint,111,opt,name=keeps_pins,json=keepsPins,proto3" json:"keeps_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1145,20 @@ func (x *Fence) GetTractor() string {
 		return x.Tractor
 	}
 	return ""
+}
+
+func (x *Fence) GetYield() bool {
+	if x != nil {
+		return x.Yield
+	}
+	return false
+}
+
+func (x *Fence) GetKeepsPins() bool {
+	if x != nil {
+		return x.KeepsPins
+	}
+	return false
 }
 
 // FireTimer fires a timer whose tractor is now as the timer wants it. Nothing happens if it has fired or was replaced.
@@ -1907,12 +1925,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"commitment\x18\v \x01(\tR\n" +
 	"commitment\x12\x1f\n" +
 	"\vreleased_at\x18\f \x01(\x04R\n" +
-	"releasedAt\"e\n" +
+	"releasedAt\"\x9a\x01\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x18\n" +
-	"\atractor\x18\x04 \x01(\tR\atractor\"R\n" +
+	"\atractor\x18\x04 \x01(\tR\atractor\x12\x14\n" +
+	"\x05yield\x18n \x01(\bR\x05yield\x12\x1d\n" +
+	"\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"R\n" +
 	"\tFireTimer\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12+\n" +
 	"\x05timer\x18\x02 \x01(\v2\x15.tessel.v1.FiredTimerR\x05timer\"\xe7\x01\n" +

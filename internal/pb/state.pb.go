@@ -497,8 +497,11 @@ type RunRow struct {
 	RenewedMs uint64 `protobuf:"varint,5,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
 	// When, by the shard's clock, the last of the longer leases that it asked for has surely lapsed.
 	ExtendedUntilMs uint64 `protobuf:"varint,10,opt,name=extended_until_ms,json=extendedUntilMs,proto3" json:"extended_until_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Fence.
+	Yielded       bool `protobuf:"varint,110,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	KeepsPins     bool `protobuf:"varint,111,opt,name=keeps_pins,json=keepsPins,proto3" json:"keeps_pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunRow) Reset() {
@@ -571,6 +574,20 @@ func (x *RunRow) GetExtendedUntilMs() uint64 {
 		return x.ExtendedUntilMs
 	}
 	return 0
+}
+
+func (x *RunRow) GetYielded() bool {
+	if x != nil {
+		return x.Yielded
+	}
+	return false
+}
+
+func (x *RunRow) GetKeepsPins() bool {
+	if x != nil {
+		return x.KeepsPins
+	}
+	return false
 }
 
 type CommitmentRow struct {
@@ -825,7 +842,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x1a\n" +
 	"\brestored\x18( \x01(\bR\brestored\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"\xc4\x01\n" +
+	" \x01(\x04R\x05epoch\"\xfd\x01\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
@@ -834,7 +851,10 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
 	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\x12*\n" +
 	"\x11extended_until_ms\x18\n" +
-	" \x01(\x04R\x0fextendedUntilMs\"\xa0\x01\n" +
+	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
+	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
+	"\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xa0\x01\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +

@@ -57,7 +57,7 @@ func (r *Replica) judge(view *roster.View, run *pb.Run, unheard time.Duration) *
 		return &pb.Fence{Run: run.Id, Reason: name + " restarted", Stopped: slices.Contains(successor.StoppedBoots, run.Host.Boot)}
 	}
 	if unheard >= loneFenceAfter || (r.Roster.Silent(name) || view.Hears(run.Host)) && r.seconded(view, name) {
-		return &pb.Fence{Run: run.Id, Reason: name + " fell silent"}
+		return &pb.Fence{Run: run.Id, Reason: name + " fell silent", KeepsPins: view.Hears(run.Host)}
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func (m *Machine) CachedAuthority(subject string) *pb.Authority {
 func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
 	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo, LastPin: cmp.Or(row.PinnedTo, row.LastPin)}
 	switch run := v.run(row.Run); {
-	case run == nil, run.Rebooted:
+	case run == nil, run.Rebooted, run.KeepsPins:
 	case run.Ended:
 		authority.PinnedTo = ""
 	default:

@@ -9,7 +9,8 @@ import (
 
 func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 	held := new(pb.Held)
-	if run := v.run(q.GetRun()); run != nil && !run.Ended {
+	run := v.run(q.GetRun())
+	if run != nil && !run.Ended {
 		held.Subjects, held.More = v.subjectsUnder(heldTable.key().number(q.Run), q.After, pageOf(0))
 	}
 	for _, subject := range held.Subjects {
@@ -19,7 +20,8 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 	}
 	v.scanUnder(releaseTable.key().number(q.GetRun()), func(rest, _ []byte) bool {
 		// One in doubt may stay unsettled for days, and loses nothing if its run stops.
-		if v.indexedCommitment(cutText(rest)).Commitment.State == tesselv1.CommitmentState_OPEN {
+		c := v.indexedCommitment(cutText(rest)).Commitment
+		if c.State == tesselv1.CommitmentState_OPEN && !(run.GetYielded() && v.reported(&head{subject: c.Subject, SubjectRow: v.subjectRow(c.Subject)}, c)) {
 			held.Releases++
 		}
 		return true

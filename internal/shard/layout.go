@@ -16,10 +16,11 @@ const (
 	rulesTable   table = 'V' // → the newest format of batch that was applied, if above the first
 	restoreTable table = 'F' // → the latest Restoration
 
-	liveRunTable  table = 'L' // run → RunRow
-	endedRunTable table = 'E' // run → RunRow
-	heldTable     table = 'H' // run, subject →
-	releaseTable  table = 'R' // run, subject, commitment id →
+	liveRunTable    table = 'L' // run → RunRow
+	endedRunTable   table = 'E' // run → RunRow
+	yieldedRunTable table = 'Y' // run, if it has yielded and is not yet fenced →
+	heldTable       table = 'H' // run, subject →
+	releaseTable    table = 'R' // run, subject, commitment id →
 
 	subjectTable  table = 's' // subject → SubjectRow
 	nameTable     table = 'n' // subject →

@@ -45,8 +45,9 @@ type Machine struct {
 	*view
 	out     Tables
 	applied Applied
-	runs    []*pb.Run
-	due     dueBound
+	// runs has the live ones, and those in yielded.
+	runs, yielded []*pb.Run
+	due           dueBound
 	// nextRetry is a reading of the clock before which no retry is due.
 	nextRetry uint64
 	// wallUnixMS is the leader's clock at the batch that is being applied.

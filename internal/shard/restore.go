@@ -39,6 +39,11 @@ func (m *Machine) restore(r *pb.Restoration) {
 		}
 	}
 	for _, run := range m.runs {
+		if m.live[run.Id] == nil {
+			m.endYielded(run.Id, describeRestoration(r))
+			m.heads.endCommand()
+			continue
+		}
 		if run.Host.IsTractor() {
 			m.awaitTractor(run)
 		}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
-// Runs lists the runs that have not ended, by id. The list is never changed.
+// Runs lists the runs that have not been fenced, by id. The list is never changed.
 func (m *Machine) Runs() []*pb.Run { return m.runs }
 
 func (m *Machine) loadRuns() {
@@ -19,14 +18,16 @@ func (m *Machine) loadRuns() {
 		m.live[decodeNumber(id)] = decode[pb.RunRow](row)
 		return true
 	})
+	m.loadYielded()
 	m.listRuns()
 }
 
 func (m *Machine) listRuns() {
-	m.runs = make([]*pb.Run, 0, len(m.live))
-	for _, id := range slices.Sorted(maps.Keys(m.live)) {
-		m.runs = append(m.runs, &pb.Run{Id: id, Host: m.live[id].Host, RenewedMs: m.live[id].RenewedMs})
+	m.runs = slices.Clone(m.yielded)
+	for id, run := range m.live {
+		m.runs = append(m.runs, &pb.Run{Id: id, Host: run.Host, RenewedMs: run.RenewedMs})
 	}
+	slices.SortFunc(m.runs, func(a, b *pb.Run) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // run returns what is known of a run, or nil.
@@ -63,28 +64,41 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 		return refused
 	}
 	switch run := m.run(f.Run); {
+	case f.Yield:
+		return m.yield(f)
 	case !run.GetEnded():
-		m.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped}, f.Reason)
+		m.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
 	case f.Stopped && !run.Stopped:
 		run.Stopped = true
 		m.write(endedRunTable.key().number(f.Run), run)
 	}
+	m.endYielded(f.Run, f.Reason)
 	return nil
 }
 
-// endRun leaves the rows of the run's subjects alone: a subject whose run has
-// ended reads as vacant, so the cost does not depend on how many it held.
 func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
+	if m.closeRun(id, run) {
+		m.orphanAll(id, run, reason)
+	}
+}
+
+// closeRun reports whether the run was live. It leaves the rows of the run's subjects alone: a subject whose run has
+// ended reads as vacant, so the cost does not depend on how many it held.
+func (m *Machine) closeRun(id uint64, run *pb.RunRow) bool {
 	run.RenewedMs, run.ExtendedUntilMs = m.live[id].GetRenewedMs(), m.live[id].GetExtendedUntilMs()
 	m.write(endedRunTable.key().number(id), run)
 	if m.live[id] == nil {
-		return
+		return false
 	}
 	delete(m.live, id)
 	m.remove(liveRunTable.key().number(id))
 	m.listRuns()
-
 	m.retryFailuresOf(id)
+	m.applied.RunEnded = true
+	return true
+}
+
+func (m *Machine) orphanAll(id uint64, run *pb.RunRow, reason string) {
 	var owing []string
 	m.scanUnder(releaseTable.key().number(id), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)
@@ -96,7 +110,6 @@ func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
 		m.orphanReleases(h, id, run, reason, run.Stopped)
 		m.save(h)
 	}
-	m.applied.RunEnded = true
 }
 
 // orphanReleases puts in doubt what a run that has lost a subject may have
@@ -107,7 +120,7 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 	for _, row := range m.releasesTo(id, h.subject) {
 		// A report that came in time has given the release back already, and a
 		// holder that is out of reach may have acted on it.
-		if row.Orphaned != "" || m.waiting(h, aboutUnstarted(row.Commitment)) != nil {
+		if row.Orphaned != "" || m.waiting(h, aboutUnstarted(row.Commitment)) != nil || run.Yielded && m.reported(h, row.Commitment) {
 			continue
 		}
 		found, row.Orphaned = true, reason

@@ -121,12 +121,13 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	}
 	if draining && !k.Roster.View().Heard[k.Roster.Name()].Draining {
 		k.drains.Add(1)
-		defer k.drainBegun.Ring() // Once the view shows it.
+		defer k.steerIsDue.Ring() // Once the view shows it.
+		defer k.drainBegun.Ring()
 	}
 	k.Roster.Announce(func(p *pb.Presence) {
 		if found := k.emptied.Load(); draining && found != nil && found.drain == k.drains.Load() {
 			status.Drained = found.subjects == 0
-			status.SafeToStop = status.Drained && found.releases == 0 && len(p.Leads) == 0
+			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0
 		}
 		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
 	})

@@ -1,8 +1,5 @@
 package upkeep
 
-// slowMovesAtOnce replaces movesAtOnce on a slow server, whose every hand-over takes several long round trips.
-const slowMovesAtOnce = 1024
-
 // SetSlowness drains the server for a reason or, given "", ends that drain.
 func (k *Keeper) SetSlowness(reason string) {
 	k.slow.Store(&reason)
@@ -14,11 +11,4 @@ func (k *Keeper) slowness() string {
 		return *reason
 	}
 	return ""
-}
-
-func (k *Keeper) moveLimit() int {
-	if k.slowness() != "" {
-		return slowMovesAtOnce
-	}
-	return movesAtOnce
 }

@@ -43,12 +43,17 @@ type emptiness struct {
 // lets subjects follow their shard's leader, where a step has one hop fewer.
 func (k *Keeper) handOverSubjects(ctx context.Context) {
 	var leadersBefore []roster.Leader
+	var shedIn uint64
 	for {
 		drain := k.drains.Load()
 		view, pause := k.Roster.View(), followPause
 		if view.Heard[k.Roster.Name()].Draining {
 			pause = drainPause
-			found := k.drain(ctx, drain, view.Shards())
+			shed := k.slowness() != "" && shedIn != drain
+			if shed {
+				shedIn = drain
+			}
+			found := k.drain(ctx, drain, view.Shards(), shed)
 			k.emptied.Store(found)
 			if found != nil {
 				k.Roster.AnnounceUnreadable(true, found.stranded)
@@ -67,8 +72,8 @@ func (k *Keeper) handOverSubjects(ctx context.Context) {
 	}
 }
 
-// drain makes one pass over all shards, and returns nil if it could not see them all.
-func (k *Keeper) drain(ctx context.Context, number uint64, shards int) *emptiness {
+// drain makes one pass over all shards, and returns nil if it could not see them all. With shed, it yields each shard first.
+func (k *Keeper) drain(ctx context.Context, number uint64, shards int, shed bool) *emptiness {
 	var (
 		mu     sync.Mutex
 		total  = emptiness{drain: number}
@@ -77,7 +82,12 @@ func (k *Keeper) drain(ctx context.Context, number uint64, shards int) *emptines
 	budget := rate.NewLimiter(drainRate, drainRate/100)
 	for shard := range uint32(shards) {
 		passes.Go(func() error {
+			if shed {
+				k.shed(ctx, shard)
+			}
 			found, err := k.sweep(ctx, shard, budget, k.drainTarget)
+			// A pinned subject is vacant, and so not swept, from a yield or a needless fence until its next step.
+			err = errors.Join(err, k.passPinsOn(ctx, shard))
 			mu.Lock()
 			defer mu.Unlock()
 			total.subjects += found.subjects
@@ -131,7 +141,7 @@ func (k *Keeper) drainTarget(view *roster.View, id, kindName string, pinned bool
 
 func (k *Keeper) sweep(ctx context.Context, shard uint32, budget *rate.Limiter, where target) (found emptiness, err error) {
 	var moves errgroup.Group
-	moves.SetLimit(k.moveLimit())
+	moves.SetLimit(movesAtOnce)
 	defer func() { err = errors.Join(err, moves.Wait()) }()
 	list := &pb.ListHeld{Run: k.Host.Runs()[shard]}
 	for {

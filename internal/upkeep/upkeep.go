@@ -55,12 +55,14 @@ type Config struct {
 type Keeper struct {
 	Config
 	tasks *wait.Group
-	// sweeps hand subjects over one by one, until the process leaves.
+	// sweeps hand subjects over, until the process leaves.
 	sweeps *wait.Group
 
 	// leaving is a drain that the process asked of itself, before it stops.
 	leaving    atomic.Bool
 	handedOver atomic.Uint64
+	// yielded counts the runs that have given their subjects up, and may still have actions under way.
+	yielded atomic.Int64
 	// slow says how the server is slower than its peers, if it is.
 	slow atomic.Pointer[string]
 	// drains counts those that have begun. Between two, the host may have taken work.
@@ -82,6 +84,7 @@ func Start(cfg Config) *Keeper {
 		k.tasks.Go(k.keepReplicas)
 		k.tasks.Go(k.steerGroups)
 		k.tasks.Go(k.reportElections)
+		k.sweeps.Go(k.followLeaders)
 	}
 	return k
 }
