@@ -119,7 +119,7 @@ func (g *Group) SetWitnesses(ctx context.Context, ids []NodeID) error {
 		}
 		if g.engine.now >= askAt {
 			askAt = g.engine.now + askInterval
-			g.sendNote(unheard...)
+			g.sendNote(tail{}, unheard...)
 		}
 		return next, errNotYet
 	})

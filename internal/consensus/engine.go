@@ -62,6 +62,9 @@ type Engine struct {
 	// boot tells this run of a witness from the last.
 	boot           uint64
 	witnessReplies []witnessReply
+	// boots has the run of each witness that was heard last.
+	boots      map[NodeID]uint64
+	tailBudget tailBudget
 	// holdsForCopy says that the log may be long because a copy needs it.
 	holdsForCopy bool
 }
@@ -88,8 +91,9 @@ func Open(config Config) (*Engine, error) {
 		flushTurn:   make(semaphore, 1),
 		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
 		importTurns: make(semaphore, maxImports),
-		outbox:      outbox{config.Transport, map[NodeID]*outFrame{}},
+		outbox:      outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},
 		groups:      map[GroupID]*Group{},
+		boots:       map[NodeID]uint64{},
 		boot:        rand.Uint64(),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())

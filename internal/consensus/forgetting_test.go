@@ -75,7 +75,7 @@ func TestAThawedOriginalAndAReplicaThatWasShutOutConfirmNoRead(t *testing.T) {
 }
 
 func sealFrame(term uint64) []byte {
-	return appendBytes(appendNumbers(nil, wireVersion, 0, kindSeal), (&report{term: term}).encode())
+	return appendBytes(appendNumbers(nil, wireVersion, 0, kindSeal), (&report{term: term}).appendTo(nil))
 }
 
 func TestAReadNeedsAnyThreeServersAndWritesNothingWhileAWitnessAnswers(t *testing.T) {

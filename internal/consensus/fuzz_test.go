@@ -16,7 +16,7 @@ func FuzzFrame(f *testing.F) {
 		Entries: []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("entry")}},
 	})
 	f.Add(appendBytes(appendNumbers(nil, wireVersion, 7, kindRaft), app))
-	f.Add(appendBytes(appendNumbers(nil, wireVersion, 7, kindAsk), (&report{nonce: 1, term: 2}).encode()))
+	f.Add(appendBytes(appendNumbers(nil, wireVersion, 7, kindAsk), (&report{nonce: 1, term: 2}).appendTo(nil)))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		messages, _ := parseFrame(1, 2, frame)
 		for _, m := range messages {
@@ -27,7 +27,7 @@ func FuzzFrame(f *testing.F) {
 				require.NoError(t, err)
 				require.Equal(t, body, appendRaft(nil, again))
 			} else if m.report != nil {
-				again, err := parseReport(m.report.encode())
+				again, err := parseReport(m.report.appendTo(nil))
 				require.NoError(t, err)
 				require.Equal(t, m.report, again)
 			}

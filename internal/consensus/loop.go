@@ -134,6 +134,7 @@ func (e *Engine) poll() {
 	}
 	if tick {
 		e.trim()
+		e.tailBudget.tick()
 	}
 }
 
@@ -153,7 +154,7 @@ func (e *Engine) advance() {
 			pulled++
 		}
 		if mayPull && g.leading.noteWaits {
-			g.sendNotes()
+			g.sendNotes(tail{})
 			noted = true
 		}
 		g.serveBarriers()

@@ -8,7 +8,7 @@ import (
 )
 
 // In a group with witnesses, an entry is committed only once four of its five servers
-// have flushed its position: a quorum of replicas first, and then the witnesses or the last
+// have flushed it or its position: a quorum of replicas, and the witnesses or the last
 // replica. The leader enforces this by keeping acknowledgements from Raft.
 // journal/witnesses.md has the reasons.
 
@@ -23,8 +23,10 @@ const (
 type flushes struct {
 	acked     map[NodeID]uint64
 	witnesses map[NodeID]witnessRecord
-	// noted is the last index sent to the witnesses. due was that at the last tick, and overdue at the one before.
+	// noted is the last index that the witnesses were told is on a quorum. due was that at the last tick, and overdue at the one before.
 	noted, due, overdue uint64
+	// The witnesses have been sent the entries after tailFrom, up to tailTo.
+	tailFrom, tailTo uint64
 	// noteWaits says that a note goes with the next round.
 	noteWaits bool
 	// thin says that thinServers are enough for now.
@@ -39,6 +41,24 @@ type witnessRecord struct {
 	// entry, which a sealed replica would not.
 	firstHeard uint64
 	heardAt    time.Duration
+}
+
+// greetWitnesses has them say which run they are, while a candidate waits for its votes.
+func (g *Group) greetWitnesses() {
+	for _, id := range g.members.witnesses {
+		g.engine.outbox.addReport(id, g.log.id, kindNote, &report{})
+	}
+}
+
+// firstFlushes comes before a term's first entry is sent, so that entry is enough for the witnesses that were heard earlier.
+func (g *Group) firstFlushes() flushes {
+	f := flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
+	for _, id := range g.members.witnesses {
+		if boot, heard := g.engine.boots[id]; heard {
+			f.witnesses[id] = witnessRecord{boot: boot}
+		}
+	}
+	return f
 }
 
 // holdAck keeps back an acknowledgement of what may not be committed yet. That
@@ -73,12 +93,12 @@ func (g *Group) releaseAcks() {
 		}
 		return release
 	})
-	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.noted) {
+	if len(l.heldAcks) == 0 || g.onQuorum() <= max(secured, l.told()) {
 		return
 	}
 	// Where servers keep step, a witness is about to flush for the next round anyway.
 	if l.noteWaits = g.engine.pacer.keepsStep(); !l.noteWaits {
-		g.sendNotes()
+		g.sendNotes(tail{})
 	}
 }
 
@@ -157,7 +177,7 @@ func reachedBy(count int, indexes []uint64) uint64 {
 func (g *Group) pollServers(tick bool) {
 	l := &g.leading
 	if tick {
-		g.sendNotes()
+		g.sendNotes(tail{})
 		l.overdue, l.due = l.due, l.noted
 	}
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
@@ -174,17 +194,17 @@ func (g *Group) countSilent(ids []NodeID) (count int) {
 	return count
 }
 
-func (g *Group) sendNotes() {
+func (g *Group) sendNotes(newest tail) {
 	var witnesses []NodeID
 	for m := range g.inForce {
 		witnesses = union(witnesses, m.witnesses)
 	}
 	g.leading.noted, g.leading.noteWaits = g.onQuorum(), false
-	g.sendNote(witnesses...)
+	g.sendNote(newest, witnesses...)
 }
 
-func (g *Group) sendNote(witnesses ...NodeID) {
-	note := report{term: g.leadership.Term}
+func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
+	note := report{term: g.leadership.Term, tail: newest}
 	if index := g.onQuorum(); index > 0 {
 		note.end = point{g.leadership.Term, index}
 		for m := range g.inForce {
@@ -201,6 +221,7 @@ func (g *Group) sendNote(witnesses ...NodeID) {
 }
 
 func (g *Group) onNoted(from NodeID, reply *report) {
+	g.engine.boots[from] = reply.nonce
 	if !g.leads() || reply.term < g.leadership.Term {
 		return
 	}

@@ -82,6 +82,9 @@ func (g *Group) save(m *raftpb.Message) {
 		}
 	}
 	must(store.append(l, m.GetEntries()))
+	if g.leads() && len(m.GetEntries()) > 0 {
+		g.sendTail(m.GetEntries())
+	}
 	g.viewCommitted()
 	l.shrinkCache(maxCachedBytes / uint64(len(g.engine.groups)))
 	if len(m.GetResponses()) > 0 {
@@ -100,9 +103,11 @@ func (g *Group) releaseFlushed(flushed wal.Position) {
 		g.flushed = g.unflushed[n].end
 		g.checkFloor()
 		for _, m := range g.unflushed[n].messages {
-			if NodeID(m.GetTo()) == g.self {
+			switch NodeID(m.GetTo()) {
+			case g.self:
 				g.step(m)
-			} else {
+			case 0: // the acknowledgement of a witness's tail
+			default:
 				g.send(m)
 			}
 		}
@@ -166,6 +171,9 @@ func (g *Group) noteLeadership() {
 	status := g.node.BasicStatus()
 	led, previous := g.leads(), g.leadership
 	g.role, g.leadership = status.RaftState, Leadership{NodeID(status.Lead), status.GetTerm()}
+	if g.role == raft.StatePreCandidate || g.role == raft.StateCandidate {
+		g.greetWitnesses()
+	}
 	if g.leadership == previous {
 		return
 	}
@@ -174,7 +182,7 @@ func (g *Group) noteLeadership() {
 	}
 	if g.leads() {
 		g.logger.Debug("leading", "term", g.leadership.Term)
-		g.leading.flushes = flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
+		g.leading.flushes = g.firstFlushes()
 		g.leading.membersKnownAt = g.log.lastIndex()
 		g.notified.Store(true)
 	}

@@ -37,6 +37,8 @@ func (g *Group) receiveFromReplica(m message) {
 		g.onAsk(m.from, m.report)
 	case kindSurvey:
 		g.sendReport(m.from, kindAnswer, m.report.nonce, 0)
+	case kindTail:
+		g.takeTail(m.report.tail)
 	case kindAnswer:
 		g.onAnswer(m.from, m.report)
 	default:

@@ -25,6 +25,8 @@ const (
 	recordEmptied = 18
 	// recordTestimony belongs to the witness, so a replica's recordDrop leaves it.
 	recordTestimony = 5 // term, end's term, end's index, members
+	// recordTail follows a testimony, with the entries that it adds.
+	recordTail = 19 // term, index of the entry before, count, each entry's size and data
 )
 
 const (
@@ -100,8 +102,8 @@ func (s *store) log(id GroupID) *groupLog {
 func (s *store) replay(ref wal.Ref, record []byte) error {
 	d := decoder{rest: record}
 	kind, id := d.number(), GroupID(d.number())
-	if kind == recordTestimony {
-		s.testimonies[id] = testimony{d.number(), point{d.number(), d.number()}, d.members(), ref.At}
+	if kind == recordTestimony || kind == recordTail {
+		s.replayTestimony(id, kind, ref.At, &d)
 		return d.err
 	}
 	l := s.log(id)
@@ -162,11 +164,37 @@ func (s *store) writeState(l *groupLog, term, vote uint64) {
 	s.writeReach(l)
 }
 
-func (s *store) writeTestimony(id GroupID, t testimony) testimony {
+// writeTestimony stores a testimony, with more entries for its tail.
+func (s *store) writeTestimony(id GroupID, t testimony, more tail) testimony {
 	s.scratch = t.members.appendTo(appendNumbers(s.scratch[:0], recordTestimony, uint64(id), t.term, t.end.term, t.end.index))
 	t.at = s.wal.Append(s.scratch).At
+	if len(more.entries) > 0 {
+		s.scratch = more.appendTo(appendNumbers(s.scratch[:0], recordTail, uint64(id)))
+		s.wal.Append(s.scratch)
+	}
+	t.keep(more, t.at)
 	s.testimonies[id] = t
 	return t
+}
+
+// rewriteTestimony moves all of a testimony to the end of the log.
+func (s *store) rewriteTestimony(id GroupID) testimony {
+	t := s.testimonies[id]
+	whole := t.tail
+	t.tail, t.tailAt = tail{}, nil
+	return s.writeTestimony(id, t, whole)
+}
+
+func (s *store) replayTestimony(id GroupID, kind uint64, at wal.Position, d *decoder) {
+	t, more := s.testimonies[id], tail{}
+	if kind == recordTail {
+		d.rest = slices.Clone(d.rest)
+		more = d.tail()
+	} else {
+		t.term, t.end, t.members, t.at = d.number(), point{d.number(), d.number()}, d.members(), at
+	}
+	t.keep(more, t.at)
+	s.testimonies[id] = t
 }
 
 // flushed reports whether the record at a position is flushed. Zero is no record.

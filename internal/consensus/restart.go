@@ -85,6 +85,7 @@ func (g *Group) pollRestart() {
 	for _, id := range peers {
 		g.sendReport(id, kindAsk, r.nonce, seal)
 	}
+	g.useTails()
 	g.checkFloor()
 }
 
@@ -211,6 +212,9 @@ func (g *Group) reach() point {
 			end = later(end, r.answers[id].end)
 		}
 	}
+	for _, witness := range r.attested {
+		end = witness.tail.reach(end)
+	}
 	return end
 }
 
@@ -252,6 +256,7 @@ func (g *Group) joinIfAnswered() {
 	g.engine.store.writeState(g.log, term, uint64(g.self))
 	g.afterFlush(nil)
 	g.startRaft()
+	r.askAt = 0 // a witness's tail can be used from now on
 	g.noteLeadership()
 }
 

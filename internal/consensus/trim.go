@@ -34,12 +34,18 @@ func (e *Engine) trim() {
 	}
 	e.moveStuckEntries()
 	start := e.store.wal.End()
-	stale := e.back(e.config.LogBudget/4*3 + stateRecordSlack*int64(len(e.store.logs)+len(e.store.testimonies)))
-	for id, t := range e.store.testimonies {
-		if t.at < stale {
-			t = e.store.writeTestimony(id, t)
+	slack := stateRecordSlack * (len(e.store.logs) + len(e.store.testimonies))
+	for _, t := range e.store.testimonies {
+		for _, data := range t.tail.entries {
+			slack += stateRecordSlack + len(data)
 		}
-		start = min(start, t.at)
+	}
+	stale := e.back(e.config.LogBudget/4*3 + int64(slack))
+	for id, t := range e.store.testimonies {
+		if t.oldest() < stale {
+			t = e.store.rewriteTestimony(id)
+		}
+		start = min(start, t.oldest())
 	}
 	for _, l := range e.store.logs {
 		if l.stateAt != 0 {

@@ -9,7 +9,7 @@ import (
 
 // A frame is a version and then messages, each a group, a kind and a sized body.
 const (
-	wireVersion = 5
+	wireVersion = 6
 
 	kindRaft = 1
 	// kindRaftRecovering is a Raft message from a replica that is below its floor.
@@ -28,6 +28,8 @@ const (
 	kindChecked = 11
 	// kindBeat belongs to no group. Its body is the number of the round that its sender has begun.
 	kindBeat = 12
+	// kindTail is a witness's tail, which a restarted replica passes on to another.
+	kindTail = 13
 
 	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
 	fullFrame = 1 << 20
@@ -62,16 +64,18 @@ type report struct {
 	view members
 	// proposed lists the later memberships in its log.
 	proposed []members
+	// tail, in a note, is the leader's newest entries. In a witness's answer it leads up to end.
+	tail tail
 }
 
-func (r *report) encode() []byte {
-	body := appendNumbers(make([]byte, 0, 64), r.nonce, r.term, r.end.term, r.end.index, r.flushedTerm, r.seal,
+func (r *report) appendTo(body []byte) []byte {
+	body = appendNumbers(body, r.nonce, r.term, r.end.term, r.end.index, r.flushedTerm, r.seal,
 		bit(r.recovering), bit(r.emptied), r.lost.term, r.lost.index, bit(r.source))
 	body = appendNumbers(r.view.appendTo(body), uint64(len(r.proposed)))
 	for _, m := range r.proposed {
 		body = m.appendTo(body)
 	}
-	return body
+	return r.tail.appendTo(body)
 }
 
 func bit(set bool) uint64 {
@@ -91,6 +95,7 @@ func parseReport(body []byte) (*report, error) {
 	for n := d.count(); n > 0 && d.err == nil; n-- {
 		r.proposed = append(r.proposed, d.members())
 	}
+	r.tail = d.tail()
 	return r, d.err
 }
 
@@ -106,7 +111,7 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 		switch body := d.bytes(); m.kind {
 		case kindRaft, kindRaftRecovering:
 			m.raft, err = parseRaft(from, to, body)
-		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed, kindCheck, kindChecked:
+		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed, kindCheck, kindChecked, kindTail:
 			m.report, err = parseReport(body)
 		case kindBeat:
 			number := decoder{rest: body}
@@ -127,6 +132,7 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 type outbox struct {
 	transport Transport
 	frames    map[NodeID]*outFrame
+	scratch   []byte
 }
 
 type outFrame struct {
@@ -158,9 +164,9 @@ func (o *outbox) addRaft(group GroupID, kind uint64, m *raftpb.Message, urgent b
 }
 
 func (o *outbox) addReport(to NodeID, group GroupID, kind uint64, r *report) {
-	body := r.encode()
-	f := o.begin(to, group, kind, len(body))
-	f.data, f.urgent = append(f.data, body...), true
+	o.scratch = r.appendTo(o.scratch[:0])
+	f := o.begin(to, group, kind, len(o.scratch))
+	f.data, f.urgent = append(f.data, o.scratch...), true
 }
 
 func (o *outbox) addBeat(to NodeID, number uint64) {

@@ -6,8 +6,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
-// A witness holds no entries. It stores how far a group's log had gone, so that
-// a restart can do without one replica (seal.go). Every engine is a witness for
+// A witness stores how far a group's log had gone, so that a restart can do without one
+// replica (seal.go). It holds only the entries that may not be on two replicas yet (tail.go). Every engine is a witness for
 // whichever groups ask it: the group's own log says who counts.
 
 // maxTestimonies bounds the groups that a server has ever witnessed for.
@@ -21,8 +21,41 @@ type testimony struct {
 	// end has been flushed by a quorum of replicas, and members is the membership there.
 	end     point
 	members members
-	// at is where it was last written.
-	at wal.Position
+	// tail is the latest run of entries after end. It counts only if no entry is missing between the two.
+	tail tail
+	// at is where it was last written, and tailAt where each entry of the tail was.
+	at     wal.Position
+	tailAt []wal.Position
+}
+
+// mayKeep reports whether entries continue the tail, or may take its place. They may not while it vouches for more than end does.
+func (t *testimony) mayKeep(more tail) bool {
+	return more.after == t.tail.end() || t.tail.reach(t.end) == t.end && !more.after.before(t.end)
+}
+
+// keep adds entries to the tail, or begins a new one with them. It then drops what end has overtaken.
+func (t *testimony) keep(more tail, at wal.Position) {
+	if len(more.entries) > 0 && more.after != t.tail.end() {
+		t.tail, t.tailAt = tail{after: more.after}, nil
+	}
+	for _, data := range more.entries {
+		t.tail.entries, t.tailAt = append(t.tail.entries, data), append(t.tailAt, at)
+	}
+	if !t.end.before(t.tail.after) {
+		t.tail = t.tail.past(t.end)
+		t.tailAt = t.tailAt[len(t.tailAt)-len(t.tail.entries):]
+	}
+	if len(t.tailAt) == 0 {
+		t.tailAt = nil
+	}
+}
+
+// oldest is the position of the first record that it needs.
+func (t *testimony) oldest() wal.Position {
+	if len(t.tailAt) > 0 {
+		return t.tailAt[0]
+	}
+	return t.at
 }
 
 // witnessReply waits for the record at a position to be flushed.
@@ -50,13 +83,18 @@ func (e *Engine) witness(m message) {
 	if advances {
 		t.end, t.members = asked.end, asked.view
 	}
-	if advances || asked.term > t.term {
-		t.term = max(t.term, asked.term)
-		t = e.store.writeTestimony(m.group, t)
+	var more tail
+	if m.kind == kindNote && asked.term >= t.term && t.mayKeep(asked.tail) {
+		more = asked.tail
 	}
-	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.end}}
+	if advances || asked.term > t.term || len(more.entries) > 0 {
+		t.term = max(t.term, asked.term)
+		t = e.store.writeTestimony(m.group, t, more)
+	}
+	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end)}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
+		reply.report.tail = t.tail.past(t.end)
 		if g != nil {
 			reply.report.view = g.view
 		}

@@ -105,19 +105,36 @@ func TestASiteIsRebuiltFromItsLastServer(t *testing.T) {
 	})
 }
 
+// loseBothCopies saves a step while one replica is off, and after a pause empties the disks of the other two.
+func loseBothCopies(t *testing.T, s *nodetest.Site, pause time.Duration) (id string, shard uint32) {
+	id = subjectLedBy(s, "s1")
+	shard = subject.Shard(id, nodetest.Shards)
+	others := slices.DeleteFunc(s.AwaitHealth().Shards[shard].Replicas, func(name string) bool { return name == "s1" })
+	time.Sleep(time.Second) // for the witnesses to be chosen
+	s.Kill(others[0])
+	_, err := trySend(t, s.Client(), id, "lost", time.Minute)
+	require.NoError(t, err)
+	time.Sleep(pause)
+	s.Kill("s1", others[1])
+	delete(s.Disks, "s1")
+	delete(s.Disks, others[1])
+	s.Start(others[0], "s1", others[1])
+	return id, shard
+}
+
+func TestTheLossOfBothCopiesOfTheLastStepIsMendedOrReported(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		id, _ := loseBothCopies(t, s, 0)
+		// The witnesses still hold the step, unless a tick has come between.
+		if _, err := trySend(t, s.Client(), id, "next", 10*time.Second); err == nil {
+			require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "lost"))
+		}
+	})
+}
+
 func TestTheLossOfBothCopiesOfAStepIsReported(t *testing.T) {
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
-		id := subjectLedBy(s, "s1")
-		shard := subject.Shard(id, nodetest.Shards)
-		others := slices.DeleteFunc(s.AwaitHealth().Shards[shard].Replicas, func(name string) bool { return name == "s1" })
-		time.Sleep(time.Second) // for the witnesses to be chosen
-		s.Kill(others[0])
-		_, err := trySend(t, s.Client(), id, "lost", time.Minute)
-		require.NoError(t, err)
-		s.Kill("s1", others[1])
-		delete(s.Disks, "s1")
-		delete(s.Disks, others[1])
-		s.Start(others[0], "s1", others[1])
+		id, shard := loseBothCopies(t, s, witnessesLetGo)
 		receipt, err := trySend(t, s.Client(), id, "usurper", 10*time.Second)
 		require.Error(t, err, "it went on as if nothing was lost: %v", receipt)
 

@@ -15,6 +15,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
+// witnessesLetGo is how long witnesses may keep a step after two replicas have flushed it.
+const witnessesLetGo = 150 * time.Millisecond
+
 // An event is saved on A and B while C is cut off. A stops and B forgets, so a
 // majority has never heard of the event.
 func TestAForgetfulMajorityLosesNothing(t *testing.T) {
@@ -54,6 +57,7 @@ func forget(t *testing.T, s *nodetest.Site, oldDisk func(*nodetest.Site, string)
 	s.Net.CutBoth(c, fault.Anyone)
 	saved, err := send("precious", time.Minute)
 	require.NoError(t, err)
+	time.Sleep(witnessesLetGo)
 	s.Kill(a, b)
 	s.Disks[b] = old
 	s.Start(b)
