@@ -1,10 +1,13 @@
-/* The restart rule for old and empty disks, and witnesses (internal/consensus: restart.go, seal.go, positions.go, witness.go).
+/* The restart rule for old and empty disks, and witnesses (internal/consensus: restart.go, seal.go, positions.go, witness.go, tail.go).
  *
  * Servers 0 to 2 are replicas, and 3 and 4 are witnesses. A request and its answer are one step, but the asker
  * keeps the answer and acts on it at any later time, which covers late messages and frozen servers. */
 
 #ifndef WITNESSES
 #define WITNESSES 1
+#endif
+#ifndef TAILS
+#define TAILS 1	/* a leader may send witnesses its entries, and not only positions */
 #endif
 #ifndef ELECTIONS
 #define ELECTIONS 2
@@ -34,6 +37,7 @@ typedef Replica {
 	bit voted;		/* in its present term */
 	bit granted;		/* a candidate has a vote */
 	byte has[5];		/* a leader's record of what each server has flushed */
+	byte early[5];		/* what a witness has flushed that is not trusted yet */
 	bit trusts[5];		/* a replica has acknowledged something since this witness started */
 
 	bit recovering;
@@ -44,7 +48,12 @@ typedef Replica {
 }
 Replica replica[3];
 byte term[5];
-byte position[5];	/* what a witness stores, with its term */
+byte position[5];	/* how far a witness says that the log went */
+/* The entries that witnesses have kept: the first of term 1, and a bit for each term's second. They are never
+ * taken out of this set, since a replica may be offered one long after it was read from a witness. */
+bit keptFirst;
+short keptSecond;
+bit offered;	/* a replica has joined with a position from a witness */
 
 byte elections, restarts;
 byte forgetful;	/* a bit for each server that has lost what it flushed */
@@ -72,7 +81,7 @@ hidden byte i, n;
 inline stepDown(x) {
 	x.role = (x.role == WAITING -> WAITING : FOLLOWER);
 	x.granted = 0;
-	for (i : 0 .. 4) { x.has[i] = 0; x.trusts[i] = 0 };
+	for (i : 0 .. 4) { x.has[i] = 0; x.early[i] = 0; x.trusts[i] = 0 };
 	skip
 }
 
@@ -100,9 +109,12 @@ inline restart() {
 	me.role = WAITING; me.recovering = 1; me.voted = 0
 }
 
+inline offer() { offered = offered || me.witnessed && (keptFirst || keptSecond) }
+
 inline join() {
 	me.voted = !BUG_VOTE_AGAIN;
 	term[r] = max(term[r], me.highest);
+	offer();
 	me.role = FOLLOWER; me.highest = 0; me.seal = 0; me.sealed = 0
 }
 
@@ -121,7 +133,7 @@ inline askAWitness() {
 #define copies(at) ((me.has[0] >= at) + (me.has[1] >= at) + (me.has[2] >= at) + (me.flushed >= at))
 #define witnessedAt(at) ((me.has[3] >= at) + (me.has[4] >= at))
 /* A leader counts an acknowledgement only after its own flush. */
-#define onQuorum(at) (me.role == LEADER && me.log[at] == term[r] && copies(at) >= 2 && (me.flushed >= at || BUG_COMMIT_UNFLUSHED))
+#define onQuorum(at) (me.role == LEADER && me.log[at] == term[r] && copies(at) + (BUG_TAIL_COUNTS -> witnessedAt(at) : 0) >= 2 && (me.flushed >= at || BUG_COMMIT_UNFLUSHED))
 /* A leader makes do with three while two servers are late, which it may believe at any time. */
 #define secured(at) (!WITNESSES || BUG_NO_THIRD || copies(at) + witnessedAt(at) >= (FORGETFUL == 2 && !BUG_NO_FOURTH -> 4 : 3))
 
@@ -142,13 +154,17 @@ end:	do
 	:: d_step { me.role != WAITING && me.role != LEADER && !me.recovering && elections < ELECTIONS ->
 		elections++; term[r]++; stepDown(me); me.role = CANDIDATE; me.voted = 1 }
 	:: d_step { me.role == CANDIDATE && me.granted ->
-		assert(!(led & flag(term[r])) || FORGETFUL == 2 && term[r] > savedIn && !knownTo(0) && !knownTo(1) && !knownTo(2));	/* one leader in a term, unless all who knew have forgotten */
+		assert(!(led & flag(term[r])) || FORGETFUL == 2 && term[r] > savedIn && !knownTo(0) && !knownTo(1) && !knownTo(2) && !(keptSecond & flag(term[r])));	/* one leader in a term, unless all who knew have forgotten */
 		assert(term[r] < savedIn || holdsSaved(me));	/* a new leader has every saved entry */
 		led = led | flag(term[r]); me.role = LEADER; me.granted = 0 }
 	:: d_step { me.role == LEADER && me.length < ENTRIES -> me.length++; me.log[me.length] = term[r] }
 	:: d_step { me.flushed < me.length -> me.flushed = me.length }
 	:: d_step { onQuorum(1) && secured(1) -> commit(1) }
 	:: d_step { onQuorum(2) && secured(2) -> commit(2) }
+
+	/* A witness's tail only ever continues a log that ends in the tail's own term. */
+	:: d_step { offered && me.role != LEADER && me.role != WAITING && me.length == 0 && keptFirst -> stepDown(me); me.length = 1; me.log[1] = 1 }
+	:: d_step { offered && me.role != LEADER && me.role != WAITING && me.length == 1 && keptSecond & flag(me.log[1]) -> stepDown(me); me.length = 2; me.log[2] = me.log[1] }
 
 	/* A power cut, an empty disk, and a disk that lacks its last entry. */
 	:: d_step { POWER_CUTS && mayRestart(r) -> n = me.flushed; cut(n); restart() }
@@ -180,12 +196,14 @@ end:	do
 		:: it.log[me.length] != me.log[me.length] -> it.log[1] = me.log[1]; it.log[2] = me.log[2]; it.length = me.length
 		:: else
 		fi;
-		it.flushed = it.length; me.has[p] = me.length; me.trusts[3] = WITNESSES; me.trusts[4] = WITNESSES }
+		it.flushed = it.length; me.has[p] = me.length;
+		for (i : 3 .. 4) { me.trusts[i] = WITNESSES; me.has[i] = max(me.has[i], me.early[i]); me.early[i] = 0 };
+		skip }
 
 	:: d_step { me.role == WAITING && !(me.heard & flag(p)) ->
 		me.heard = me.heard | flag(p); me.highest = max(me.highest, term[p]); me.ends[p] = answer }
 	/* It keeps asking, and uses the lowest answer. */
-	:: d_step { me.recovering && me.role != WAITING && answer < me.ends[p] -> me.ends[p] = answer; askAWitness() }
+	:: d_step { me.recovering && me.role != WAITING && answer < me.ends[p] -> me.ends[p] = answer; askAWitness(); offer() }
 	:: d_step { me.role == WAITING && me.heard & flag(p) && !(me.sealed & others) && all(me.sealed, bothWitnesses) ->
 		if
 		:: !BUG_REPLICA_UNSEALED -> observe(me.seal)
@@ -198,7 +216,12 @@ end:	do
 /* A position is noted only once two replicas have flushed it. */
 #define noteAt (onQuorum(2) || BUG_NOTE_EARLY && me.role == LEADER && me.log[2] == term[r] -> 2 : \
 	(onQuorum(1) || BUG_NOTE_EARLY && me.role == LEADER && me.log[1] == term[r] -> 1 : 0))
-#define reaches(q) (point(replica[q], replica[q].flushed) >= position[w])
+/* Entries are sent at once, but only in a term that has saved one. Term 1 is taken to have saved an entry 0. */
+#define sendsTail (TAILS && me.role == LEADER && me.log[me.length] == term[r] && \
+	(term[r] == 1 || me.length == 2 && saved[1] == term[r] && onQuorum(1)))
+#define continued(x) (x.flushed == 1 && keptSecond & flag(x.log[1]) -> x.log[1] * 4 + 2 : \
+	(x.flushed == 0 && keptFirst -> 5 + (keptSecond >> 1 & 1) : point(x, x.flushed)))
+#define reaches(q) (continued(replica[q]) >= position[w])
 
 /* What replica r asks of witness w. */
 proctype Witness(byte r, w) {
@@ -206,12 +229,20 @@ end:	do
 	:: d_step { noteAt > me.has[w] && term[w] <= term[r] ->
 		n = noteAt; term[w] = term[r]; position[w] = max(position[w], point(me, n));
 		me.has[w] = (me.trusts[w] || BUG_TRUST_NEW_WITNESS -> n : me.has[w]);
-		/* Unless a disk forgot, any two replicas can reach a witness's position, so they do not wait in vain. */
+		/* Unless a disk forgot, any two replicas can reach a witness's position, if need be with its tail, so they do not wait in vain. */
 		assert(everForgot || reaches(0) + reaches(1) + reaches(2) >= 2);
 		if
 		:: n == me.length && term[r] >= max(term[7 - w], max(term[0], max(term[1], term[2]))) -> forgetful = forgetful & ~flag(w)
 		:: else
 		fi }
+	:: d_step { sendsTail && me.length > max(me.has[w], me.early[w]) && term[w] <= term[r] ->
+		term[w] = term[r]; position[w] = (BUG_TAIL_SETS_NO_FLOOR -> position[w] : max(position[w], tip(me)));
+		keptFirst = keptFirst || term[r] == 1; keptSecond = keptSecond | (me.length == 2 -> flag(term[r]) : 0);
+		if
+		:: me.trusts[w] -> me.has[w] = me.length
+		:: else -> me.early[w] = me.length
+		fi;
+		assert(everForgot || reaches(0) + reaches(1) + reaches(2) >= 2) }
 	:: d_step { me.role == WAITING && me.heard & others && !all(me.heard, others) && !(me.heard & flag(w)) && (w == 3 || me.heard & 8) ->
 		me.heard = me.heard | flag(w); me.highest = max(me.highest, term[w]) }
 	:: d_step { me.seal && !(me.sealed & flag(w)) && bothWitnesses & flag(w) ->
@@ -226,7 +257,7 @@ end:	do
 init {
 	byte r;
 	atomic {
-		replica[0].role = LEADER; led = flag(1);
+		replica[0].role = LEADER; led = flag(1); replica[0].trusts[3] = WITNESSES; replica[0].trusts[4] = WITNESSES;
 		for (r : 0 .. 2) {
 			term[r] = 1; me.voted = 1;
 			run Alone(r); run Pair(r, (r + 1) % 3); run Pair(r, (r + 2) % 3);
