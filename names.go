@@ -14,6 +14,8 @@ type (
 	Commitment = tesselv1.Commitment
 	// CommitmentState is one of Open, Fulfilled, Cancelled and InDoubt.
 	CommitmentState = tesselv1.CommitmentState
+	// Settlement is how a commitment ended. Its Data is what the performer returned.
+	Settlement = tesselv1.Settlement
 	// Basis is how the end of a commitment is known.
 	Basis = tesselv1.Basis
 )

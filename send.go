@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -36,6 +37,18 @@ func Queue(span time.Duration) SendOption {
 			return fmt.Errorf("the time to queue must be above 0 and at most %v, not %v", limits.QueueTime, span)
 		}
 		r.QueueSeconds = uint32((span + time.Second - 1) / time.Second)
+		return nil
+	}
+}
+
+// AwaitSettlement holds the receipt back until each commitment that the step opens is settled, or the span
+// has passed. The receipt's Settlements then say how each ended, or that it is still [Open] or [InDoubt].
+func AwaitSettlement(span time.Duration) SendOption {
+	return func(r *tesselv1.SendRequest) error {
+		if span <= 0 || span > limits.AwaitSettlement {
+			return fmt.Errorf("the wait for settlements must be above 0 and at most %v, not %v", limits.AwaitSettlement, span)
+		}
+		r.AwaitSettlementMs = settle.Milliseconds(span)
 		return nil
 	}
 }

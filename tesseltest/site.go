@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
@@ -96,6 +97,14 @@ func (s *Site) Send(_ context.Context, request *tesselv1.SendRequest) (*tessel.R
 	}
 	if receipt.Refusal != nil {
 		return receipt, receipt.Refusal
+	}
+	if request.AwaitSettlementMs > 0 {
+		// Only the test ends an action, so the wait runs out, and takes none of the site's time.
+		receipt = receipt.CloneVT()
+		for _, id := range receipt.Commitments {
+			owed := &Commitment{site: s, subject: request.Subject, id: id}
+			receipt.Settlements = append(receipt.Settlements, settle.Standing(owed.Saved()))
+		}
 	}
 	return receipt, nil
 }

@@ -34,7 +34,11 @@ func fill(t *testing.T, m protoreflect.Message) {
 		var value protoreflect.Value
 		switch field.Kind() {
 		case protoreflect.MessageKind:
-			fill(t, m.Mutable(field).Message())
+			if field.IsList() {
+				fill(t, m.Mutable(field).List().AppendMutable().Message())
+			} else {
+				fill(t, m.Mutable(field).Message())
+			}
 			continue
 		case protoreflect.EnumKind:
 			value = protoreflect.ValueOfEnum(1)

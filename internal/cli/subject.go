@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/paging"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/show"
 )
 
@@ -49,7 +50,11 @@ func sendCommand() *cobra.Command {
 	}
 	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a random one)")
 	queue := cmd.Flags().Duration("queue", 0, "if the subject is away, let the request wait this long in its inbox")
+	await := cmd.Flags().Duration("await", 0, "wait this long for the step's commitments to be settled, and show how they stand")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *await < 0 || *await > limits.AwaitSettlement {
+			return fmt.Errorf("--await must be from 0 to %v", limits.AwaitSettlement)
+		}
 		if *id == "" && cmd.Flags().Changed("id") { // With a random one in its place, a retry would run again.
 			return errors.New("--id must not be empty")
 		}
@@ -61,7 +66,7 @@ func sendCommand() *cobra.Command {
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		request := &tesselv1.SendRequest{
 			Subject: args[0], Command: args[1], RequestId: cmp.Or(*id, rand.Text()),
-			QueueSeconds: uint32((*queue + time.Second - 1) / time.Second),
+			QueueSeconds: uint32((*queue + time.Second - 1) / time.Second), AwaitSettlementMs: settle.Milliseconds(*await),
 		}
 		if request.Data, err = r.data(ctx, args[2:]); err != nil {
 			return err
@@ -90,7 +95,7 @@ func (r *remote) data(ctx context.Context, args []string) ([]byte, error) {
 }
 
 func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout+settle.Bound(request))
 	defer cancel()
 	receipt, err := r.client.Send(ctx, request)
 	receipt = receipt.CloneVT()

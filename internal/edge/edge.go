@@ -28,6 +28,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
@@ -79,16 +80,17 @@ func (c *Config) complete() (subject.ID, error) {
 
 // Tractor is a running tractor host. It is safe for concurrent use.
 type Tractor struct {
-	cfg    Config
-	self   *tesselv1.Host
-	routes *tesselv1.Routes
-	data   *folder.Folder
-	ledger *ledger
-	host   *host.Host
-	code   *ownCode
-	uplink *uplink.Client
-	lanes  lane.Pool
-	tasks  *wait.Group
+	cfg      Config
+	self     *tesselv1.Host
+	routes   *tesselv1.Routes
+	data     *folder.Folder
+	ledger   *ledger
+	host     *host.Host
+	code     *ownCode
+	uplink   *uplink.Client
+	lanes    lane.Pool
+	tasks    *wait.Group
+	awaiting *settle.Waits
 	// forwards holds a token for each request that is on its way to the site.
 	forwards chan struct{}
 
@@ -107,6 +109,7 @@ func Start(cfg Config) (*Tractor, error) {
 		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 		routes: &tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}},
 	}
+	t.awaiting = settle.NewWaits(t.tasks)
 	if err := t.start(id.Site); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}

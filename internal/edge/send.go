@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/uplink"
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -30,7 +31,17 @@ var errShuttingDown = refusal.New(refusal.Unavailable, "this tractor is shutting
 // Send runs a request and returns its first answer. If that is a refusal, it is also the error.
 func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
 	answers := make(chan *tesselv1.Receipt, 1)
-	t.check(&trip{req: req, first: func(receipt *tesselv1.Receipt) { answers <- receipt }})
+	first := func(receipt *tesselv1.Receipt) { answers <- receipt }
+	if req.GetAwaitSettlementMs() > 0 {
+		var refused *tesselv1.Refusal
+		deadline, _ := ctx.Deadline()
+		req = req.CloneVT()
+		req.AwaitSettlementMs = settle.Within(req, deadline)
+		if first, refused = t.awaiting.Hold(backend{t}, 1, req, first); refused != nil {
+			return withError(refusal.Receipt(refused))
+		}
+	}
+	t.check(&trip{req: req, first: first})
 	select {
 	case receipt := <-answers:
 		return withError(receipt)
@@ -49,6 +60,10 @@ func withError(receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 // Track runs a request without blocking. done gets its first answer and, if that
 // has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block.
 func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	if req.GetAwaitSettlementMs() > 0 {
+		done(refusal.Receipt(refusal.New(refusal.Invalid, "Track does not wait for settlements; Send does")))
+		return
+	}
 	t.check(&trip{req: req, first: done, verdict: done})
 }
 

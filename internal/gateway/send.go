@@ -14,6 +14,8 @@ import (
 
 // Send runs one request.
 func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	deadline, _ := ctx.Deadline()
+	req.AwaitSettlementMs = settle.Within(req, deadline)
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout+settle.Bound(req))
 	defer cancel()
 	named := req.RequestId != ""

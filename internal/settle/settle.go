@@ -22,6 +22,8 @@ const (
 	longPoll = time.Second
 	// grace is how long past the bound a leader's last answer is waited for.
 	grace = 50 * time.Millisecond
+	// wayBack is the most of a call's time that is kept for its receipt.
+	wayBack = 500 * time.Millisecond
 	// pause follows a query that failed.
 	pause = 20 * time.Millisecond
 )
@@ -61,6 +63,22 @@ func (w *Waits) Hold(site Site, shards int, req *tesselv1.SendRequest, done func
 // Bound is how long a request asks to wait.
 func Bound(req *tesselv1.SendRequest) time.Duration {
 	return time.Duration(req.GetAwaitSettlementMs()) * time.Millisecond
+}
+
+// Within is the wait that a request asks for, cut to end well before its caller's deadline, which may be zero.
+// A slow action then does not hide a saved step. A wait that is too long stays so, and is refused.
+func Within(req *tesselv1.SendRequest, deadline time.Time) uint32 {
+	asked := Bound(req)
+	if deadline.IsZero() || asked == 0 || asked > limits.AwaitSettlement {
+		return req.GetAwaitSettlementMs()
+	}
+	left := time.Until(deadline)
+	return Milliseconds(max(min(asked, left-min(left/4, wayBack)), time.Millisecond))
+}
+
+// Milliseconds rounds a wait up, as a request gives it.
+func Milliseconds(span time.Duration) uint32 {
+	return uint32((span + time.Millisecond - 1).Milliseconds())
 }
 
 // held is one receipt. It waits for its commitments one after another, so it has one owner at a time.
@@ -149,24 +167,21 @@ func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
 	for ctx.Err() == nil {
 		// A settlement is final, so a leader that has it need not ask a quorum.
 		left := max(time.Until(h.until), 0)
-		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: uint32((min(left, longPoll) + time.Millisecond - 1).Milliseconds())}
+		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: Milliseconds(min(left, longPoll))}
 		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
 		c := answer.GetCommitment()
 		if c != nil {
 			last = c
 			h.noteSaved()
 		}
-		if c.GetState().Settled() {
-			return c.Settlement
-		}
-		if !time.Now().Before(h.until) {
+		if c.GetState().Settled() || !time.Now().Before(h.until) {
 			break
 		}
 		if c == nil {
 			wait.Sleep(ctx, pause)
 		}
 	}
-	return unsettled(last)
+	return Standing(last)
 }
 
 // noteSaved follows from finding a commitment in its shard: so is the step that opened it.
@@ -176,8 +191,11 @@ func (h *held) noteSaved() {
 	}
 }
 
-func unsettled(c *tesselv1.Commitment) *tesselv1.Settlement {
+// Standing is what a receipt says of a commitment, which is nil if it was not read.
+func Standing(c *tesselv1.Commitment) *tesselv1.Settlement {
 	switch {
+	case c.GetState().Settled():
+		return c.Settlement
 	case c == nil:
 		return &tesselv1.Settlement{Reason: "it could not be read in time"}
 	case c.State == tesselv1.CommitmentState_IN_DOUBT:

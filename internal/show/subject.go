@@ -17,10 +17,25 @@ func Receipt(r *tesselv1.Receipt) string {
 	}
 	s.add("request", Text(r.RequestId))
 	s.add("reply", Data(r.Data))
-	for _, id := range r.Commitments {
+	for i, id := range r.Commitments {
 		s.add("commitment", Text(id))
+		if i < len(r.Settlements) {
+			s.add("  state", settlementSoFar(r.Settlements[i]))
+			s.add("  answer", Data(r.Settlements[i].Data))
+		}
 	}
 	return s.text()
+}
+
+// settlementSoFar shows a settlement in a receipt, whose wait may have run out.
+func settlementSoFar(s *tesselv1.Settlement) string {
+	switch {
+	case s.State.Settled():
+		return settlement(s)
+	case s.State == tesselv1.CommitmentState_COMMITMENT_STATE_UNSPECIFIED:
+		return because("not known", s.Reason)
+	}
+	return because(State(s.State), s.Reason)
 }
 
 // Description shows who a subject is, what it did and what it owes.

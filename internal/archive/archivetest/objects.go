@@ -28,4 +28,3 @@ func Damage(t testing.TB, s archive.Store, name string) {
 	data[len(data)/2] ^= 1
 	require.NoError(t, s.Put(context.Background(), name, archive.Bytes(data)))
 }
-
