@@ -47,6 +47,8 @@ type Config struct {
 	Memory  Memory
 	// Build names the program, so that a subject which killed one is tried on another.
 	Build string
+	// MarkTrial leaves a sign that outlasts the process, until unmark is called. It is nil on a host without a disk.
+	MarkTrial func(boot, trial uint64) (unmark func() error, _ error)
 	// Inquire asks another host whether it is AtWork on a commitment. It returns false if that host is not heard, and may be nil.
 	Inquire func(ctx context.Context, host, subject, commitment string) bool
 	// WithoutBreakers is for rigs in which a test ends each call by hand, and expects the next at once.
@@ -109,6 +111,7 @@ type Host struct {
 	soleTrial chan struct{}
 	startedAt time.Duration
 	build     string
+	markTrial func(boot, trial uint64) (unmark func() error, _ error)
 
 	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
@@ -130,7 +133,7 @@ func New(config Config) *Host {
 		},
 	}
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
-	h.soleTrial, h.startedAt, h.build = make(chan struct{}, 1), h.clock.Uptime(), config.Build
+	h.soleTrial, h.startedAt, h.build, h.markTrial = make(chan struct{}, 1), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

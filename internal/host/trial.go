@@ -17,7 +17,8 @@ import (
 // host would meet the same input. So a host that takes a subject up after what may have been such a death runs its
 // first handlers on trial: it has the shard save a note first, and takes the note back when they have returned.
 // The notes that are left by processes that have ended count the deaths. After the first of those, a host first waits until it and
-// the shard are steady, and then runs one trial at a time. A death from any other cause then has only a round trip in which to count.
+// the shard are steady, and then runs one trial at a time. A server also keeps a mark on its disk while the handlers run.
+// If it comes back without one, something else killed it, and that death does not count.
 
 const (
 	// youngFor is how long after its start a host suspects every subject. The process
@@ -54,6 +55,8 @@ type trial struct {
 	saved, used bool
 	// makeWay lets the host's next trial begin.
 	makeWay func()
+	// unmark does not block.
+	unmark func()
 }
 
 // checkTrials refuses a subject that has killed this build too often, and has its shard show that.
@@ -118,23 +121,60 @@ func (a *incarnation) mayDecide(input pb.TrialInput) bool {
 // beginTrial follows the last trial, which may be nil. It calls saved once the handlers may run, unless the host closes first.
 func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, saved func(*trial)) *trial {
 	h := t.host
-	begun := &trial{note: &pb.Trial{Subject: subject, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}}
+	begun := &trial{note: &pb.Trial{Subject: subject, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}, unmark: func() {}}
 	begun.note.Hosts = []*tesselv1.Host{h.self}
-	begin := func() { t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) }) }
-	if last.Deaths() == 0 {
-		begin()
+	// A failover has thousands of first trials, so those leave no mark.
+	if last.GetCount() == 0 {
+		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) })
 		return begun
 	}
-	builds := append(without(slices.Clone(last.Builds), h.build), h.build)
-	begun.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
+	if last.Deaths() > 0 {
+		builds := append(without(slices.Clone(last.Builds), h.build), h.build)
+		begun.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
+	}
+	begun.note.Alibis = last.Alibis
+	if h.markTrial != nil {
+		begun.note.Marking = []uint64{h.self.Boot}
+	}
 	h.goroutines.Go(func() {
-		begun.makeWay = t.awaitSoleTrial(trialBackoff.After(int(last.Deaths())))
-		if begun.makeWay != nil {
-			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", last.Deaths())
-			begin()
+		if deaths := last.Deaths(); deaths > 0 {
+			begun.makeWay = t.awaitSoleTrial(trialBackoff.After(int(deaths)))
+			if begun.makeWay == nil {
+				return
+			}
+			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", deaths)
+		}
+		noted := make(chan *trial, 1)
+		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { noted <- begun })
+		if await(h.ctx, noted) != nil {
+			h.mark(begun)
+			saved(begun)
 		}
 	})
 	return begun
+}
+
+// mark lets the trial go on if the disk fails it: a deadly handler then costs one more process.
+func (h *Host) mark(t *trial) {
+	if h.markTrial == nil {
+		return
+	}
+	warn := func(err error) {
+		if err != nil {
+			h.log.Warn("the disk did not keep a trial's mark", "subject", t.note.Subject, "error", err)
+		}
+	}
+	unmark, err := h.markTrial(h.self.Boot, t.note.Id)
+	warn(err)
+	if unmark != nil {
+		t.unmark = func() { h.goroutines.Go(func() { warn(unmark()) }) }
+	}
+}
+
+// conclude says that a trial's handlers have returned.
+func (t *table) conclude(ended *trial) {
+	ended.unmark()
+	t.noteTrial(ended.note, pb.TrialStage_TRIAL_ENDED, ended.makeWay)
 }
 
 // restoreOnTrial waits until the state may be rebuilt, and returns what to call when it has been, or nil if the host closes.
@@ -150,7 +190,7 @@ func (l *load) restoreOnTrial() (end func()) {
 	t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, last, func(begun *trial) { saved <- begun })
 	select {
 	case begun := <-saved:
-		return func() { t.noteTrial(begun.note, pb.TrialStage_TRIAL_ENDED, begun.makeWay) }
+		return func() { t.conclude(begun) }
 	case <-h.ctx.Done():
 		return nil
 	}
@@ -193,6 +233,6 @@ func (a *incarnation) endTrial() {
 		a.suspected &^= 1 << t.note.Input
 	}
 	a.trial, a.unended = nil, without(a.unended, unendedTrial(a.unended, t.note.Input))
-	a.table.noteTrial(t.note, pb.TrialStage_TRIAL_ENDED, t.makeWay)
+	a.table.conclude(t)
 	a.tell(nil) // Another input may have waited for this.
 }

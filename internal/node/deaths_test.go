@@ -2,16 +2,19 @@ package node_test
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
@@ -53,6 +56,66 @@ func TestOnlyAHostWhoseProcessEndedCountsAgainstItsSubject(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				require.EqualValues(t, 2, runs.Load())
 				require.Equal(t, name == "killed", suspicions.Load() > 0)
+			})
+		})
+	}
+}
+
+func TestKillsThatFallOutsideTheHandlersSetNoSubjectAside(t *testing.T) {
+	const kills = 3 * limits.Trials
+	for name, inHandler := range map[string]time.Duration{"in the handler": 5 * time.Millisecond, "just after it": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+				var runs atomic.Int32
+				type victim struct {
+					host string
+					left *vfs.MemFS
+				}
+				victims := make(chan victim, kills)
+				var tell *tessel.CommandType[int, tessel.None]
+				s.Adjust = func(cfg *node.Config) {
+					k, host, disk := tessel.Define[int]("k"), cfg.Name, s.Disks[cfg.Name]
+					hit := tessel.Command(k, "hit", func(*tessel.Decision, int, int) error {
+						if runs.Add(1) <= kills {
+							s.Net.Kill(host) // Nobody hears the trial end.
+							victims <- victim{host, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})}
+							time.Sleep(inHandler)
+						}
+						return nil
+					})
+					tell = tessel.Command(k, "tell", func(d *tessel.Decision, _ int, _ int) error { hit.Tell(d, "s/k/b", 0); return nil })
+					cfg.Shards, cfg.Kinds = 1, []kind.Hosted{k.Hosted()}
+				}
+				c := s.Found().Client()
+				s.AwaitHealth()
+				go tell.Send(t.Context(), c, "s/k/a", 0) //nolint:errcheck // The first kill may take its answer.
+				for quiet := false; !quiet; {
+					select {
+					case v := <-victims:
+						host, left := v.host, v.left
+						// The log is left as it was before the step, and the folder's own files as they are a moment later.
+						time.Sleep(time.Millisecond)
+						names, err := left.List("/data")
+						require.NoError(t, err)
+						for _, name := range names {
+							if _, gone := s.Disks[host].Stat("/data/" + name); gone != nil {
+								require.NoError(t, left.Remove("/data/"+name))
+							}
+						}
+						s.Kill(host)
+						s.Disks[host] = left
+						s.Start(host)
+					case <-time.After(time.Minute):
+						quiet = true
+					}
+				}
+				if inHandler > 0 {
+					require.EqualValues(t, limits.Trials, runs.Load(), "it is set aside")
+				} else {
+					require.EqualValues(t, kills+1, runs.Load())
+				}
 			})
 		})
 	}

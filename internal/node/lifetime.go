@@ -132,6 +132,14 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	}
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
+	var markTrial func(boot, trial uint64) (func() error, error)
+	if data != nil {
+		markTrial = data.MarkTrial
+		presence.DiedOnTrial, err = data.DiedOnTrial()
+		if err != nil {
+			return err
+		}
+	}
 	n.mesh = mesh.New(mesh.Config{
 		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
 		Name:    cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
@@ -159,7 +167,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	awake, _ := cfg.cacheShares()
 	inquiries := &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: inquiries.ask, Build: kind.Describe(nil).Build,
+		Inquire: inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial,
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})

@@ -142,8 +142,12 @@ type Trial struct {
 	InboxFloor uint64 `protobuf:"varint,7,opt,name=inbox_floor,json=inboxFloor,proto3" json:"inbox_floor,omitempty"`
 	// Who began the latest of the counted trials, the newest last. A host names only itself, and the shard adds the rest.
 	Hosts []*tesselv1.Host `protobuf:"bytes,8,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// Set by the shard's leader, in an image: how many of those are not known to have died.
-	Survivors     uint32 `protobuf:"varint,9,opt,name=survivors,proto3" json:"survivors,omitempty"`
+	// Set by the shard's leader, in an image: how many of those are not known to have died, or died outside the handlers.
+	Survivors uint32 `protobuf:"varint,9,opt,name=survivors,proto3" json:"survivors,omitempty"`
+	// The boots of those that keep a mark on their disk while the handlers run. The shard adds the earlier ones here too.
+	Marking []uint64 `protobuf:"fixed64,10,rep,packed,name=marking,proto3" json:"marking,omitempty"`
+	// Those that came back without the mark. The leader finds them, and the next trial keeps them for when that server is away again.
+	Alibis        []uint64 `protobuf:"fixed64,11,rep,packed,name=alibis,proto3" json:"alibis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,11 +245,25 @@ func (x *Trial) GetSurvivors() uint32 {
 	return 0
 }
 
+func (x *Trial) GetMarking() []uint64 {
+	if x != nil {
+		return x.Marking
+	}
+	return nil
+}
+
+func (x *Trial) GetAlibis() []uint64 {
+	if x != nil {
+		return x.Alibis
+	}
+	return nil
+}
+
 var File_tessel_cluster_parking_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\xa9\x02\n" +
+	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\xdb\x02\n" +
 	"\x05Trial\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x120\n" +
 	"\x05input\x18\x02 \x01(\x0e2\x1a.tessel.cluster.TrialInputR\x05input\x12\x0e\n" +
@@ -256,7 +274,10 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\vinbox_floor\x18\a \x01(\x04R\n" +
 	"inboxFloor\x12%\n" +
 	"\x05hosts\x18\b \x03(\v2\x0f.tessel.v1.HostR\x05hosts\x12\x1c\n" +
-	"\tsurvivors\x18\t \x01(\rR\tsurvivors*T\n" +
+	"\tsurvivors\x18\t \x01(\rR\tsurvivors\x12\x18\n" +
+	"\amarking\x18\n" +
+	" \x03(\x06R\amarking\x12\x16\n" +
+	"\x06alibis\x18\v \x03(\x06R\x06alibis*T\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +

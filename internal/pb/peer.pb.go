@@ -38,8 +38,10 @@ type Presence struct {
 	// Earlier lifetimes of this process that have certainly stopped, since it
 	// holds the lock on their data folder.
 	StoppedBoots []uint64 `protobuf:"fixed64,7,rep,packed,name=stopped_boots,json=stoppedBoots,proto3" json:"stopped_boots,omitempty"`
-	PeerAddress  string   `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	Rack         string   `protobuf:"bytes,9,opt,name=rack,proto3" json:"rack,omitempty"`
+	// The latest lifetimes of this server that ended while they ran a trial's handlers.
+	DiedOnTrial []uint64 `protobuf:"fixed64,180,rep,packed,name=died_on_trial,json=diedOnTrial,proto3" json:"died_on_trial,omitempty"`
+	PeerAddress string   `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Rack        string   `protobuf:"bytes,9,opt,name=rack,proto3" json:"rack,omitempty"`
 	// Of the newest site map that it has. Both are 0 until it has one.
 	SiteId     uint64 `protobuf:"fixed64,10,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
 	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -162,6 +164,13 @@ func (x *Presence) GetDraining() bool {
 func (x *Presence) GetStoppedBoots() []uint64 {
 	if x != nil {
 		return x.StoppedBoots
+	}
+	return nil
+}
+
+func (x *Presence) GetDiedOnTrial() []uint64 {
+	if x != nil {
+		return x.DiedOnTrial
 	}
 	return nil
 }
@@ -882,7 +891,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8a\v\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xaf\v\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -891,7 +900,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x14\n" +
 	"\x05hears\x18\x05 \x03(\tR\x05hears\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
-	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x12!\n" +
+	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x12#\n" +
+	"\rdied_on_trial\x18\xb4\x01 \x03(\x06R\vdiedOnTrial\x12!\n" +
 	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04rack\x18\t \x01(\tR\x04rack\x12\x17\n" +
 	"\asite_id\x18\n" +

@@ -66,6 +66,11 @@ func (m *Presence) CloneVT() *Presence {
 		copy(tmpContainer, rhs)
 		r.StoppedBoots = tmpContainer
 	}
+	if rhs := m.DiedOnTrial; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DiedOnTrial = tmpContainer
+	}
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make(map[uint32]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -368,6 +373,17 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DiedOnTrial) > 0 {
+		for iNdEx := len(m.DiedOnTrial) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiedOnTrial[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiedOnTrial)*8))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.StartedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedUnixMs))
@@ -1460,6 +1476,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.StartedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedUnixMs))
+	}
+	if len(m.DiedOnTrial) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DiedOnTrial)*8)) + len(m.DiedOnTrial)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2931,6 +2950,58 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 180:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiedOnTrial = append(m.DiedOnTrial, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiedOnTrial) == 0 {
+					m.DiedOnTrial = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiedOnTrial = append(m.DiedOnTrial, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiedOnTrial", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -5537,6 +5608,58 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 180:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiedOnTrial = append(m.DiedOnTrial, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiedOnTrial) == 0 {
+					m.DiedOnTrial = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiedOnTrial = append(m.DiedOnTrial, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiedOnTrial", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -16,7 +17,7 @@ const (
 	dyingRecheck = 10 * time.Millisecond
 )
 
-// withSurvivors keeps a subject from being suspected for hosts that were only frozen, cut off or overtaken.
+// withSurvivors keeps a subject from being suspected for hosts that were only frozen, cut off or overtaken, or were killed outside its handlers.
 // It judges anew at each load, since a process may fall silent some time before it ends.
 func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answer {
 	image := answer.GetImage()
@@ -27,13 +28,24 @@ func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answ
 		if trial.Count >= limits.Trials && len(trial.Hosts) > 0 {
 			r.awaitFate(ctx, trial.Hosts[len(trial.Hosts)-1])
 		}
+		var alibis []uint64
 		for _, host := range trial.Hosts {
 			if !r.Roster.Died(host) {
 				trial.Survivors++
+			} else if r.hasAlibi(host, trial) {
+				trial.Survivors, alibis = trial.Survivors+1, append(alibis, host.Boot)
 			}
 		}
+		trial.Alibis = alibis
 	}
 	return answer
+}
+
+// hasAlibi reports whether a server has come back without the mark that it would have left in the trial's handlers.
+func (r *Replica) hasAlibi(host *tesselv1.Host, trial *pb.Trial) bool {
+	member, heard := r.Roster.View().Heard[host.GetName()]
+	return slices.Contains(trial.Alibis, host.GetBoot()) ||
+		heard && slices.Contains(trial.Marking, host.GetBoot()) && !slices.Contains(member.DiedOnTrial, host.GetBoot())
 }
 
 // awaitFate returns once a host has died or is well again, or has had the time to.

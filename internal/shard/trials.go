@@ -34,17 +34,22 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		if t.Count != last.GetCount()+1 {
 			return wrongState("%s has had %d trials that did not end", t.Subject, last.GetCount())
 		}
-		hosts := slices.Concat(last.GetHosts(), t.Hosts)
-		t.InboxFloor, t.Hosts = h.InboxFloor, hosts[max(len(hosts)-keptHosts, 0):]
+		t.InboxFloor, t.Hosts, t.Marking = h.InboxFloor, latest(last.GetHosts(), t.Hosts), latest(last.GetMarking(), t.Marking)
 		m.write(trialKey(t), t)
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
+		last.Marking, last.Alibis = nil, nil
 		m.write(trialKey(t), last)
 	}
 	return nil
+}
+
+func latest[T any](earlier, added []T) []T {
+	all := slices.Concat(earlier, added)
+	return all[max(len(all)-keptHosts, 0):]
 }
 
 // excuse does not count a trial in which the inbox moved on. If an item does kill its hosts, it is soon the first. t may be nil.
