@@ -557,7 +557,9 @@ type Step struct {
 	Entry []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Set until the writer knows that its epoch has begun. A run that the shard has never
 	// heard of cannot be fenced, so nothing else keeps its step from landing after a long cut.
-	Validity      *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	Validity *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
+	// As in Confirm, for the actions that the step releases.
+	LeaseMs       uint32 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *Step) GetValidity() *Validity {
 		return x.Validity
 	}
 	return nil
+}
+
+func (x *Step) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
 }
 
 // Upload is a stretch of a tractor's spool.
@@ -1883,12 +1892,13 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimerB\t\n" +
-	"\acommand\"\x91\x01\n" +
+	"\acommand\"\xac\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x124\n" +
-	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\"\xf5\x01\n" +
+	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
+	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\"\xf5\x01\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +

@@ -130,6 +130,21 @@ func TestASuccessorWaitsForTheLatestLeaseEverGranted(t *testing.T) {
 	require.InDelta(t, 10_100, r.image(job).QuietMs, 50)
 }
 
+func TestALeaseThatAStepAsksForIsWaitedOut(t *testing.T) {
+	r := newRig(t)
+	released(r)
+	asking := func(ms uint32, id string) *pb.Command {
+		step := r.change(job, st.Open(id, &tesselv1.Promise{Action: "move"}), st.Release(id))
+		step.GetStep().LeaseMs = ms
+		return step
+	}
+	r.refused(refusal.Invalid, asking(uint32(limits.MaxExtendedLease.Milliseconds())+1, "d"))
+	r.ok(asking(10_000, "d"))
+	r.ok(asking(2000, "e"))
+	r.ok(st.Fence(runA, false))
+	require.InDelta(t, 10_100, r.image(job).QuietMs, 50)
+}
+
 func TestARulingOnAnEarlierKeyIsRefused(t *testing.T) {
 	r := newRig(t)
 	doubted(r)

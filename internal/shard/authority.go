@@ -156,8 +156,11 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	if refused := m.confirmRelease(c); refused != nil {
 		return refuse(refused)
 	}
-	if refused := m.extendLease(c); refused != nil {
-		return refuse(refused)
+	if c.Subject != "" && c.LeaseMs > m.live[c.Run].Host.GetLeaseMs() {
+		if refused := checkLease(c.LeaseMs); refused != nil {
+			return refuse(refused)
+		}
+		m.extendLease(c.Run, c.LeaseMs)
 	}
 	m.renew(c.Run)
 	return nil

@@ -6,20 +6,23 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
-// extendLease logs a lease that is longer than its host's own, so that a successor waits for its end.
-func (m *Machine) extendLease(c *pb.Confirm) *tesselv1.Refusal {
-	run := m.live[c.Run]
-	if c.Subject == "" || c.LeaseMs <= run.GetHost().GetLeaseMs() {
-		return nil
-	}
-	if most := limits.MaxExtendedLease; int64(c.LeaseMs) > most.Milliseconds() {
+func checkLease(ms uint32) *tesselv1.Refusal {
+	if most := limits.MaxExtendedLease; int64(ms) > most.Milliseconds() {
 		return invalid("a lease can be extended to %v at most", most)
 	}
-	if until := LeaseEnd(&tesselv1.Host{LeaseMs: c.LeaseMs}, m.clock); until > run.ExtendedUntilMs {
-		run.ExtendedUntilMs = until
-		m.write(liveRunTable.key().number(c.Run), run)
-	}
 	return nil
+}
+
+// extendLease logs a lease that is longer than its host's own, so that a successor waits for its end.
+func (m *Machine) extendLease(id uint64, ms uint32) {
+	if ms == 0 {
+		return
+	}
+	run, until := m.live[id], LeaseEnd(&tesselv1.Host{LeaseMs: ms}, m.clock)
+	if run != nil && ms > run.Host.GetLeaseMs() && until > run.ExtendedUntilMs {
+		run.ExtendedUntilMs = until
+		m.write(liveRunTable.key().number(id), run)
+	}
 }
 
 // lastLeaseEnd is when every lease that a run was ever granted has surely lapsed.

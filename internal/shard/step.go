@@ -49,6 +49,7 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	link := Link{Position: entry.Position, Hash: chain.Next(previous, step.Entry), Entry: step.Entry}
 	h := m.head(step.Subject)
 	if link.Position <= h.position && m.hashAt(h, link.Position) == link.Hash {
+		m.extendLease(entry.Run, step.LeaseMs)
 		return m.accept(h, entry)
 	}
 	if denied := m.checkWriter(h, entry); denied != nil {
@@ -71,6 +72,7 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 		return denied
 	}
 	m.commit(&d, link)
+	m.extendLease(entry.Run, step.LeaseMs)
 	return m.accept(h, entry)
 }
 
@@ -145,7 +147,7 @@ func (m *Machine) commit(d *draft, link Link) {
 }
 
 func (m *Machine) decodeStep(step *pb.Step) (*tesselv1.Entry, *tesselv1.Refusal) {
-	if refused := cmp.Or(checkSubject(step.Subject), checkSize("the entry", len(step.Entry), limits.EntryBytes)); refused != nil {
+	if refused := cmp.Or(checkSubject(step.Subject), checkSize("the entry", len(step.Entry), limits.EntryBytes), checkLease(step.LeaseMs)); refused != nil {
 		return nil, refused
 	}
 	if len(step.PreviousHash) != len(chain.Hash{}) {
