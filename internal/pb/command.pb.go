@@ -107,7 +107,11 @@ type Batch struct {
 	// Never in a log: it is applied to a copy from a backup, before any replica runs.
 	Restore *Restoration `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The leader's Raft term. Within one, the shard's clock misses no time.
-	Term          uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	// Adds a segment to the shard's history, if it follows the last of its level.
+	Seal *Segment `protobuf:"bytes,160,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The old entries that these commands lacked when they were first applied.
+	Excerpts      []*Excerpt `protobuf:"bytes,161,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +207,20 @@ func (x *Batch) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Batch) GetSeal() *Segment {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Batch) GetExcerpts() []*Excerpt {
+	if x != nil {
+		return x.Excerpts
+	}
+	return nil
 }
 
 // Restoration cuts a shard off from the site whose backup it comes from.
@@ -1719,7 +1737,9 @@ type Result struct {
 	// For a discard: that of a try which is under way, and may yet succeed.
 	QueuedAs uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
 	// For a BeginDecisionRequest.
-	Token         *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
+	Token *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
+	// Never leaves the leader: the command cannot be judged without these, and is to be proposed again with them.
+	Lacks         []*Excerpt `protobuf:"bytes,160,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1852,11 +1872,18 @@ func (x *Result) GetToken() *tesselv1.DecisionToken {
 	return nil
 }
 
+func (x *Result) GetLacks() []*Excerpt {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc7\x02\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xab\x03\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -1869,7 +1896,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\acompare\x18\n" +
 	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
 	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\x12\x12\n" +
-	"\x04term\x18\x0e \x01(\x04R\x04termB\x0e\n" +
+	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
+	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
+	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +
 	"\f_most_alarms\"v\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
@@ -1980,7 +2009,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
-	"\vdestination\"\xf9\x03\n" +
+	"\vdestination\"\xa9\x04\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -1996,7 +2025,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06listed\x18\r \x01(\bR\x06listed\x12\x1b\n" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
-	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token*`\n" +
+	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
+	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -2040,58 +2070,63 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Delivered)(nil),                     // 16: tessel.cluster.Delivered
 	(*Result)(nil),                        // 17: tessel.cluster.Result
 	(*Slice)(nil),                         // 18: tessel.cluster.Slice
-	(*SetServerState)(nil),                // 19: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 20: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 21: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),             // 22: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 23: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 24: tessel.v1.InboxItem
-	(*tesselv1.Refusal)(nil),              // 25: tessel.v1.Refusal
-	(*tesselv1.FiredTimer)(nil),           // 26: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 27: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 28: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 29: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 30: tessel.v1.DecisionToken
+	(*Segment)(nil),                       // 19: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 20: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 21: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 22: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 23: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),             // 24: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 25: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 26: tessel.v1.InboxItem
+	(*tesselv1.Refusal)(nil),              // 27: tessel.v1.Refusal
+	(*tesselv1.FiredTimer)(nil),           // 28: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 29: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 30: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 31: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 32: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	18, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	4,  // 2: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	6,  // 3: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	7,  // 4: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	10, // 5: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	11, // 6: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	13, // 7: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	14, // 8: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	16, // 9: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	19, // 10: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	5,  // 11: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	20, // 12: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	8,  // 13: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	21, // 14: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	12, // 15: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	9,  // 16: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	22, // 17: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	23, // 18: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	22, // 19: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	24, // 20: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	9,  // 21: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	25, // 22: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	9,  // 23: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	26, // 24: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	15, // 25: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	27, // 26: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	28, // 27: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 28: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	25, // 29: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	29, // 30: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	16, // 31: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	30, // 32: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	20, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	4,  // 4: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
+	6,  // 5: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	7,  // 6: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	10, // 7: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	11, // 8: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	13, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	14, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	16, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	21, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	5,  // 13: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	22, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	8,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	23, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	12, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	9,  // 18: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	24, // 19: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	25, // 20: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	24, // 21: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	26, // 22: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	9,  // 23: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	27, // 24: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	9,  // 25: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	28, // 26: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	15, // 27: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	29, // 28: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	30, // 29: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 30: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	27, // 31: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	31, // 32: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	16, // 33: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	32, // 34: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	20, // 35: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -2100,6 +2135,7 @@ func file_tessel_cluster_command_proto_init() {
 		return
 	}
 	file_tessel_cluster_compare_proto_init()
+	file_tessel_cluster_history_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[0].OneofWrappers = []any{}
