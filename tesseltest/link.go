@@ -19,8 +19,11 @@ type link struct {
 	queue []func()
 }
 
-func (l *link) Submit(_ uint32, command *pb.Command, done func(*pb.Result)) {
-	command = command.CloneVT()
+func (l *link) Propose(_ uint32, commands [][]byte, done func([]*pb.Result)) {
+	pb.SubmitEach(commands, done, l.submit)
+}
+
+func (l *link) submit(command *pb.Command, done func(*pb.Result)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, func() { done(l.cluster.submit(command)) })

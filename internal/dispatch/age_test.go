@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/roster/rostertest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -41,7 +42,7 @@ func TestAForwardedRequestDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
 		send := func(freeze time.Duration, queueSeconds uint32) tesselv1.Status {
 			time.Sleep(time.Second + 20*time.Millisecond)
 			receipts := make(chan *tesselv1.Receipt, 1)
-			origin.Send(&tesselv1.SendRequest{Subject: "s/k/a", RequestId: "r", QueueSeconds: queueSeconds}, func(r *tesselv1.Receipt) { receipts <- r })
+			origin.Send([]*tesselv1.SendRequest{{Subject: "s/k/a", RequestId: "r", QueueSeconds: queueSeconds}}, reply.Func(func(r *tesselv1.Receipt) { receipts <- r }))
 			time.Sleep(time.Millisecond)
 			skipper.Skip(freeze)
 			return (<-receipts).Status

@@ -9,7 +9,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/fifo"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
@@ -30,11 +29,12 @@ type desk struct {
 	*Dispatcher
 	shard uint32
 
-	mu   sync.Mutex
-	open fifo.Window[journey]
+	mu     sync.Mutex
+	offers fifo.Window[offer]
+	open   fifo.Window[journey]
 }
 
-// journey is one request, from its arrival to its receipt.
+// journey is a request that did not find its subject here at once, until its receipt.
 type journey struct {
 	req  *tesselv1.SendRequest
 	done func(*tesselv1.Receipt)
@@ -55,15 +55,6 @@ type journey struct {
 	mayHaveRun bool
 }
 
-// Prefetch implements prefetch.Chain, for a journey that is about to be answered.
-func (j *journey) Prefetch(depth int) {
-	if depth == 0 {
-		prefetch.Value(j)
-	} else if j != nil {
-		prefetch.Captured(j.done)
-	}
-}
-
 // hop names one sending of one request.
 type hop struct {
 	tag   uint64
@@ -78,16 +69,6 @@ type leg struct {
 	placed bool
 	// heard is as in pb.Forward.
 	heard uint64
-}
-
-func (d *desk) accept(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	j := &journey{req: req, done: done, arrived: time.Duration(d.patrolled.Load())}
-	d.mu.Lock()
-	j.hop.tag = d.open.Add(j)
-	// The view is read under the lock, so a review after any change sees this request.
-	next := d.aim(j, d.Roster.View().Leaders[d.shard].Link, false)
-	d.mu.Unlock()
-	d.send(next)
 }
 
 // aim starts a journey's next hop, or parks it if there is nowhere to go.
@@ -118,19 +99,18 @@ func (d *desk) send(l leg) {
 	switch l.to {
 	case "":
 	case d.Roster.Name():
-		hop := l.hop
-		done := func(receipt *tesselv1.Receipt) { d.answered(hop, receipt) }
-		if next, later := d.arrive(l.req, l.placed, done); later {
-			d.arriveLater(l.req, done, func(next string) { d.redirected(hop, next) })
-		} else if next != "" {
-			d.redirected(hop, next)
-		}
+		d.arrive(d.visitOf(l.hop, l.req), l.placed)
 	default:
 		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed, HeardMs: l.heard}
 		if !d.Mesh.Offer(l.to, roster.ForwardChannel, pb.Encode(&forward)) {
 			d.answered(l.hop, refusal.Receipt(refusal.New(refusal.Moving, "%s cannot be reached, or the link to it is full", l.to)))
 		}
 	}
+}
+
+// visitOf is a hop that has come to this same process.
+func (d *desk) visitOf(h hop, req *tesselv1.SendRequest) visit {
+	return visit{req, func(receipt *tesselv1.Receipt) { d.answered(h, receipt) }, func(next string) { d.redirected(h, next) }}
 }
 
 // redirected sends a request on to a host or, if that is "", again to where it was found stale.
@@ -150,11 +130,15 @@ func (d *desk) redirected(h hop, host string) {
 	d.send(next)
 }
 
+// isFinal reports whether another attempt would get the same receipt.
+func isFinal(receipt *tesselv1.Receipt) bool {
+	return receipt.Position > 0 || !receipt.Refusal.Retryable()
+}
+
 func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
 	// A final answer counts even if it is to a hop that was given up.
-	final := receipt.Position > 0 || !receipt.Refusal.Retryable()
+	final := isFinal(receipt)
 	d.mu.Lock()
-	prefetch.Ahead(d.open.From(h.tag), 2)
 	j := d.open.Find(h.tag)
 	if j == nil || !final && j.hop != h {
 		d.mu.Unlock()
@@ -195,6 +179,7 @@ func (d *desk) review() {
 	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
 	// The leader is likely to fence a host that it suspects, so a request leaves that one while it has time for another.
 	suspects := view.Heard[leader.Name].GetSuspects()
+	d.reviewOffers(now, leader)
 	for j := range d.open.All {
 		j.began = cmp.Or(j.began, now)
 		if outlived(j.req, j.arrived, now) {

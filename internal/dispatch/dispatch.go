@@ -6,6 +6,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -27,10 +29,9 @@ import (
 // Host runs this process's subjects; see package host.
 type Host interface {
 	Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
-	Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool
+	Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver)
 	Wake(subject string)
 	Remind(subject string)
-	Expect(requests []*tesselv1.SendRequest)
 }
 
 // Leader is the shards that this process leads.
@@ -39,7 +40,7 @@ type Leader interface {
 	Authority(shard uint32, subject string) (*pb.Authority, error)
 	// CachedAuthority also returns nil if the answer is not in memory.
 	CachedAuthority(shard uint32, subject string) *pb.Authority
-	Submit(shard uint32, command []byte, done func(*pb.Result)) bool
+	Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) bool
 	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
 }
 
@@ -96,13 +97,24 @@ func New(cfg Config) *Dispatcher {
 // Close stops the dispatcher. Requests under way get no answer.
 func (d *Dispatcher) Close() { d.tasks.Stop() }
 
-// Send runs a valid request that has an id. done is called once, and must not block.
-func (d *Dispatcher) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	d.desks[subject.Shard(req.Subject, len(d.desks))].accept(req, done)
+// Send runs a batch of valid requests that have ids. It keeps no reference to the list.
+func (d *Dispatcher) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	shards, indexes := make([]uint32, len(requests)), make([]int, len(requests))
+	for i, req := range requests {
+		shards[i], indexes[i] = subject.Shard(req.Subject, len(d.desks)), i
+	}
+	if !slices.IsSorted(shards) { // The Go client's are.
+		slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(shards[a], shards[b]) })
+	}
+	sorted, start := make([]*tesselv1.SendRequest, len(requests)), 0
+	for i, index := range indexes {
+		sorted[i] = requests[index]
+		if end, shard := i+1, shards[index]; end == len(indexes) || shards[indexes[end]] != shard {
+			d.desks[shard].accept(sorted[start:end], indexes[start:end], replyTo)
+			start = end
+		}
+	}
 }
-
-// Expect says that these requests are about to be sent.
-func (d *Dispatcher) Expect(requests []*tesselv1.SendRequest) { d.Host.Expect(requests) }
 
 // Wake has a subject with work pending run somewhere, if this process leads its shard. It never blocks.
 func (d *Dispatcher) Wake(id string) {
@@ -167,60 +179,72 @@ func (d *Dispatcher) watch(ctx context.Context) {
 	}
 }
 
-// arrive is a request's arrival at a leader or a holder. It ends with a receipt, or with
-// the host to go to next, or else the caller must give the request to arriveLater.
-func (d *Dispatcher) arrive(req *tesselv1.SendRequest, placed bool, done func(*tesselv1.Receipt)) (next string, later bool) {
-	switch {
-	case placed:
-		d.Host.Handle(req, done)
-		return "", false
-	case d.lookups.has(req.Subject):
-		return "", true // That may be a wake, and what is in the inbox goes first.
-	case d.Host.Offer(req, done):
-		return "", false
-	}
-	holder := d.cachedHolder(req.Subject)
-	if holder == nil {
-		return "", true
-	}
-	at, refused := d.spotOf(holder)
-	return d.goTo(at, refused, req, done), false
+// visit is a request's stay at a leader or a holder. It ends with a receipt, or else with the host to go to next.
+type visit struct {
+	req    *tesselv1.SendRequest
+	done   func(*tesselv1.Receipt)
+	onward func(next string)
 }
 
-// arriveLater is arrive for a request whose place must be read from the disk. It calls either done or onward.
-func (d *Dispatcher) arriveLater(req *tesselv1.SendRequest, done func(*tesselv1.Receipt), onward func(next string)) {
+// arrive begins a visit. placed is as in pb.Forward.
+func (d *Dispatcher) arrive(v visit, placed bool) {
+	switch {
+	case placed:
+		d.Host.Handle(v.req, v.done)
+	case d.lookups.has(v.req.Subject):
+		d.lookUp(v)
+	default:
+		d.Host.Offer(subject.Shard(v.req.Subject, len(d.desks)), []*tesselv1.SendRequest{v.req}, reply.Func(func(receipt *tesselv1.Receipt) {
+			if receipt != nil {
+				v.done(receipt)
+			} else {
+				d.seek(v)
+			}
+		}))
+	}
+}
+
+// seek finds the holder of a subject that this host does not have in memory.
+func (d *Dispatcher) seek(v visit) {
+	if holder := d.cachedHolder(v.req.Subject); holder != nil && !d.lookups.has(v.req.Subject) {
+		at, refused := d.spotOf(holder)
+		d.goTo(at, refused, v)
+	} else {
+		d.lookUp(v)
+	}
+}
+
+// lookUp may read the disk. It goes behind the subject's other lookups, since one may be a wake, and what is in the inbox goes first.
+func (d *Dispatcher) lookUp(v visit) {
 	arrived := d.Clock.Uptime()
-	queued := d.lookups.add(req.Subject, func() {
+	queued := d.lookups.add(v.req.Subject, func() {
 		at, refused := spot{}, errSlowLookups
 		if d.Clock.Uptime()-arrived < workTime {
-			at, refused = d.place(req.Subject)
+			at, refused = d.place(v.req.Subject)
 		}
-		if next := d.goTo(at, refused, req, done); next != "" {
-			onward(next)
-		}
+		d.goTo(at, refused, v)
 	})
 	if !queued {
-		done(refusal.Receipt(errSlowLookups))
+		v.done(refusal.Receipt(errSlowLookups))
 	}
 }
 
 var errSlowLookups = refusal.New(refusal.Overloaded, "too many requests wait for their subjects' hosts to be looked up")
 
-func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (next string) {
+func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, v visit) {
 	switch {
 	case refused != nil:
-		done(refusal.Receipt(refused))
+		v.done(refusal.Receipt(refused))
 	case at.tractor:
-		d.sendToTractor(req, at, done)
+		d.sendToTractor(v.req, at, v.done)
 	case at.host == d.Roster.Name():
-		d.Host.Handle(req, done)
+		d.Host.Handle(v.req, v.done)
 	case d.Roster.View().Heard[d.Roster.Name()].Doubts(at.host):
 		// A request comes back by itself. A wake does not, so that is still sent to a suspect.
-		done(refusal.Receipt(refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", at.host)))
+		v.done(refusal.Receipt(refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", at.host)))
 	default:
-		return at.host
+		v.onward(at.host)
 	}
-	return ""
 }
 
 func (d *Dispatcher) forwarded(from string, frame []byte) {
@@ -230,7 +254,7 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 	}
 	now := limits.Reading(d.Clock.Uptime())
 	stale := limits.OlderThan(limits.RequestAge(forward.Request.QueueSeconds), forward.HeardMs, now)
-	reply := func(receipt *tesselv1.Receipt, place string) {
+	answer := func(receipt *tesselv1.Receipt, place string) {
 		back := pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place, Stale: stale, UptimeMs: now}
 		if !d.Mesh.OfferAnswer(from, roster.ReturnChannel, pb.Encode(&back)) {
 			// Only this request is then tried again. After a loss, all on the link would be.
@@ -239,27 +263,19 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 		}
 	}
 	if stale {
-		reply(nil, "")
+		answer(nil, "")
 		return
 	}
-	done := func(receipt *tesselv1.Receipt) { reply(receipt, "") }
-	next, later := d.arrive(forward.Request, forward.Placed, done)
-	if next == "" && !later {
-		return
-	}
+	done := func(receipt *tesselv1.Receipt) { answer(receipt, "") }
 	onward := func(next string) {
 		if next == from || slices.Contains(d.Roster.View().Heard[from].GetHears(), next) {
-			reply(nil, next)
+			answer(nil, next)
 		} else {
 			// Workers and guests have links only to servers, so the leader takes the request on.
-			d.Send(forward.Request, done)
+			d.Send([]*tesselv1.SendRequest{forward.Request}, reply.Func(done))
 		}
 	}
-	if later {
-		d.arriveLater(forward.Request, done, onward)
-	} else {
-		onward(next)
-	}
+	d.arrive(visit{forward.Request, done, onward}, forward.Placed)
 }
 
 func (d *Dispatcher) returned(from string, frame []byte) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/roster/rostertest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -23,9 +24,10 @@ type holder struct {
 	reply []byte
 }
 
-func (h holder) Offer(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool {
-	done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1, Data: h.reply})
-	return true
+func (h holder) Offer(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i := range requests {
+		reply.To(replyTo, i)(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1, Data: h.reply})
+	}
 }
 
 // A loss would have every request on the link sent again, and so cause the next loss.
@@ -49,7 +51,7 @@ func TestRequestsAndRepliesThatOutweighALinksQueueCauseNoLoss(t *testing.T) {
 				const count = mesh.MaxQueued/limits.RequestBytes + 16
 				receipts := make(chan *tesselv1.Receipt, count)
 				for range count {
-					origin.Send(&tesselv1.SendRequest{Subject: "s/k/a", RequestId: "r", Data: test.request}, func(r *tesselv1.Receipt) { receipts <- r })
+					origin.Send([]*tesselv1.SendRequest{{Subject: "s/k/a", RequestId: "r", Data: test.request}}, reply.Func(func(r *tesselv1.Receipt) { receipts <- r }))
 				}
 				for range count {
 					receipt := <-receipts

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/mesh"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/roster/rostertest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -53,11 +54,14 @@ func (h *logbook) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)
 	done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1})
 }
 
-func (h *logbook) Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool {
-	if req.Subject == warm {
-		h.Handle(req, done)
+func (h *logbook) Offer(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		if done := reply.To(replyTo, i); req.Subject == warm {
+			h.Handle(req, done)
+		} else {
+			done(nil)
+		}
 	}
-	return req.Subject == warm
 }
 
 func TestADiskReadHoldsUpOnlyItsOwnSubject(t *testing.T) {
@@ -73,7 +77,7 @@ func TestADiskReadHoldsUpOnlyItsOwnSubject(t *testing.T) {
 		time.Sleep(time.Second)
 		send := func(id string) <-chan *tesselv1.Receipt {
 			receipt := make(chan *tesselv1.Receipt, 1)
-			origin.Send(&tesselv1.SendRequest{Subject: id, RequestId: "r"}, func(r *tesselv1.Receipt) { receipt <- r })
+			origin.Send([]*tesselv1.SendRequest{{Subject: id, RequestId: "r"}}, reply.Func(func(r *tesselv1.Receipt) { receipt <- r }))
 			return receipt
 		}
 

@@ -63,7 +63,7 @@ func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 		if heir := view.Choose(id, parsed.Kind, pin); view.Heard[pin].GetDraining() && view.Takes(heir, parsed.Kind) {
 			unpin.To = heir // A drain passes pins on.
 		}
-		d.Leader.Submit(shard, pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}}), func(*pb.Result) {})
+		d.Leader.Propose(shard, [][]byte{pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}})}, func([]*pb.Result) {})
 		return spot{}, refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}
 	// Running on the leader saves each step a hop.

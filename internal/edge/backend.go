@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/uplink"
 )
 
@@ -18,8 +19,10 @@ type backend struct{ *Tractor }
 
 func (b backend) Routes() *tesselv1.Routes { return b.routes }
 
-func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	b.route(&trip{req: req, first: done})
+func (b backend) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		b.route(&trip{req: req, first: reply.To(replyTo, i)})
+	}
 }
 
 func (b backend) Command(ctx context.Context, _ uint32, c *pb.Command) (result *pb.Result, err error) {

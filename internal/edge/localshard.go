@@ -26,10 +26,14 @@ type localShard struct {
 	uplink *uplink.Client
 }
 
-// Submit accepts a command once it is flushed to the spool.
-func (s localShard) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
+// Propose accepts commands once they are flushed to the spool.
+func (s localShard) Propose(_ uint32, commands [][]byte, done func([]*pb.Result)) {
+	pb.SubmitEach(commands, done, s.submit)
+}
+
+func (s localShard) submit(c *pb.Command, done func(*pb.Result)) {
 	s.mu.Lock()
-	record, denied := s.admit(c.CloneVT())
+	record, denied := s.admit(c)
 	if denied == nil {
 		s.write(record, done)
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
 	"github.com/tessel-freight/tessel/internal/metrics"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/trust/trusttest"
 )
@@ -49,8 +50,7 @@ type guarded struct {
 
 type calmMonitor struct{}
 
-func (calmMonitor) Begin() time.Time                 { return time.Time{} }
-func (calmMonitor) End(time.Time, *tesselv1.Receipt) {}
+func (calmMonitor) End(time.Time, []reply.Reply) {}
 
 // idleOperator makes the operator's calls get as far as the backend.
 type idleOperator struct{ gateway.Operator }

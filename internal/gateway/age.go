@@ -6,22 +6,19 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// refuseOutlived takes out of a batch the requests that may have lain in a socket for too long, while this server was frozen or cut off.
-func (s *service) refuseOutlived(from *caller, batch *tesselv1.SendBatch) {
-	if batch.HeardMs == 0 {
-		return
+// ageCheck returns what refuses the requests of a batch that may have lain in a socket for too long, while this server was frozen or cut off.
+func (s *service) ageCheck(heardMS uint64) func(*tesselv1.SendRequest) *tesselv1.Refusal {
+	var now uint64
+	if heardMS != 0 {
+		now = limits.Reading(s.clock.Uptime())
 	}
-	now := limits.Reading(s.clock.Uptime())
-	if !limits.OlderThan(limits.ShortestHop, batch.HeardMs, now) {
-		return
+	if heardMS == 0 || !limits.OlderThan(limits.ShortestHop, heardMS, now) {
+		return func(*tesselv1.SendRequest) *tesselv1.Refusal { return nil }
 	}
-	requests, tags := batch.Requests[:0], batch.Tags[:0]
-	for i, req := range batch.Requests {
-		if age := limits.RequestAge(req.GetQueueSeconds()); limits.OlderThan(age, batch.HeardMs, now) {
-			from.answer(batch.Tags[i], refusal.Receipt(refusal.New(refusal.Overloaded, "the request may have been on its way for over %v", age)))
-		} else {
-			requests, tags = append(requests, req), append(tags, batch.Tags[i])
+	return func(req *tesselv1.SendRequest) *tesselv1.Refusal {
+		if age := limits.RequestAge(req.QueueSeconds); limits.OlderThan(age, heardMS, now) {
+			return refusal.New(refusal.Overloaded, "the request may have been on its way for over %v", age)
 		}
+		return nil
 	}
-	batch.Requests, batch.Tags = requests, tags
 }

@@ -26,7 +26,7 @@ func TestTheConsoleIsServedUnderItsPolicy(t *testing.T) {
 
 func TestAnotherSiteMayLinkToTheConsoleAndNoMore(t *testing.T) {
 	w := newWeb(t)
-	from := func(line, destination string) reply {
+	from := func(line, destination string) httpReply {
 		return w.do(line, "", "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", destination)
 	}
 	require.Equal(t, http.StatusOK, from("GET /", "document").status)

@@ -44,10 +44,10 @@ func newCrowd() *crowd {
 	return c
 }
 
-// join counts a request, until its end is added to the tally.
-func (c *crowd) join() *tally {
+// join counts requests, until their ends are added to the tally.
+func (c *crowd) join(requests int) *tally {
 	counted := c.counted.Load()
-	counted.began.Add(1)
+	counted.began.Add(int64(requests))
 	return counted
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/settle"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
@@ -25,20 +26,14 @@ import (
 
 // Backend is one site's cluster.
 type Backend interface {
-	// Send takes a valid request of this site that has an id. It never blocks.
-	// done is called once, perhaps before Send returns, and does not block.
-	Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
+	// Send takes a batch of valid requests of this site that have ids. It never blocks, and may reply before it returns.
+	Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver)
 	// Query keeps trying until ctx ends. A refusal in the answer comes back as the error.
 	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
 	// Command returns an error if the outcome is unknown.
 	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
 	// Routes returns the same pointer until the routes change.
 	Routes() *tesselv1.Routes
-}
-
-// Expecter is a Backend that is quicker if it is shown requests shortly before they are sent. They may not be valid.
-type Expecter interface {
-	Expect(requests []*tesselv1.SendRequest)
 }
 
 // Rerouter is a Backend whose routes change.

@@ -54,21 +54,21 @@ func (w *web) open(line, body string, headers ...string) *http.Response {
 	return response
 }
 
-type reply struct {
+type httpReply struct {
 	status int
 	header http.Header
 	body   string
 }
 
-func (w *web) do(line, body string, headers ...string) reply {
+func (w *web) do(line, body string, headers ...string) httpReply {
 	response := w.open(line, body, headers...)
 	defer response.Body.Close()
 	read, err := io.ReadAll(response.Body)
 	require.NoError(w, err)
-	return reply{response.StatusCode, response.Header, strings.TrimSuffix(string(read), "\n")}
+	return httpReply{response.StatusCode, response.Header, strings.TrimSuffix(string(read), "\n")}
 }
 
-func (w *web) requireError(got reply, status int, code refusal.Code) {
+func (w *web) requireError(got httpReply, status int, code refusal.Code) {
 	w.Helper()
 	var body map[string]any
 	require.NoError(w, json.Unmarshal([]byte(got.body), &body), got.body)

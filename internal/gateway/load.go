@@ -47,7 +47,9 @@ func (l *load) add(size, requestLimit, byteLimit int64) bool {
 	return fits
 }
 
-func (l *load) remove(size int64) {
-	l.requests.ended.Add(1)
-	l.bytes.ended.Add(size)
+func (l *load) remove(size int64) { l.removeMany(1, size) }
+
+func (l *load) removeMany(requests, bytes int64) {
+	l.requests.ended.Add(requests)
+	l.bytes.ended.Add(bytes)
 }

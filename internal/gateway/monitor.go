@@ -10,15 +10,14 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 )
 
 // Monitor is how a server shows itself to those who watch it. A nil one shows nothing.
 type Monitor struct {
 	Requests interface {
-		Begin() time.Time
-		End(began time.Time, receipt *tesselv1.Receipt)
+		End(began time.Time, replies []reply.Reply)
 	}
 	Metrics http.Handler
 	// Profile gives one of the process's profiles. Only the processor's takes a span.
@@ -31,14 +30,13 @@ func (m *Monitor) begin() time.Time {
 	if m == nil {
 		return time.Time{}
 	}
-	return m.Requests.Begin()
+	return time.Now()
 }
 
-func (m *Monitor) end(began time.Time, receipt *tesselv1.Receipt) *tesselv1.Receipt {
+func (m *Monitor) end(began time.Time, replies []reply.Reply) {
 	if m != nil {
-		m.Requests.End(began, receipt)
+		m.Requests.End(began, replies)
 	}
-	return receipt
 }
 
 func (m *Monitor) route(mux *runtime.ServeMux) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -50,12 +51,19 @@ func (o *outbox) expect(receipts int) error {
 	return o.err
 }
 
-func (o *outbox) put(tag uint64, receipt *tesselv1.Receipt) {
-	const overhead = 16 // For the tag and the framing.
-	size := receipt.SizeVT() + overhead
+func (o *outbox) put(tags []uint64, replies []reply.Reply) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.expected--
+	o.expected -= len(replies)
+	for _, r := range replies {
+		o.add(tags[r.Index], r.Receipt)
+	}
+	o.account()
+}
+
+func (o *outbox) add(tag uint64, receipt *tesselv1.Receipt) {
+	const overhead = 16 // For the tag and the framing.
+	size := receipt.SizeVT() + overhead
 	if o.bytes+size > maxReceiptBytes {
 		o.failLocked(refusal.New(refusal.Unknown, "the client left more than %d bytes of receipts unread", maxReceiptBytes))
 	}
@@ -66,7 +74,6 @@ func (o *outbox) put(tag uint64, receipt *tesselv1.Receipt) {
 	batch.Receipts, batch.Tags = append(batch.Receipts, receipt), append(batch.Tags, tag)
 	batch.bytes += size
 	o.bytes += size
-	o.account()
 }
 
 // account charges the connection for a backlog of receipts, and for the requests that may be waiting behind it.

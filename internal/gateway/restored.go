@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 )
 
 // checkEra is the refusal for a request id that a site has no record of, if it may have forgotten it in a restore.
@@ -33,6 +34,6 @@ func sendIfKnown(to *Site, req *tesselv1.SendRequest, otherwise *tesselv1.Refusa
 	case answer.GetOutcome().GetReceipt() == nil:
 		done(refusal.Receipt(otherwise))
 	default:
-		to.Backend.Send(req, done)
+		to.Backend.Send([]*tesselv1.SendRequest{req}, reply.Func(done))
 	}
 }

@@ -13,9 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// expected is how many requests a backend is told of at a time.
-const expected = 32
-
 // SendStream runs many requests on two goroutines: one reads, and this one writes.
 func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 	out := newOutbox(connOf(stream.Context()))
@@ -49,23 +46,12 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 		}
 		if forbidden == nil {
 			s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
-			s.refuseOutlived(from, batch)
-			s.submitBatch(from, batch)
+			s.submit(from, batch)
 			continue
 		}
 		for _, tag := range batch.Tags {
-			out.put(tag, refusal.Receipt(forbidden))
+			from.answerOne(tag, refusal.Receipt(forbidden))
 		}
-	}
-}
-
-func (s *service) submitBatch(from *caller, batch *tesselv1.SendBatch) {
-	expecter, expects := s.home.Backend.(Expecter)
-	for i, req := range batch.Requests {
-		if rest := batch.Requests[i:]; expects && i%expected == 0 && len(rest) > 1 {
-			expecter.Expect(rest[:min(expected, len(rest))])
-		}
-		s.submit(from, batch.Tags[i], req)
 	}
 }
 

@@ -3,23 +3,26 @@ package host
 import (
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
 func (a *incarnation) outlived(r *request) bool {
-	waited := max(a.table.host.timeFor(r), a.loadedAt) - r.since
+	waited := max(a.table.host.timeFor(hasTimeToLive(r.send)), a.loadedAt) - r.since
 	return waited > r.patience() && a.refusals[r].count == 0 // One that was tried is refused in the journal.
 }
 
 // timeFor is the uptime, to within a sweep. Only a request with a time to live is worth a system call.
-func (h *Host) timeFor(r *request) time.Duration {
-	if r.send.QueueSeconds > 0 {
+func (h *Host) timeFor(timeToLive bool) time.Duration {
+	if timeToLive {
 		return h.clock.Uptime()
 	}
 	return time.Duration(h.sweptAt.Load())
 }
+
+func hasTimeToLive(send *tesselv1.SendRequest) bool { return send.QueueSeconds > 0 }
 
 // longestWait outlasts a handler that hangs ahead of a request.
 const longestWait = time.Minute

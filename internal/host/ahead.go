@@ -1,11 +1,7 @@
 package host
 
 import (
-	"sync"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fifo"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
@@ -13,18 +9,13 @@ import (
 // pointers, to what has long left the processor's cache or lies in another core's. So
 // wherever steps queue, the memory of those next in line is fetched. No result depends on this file.
 
-// Expect says that these requests are about to be offered or handled.
-func (h *Host) Expect(requests []*tesselv1.SendRequest) {
-	var room [32]fingerprint.Print
-	for len(requests) > 0 {
-		// Neighbours mostly share a table.
-		t, ids := h.table(requests[0].Subject), room[:0]
-		for ; len(requests) > 0 && h.table(requests[0].Subject) == t; requests = requests[1:] {
-			ids = append(ids, fingerprint.OfString(requests[0].Subject))
-		}
-		t.mu.Lock()
-		t.subjects.expect(ids)
-		t.mu.Unlock()
+// prefetchRequests fetches what it takes to find the subjects of requests that another core has decoded.
+func prefetchRequests(sends []*tesselv1.SendRequest) {
+	for _, send := range sends {
+		prefetch.Value(send)
+	}
+	for _, send := range sends {
+		prefetch.Text(send.Subject)
 	}
 }
 
@@ -63,38 +54,10 @@ func (r *request) Prefetch(depth int) {
 	}
 }
 
-// airborne lists a table's flights in about the order that their results will come.
-type airborne struct {
-	mu      sync.Mutex
-	flights fifo.Queue[*flight]
-}
-
-func (x *airborne) add(f *flight) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.flights.Push(f)
-}
-
-func (x *airborne) landOne() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	prefetch.Ahead(x.flights.Items(), 3)
-	x.flights.Pop()
-}
-
-// Prefetch implements prefetch.Chain, for a flight that is about to land.
-func (f *flight) Prefetch(depth int) {
-	switch {
-	case depth == 0:
-		prefetch.Value(f)
-	case depth == 1:
-		prefetch.Value(f.by)
-		prefetch.Value(f.work)
-		prefetch.Value(f.request)
-		prefetch.Value(f.receipt)
-		f.view.Prefetch(0)
-	case f.request != nil:
-		prefetch.Captured(f.request.done)
-		prefetch.Value(f.request.send)
-	}
+// prefetch fetches what a flight needs to land.
+func (f *flight) prefetch() {
+	prefetch.Value(f.work)
+	prefetch.Value(f.request)
+	prefetch.Value(f.receipt)
+	f.view.Prefetch(0)
 }

@@ -3,6 +3,7 @@ package host_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,9 +15,16 @@ import (
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 )
 
-func (n *node) offer(id string) bool { return n.Offer(script{}.to(id), func(*tesselv1.Receipt) {}) }
+// offer reports whether the host keeps a request that it is offered.
+func (n *node) offer(id string) bool {
+	var returned atomic.Bool
+	n.Offer(0, []*tesselv1.SendRequest{script{}.to(id)}, reply.Func(func(r *tesselv1.Receipt) { returned.Store(r == nil) }))
+	synctest.Wait()
+	return !returned.Load()
+}
 
 func TestAFencedHostNeverTakesASubjectBackByItself(t *testing.T) {
 	for name, oust := range map[string]func(*site, *node){

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -17,7 +18,9 @@ import (
 // instant is a cluster that accepts everything at once, and shows every subject as image.
 type instant struct{ image *pb.Image }
 
-func (instant) Submit(_ uint32, _ *pb.Command, done func(*pb.Result)) { done(pb.Accepted) }
+func (instant) Propose(_ uint32, commands [][]byte, done func([]*pb.Result)) {
+	done(slices.Repeat([]*pb.Result{pb.Accepted}, len(commands)))
+}
 
 func (c instant) Query(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
 	return &pb.Answer{Answer: &pb.Answer_Image{Image: c.image}}, nil

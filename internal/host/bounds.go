@@ -20,6 +20,15 @@ const (
 	maxFlightBytes = 8 << 20
 )
 
+// Batches.
+const (
+	// proposalBytes ends a proposal, once it holds one command.
+	proposalBytes = 32 << 10
+	// The memory of this many requests, or steps, is fetched together.
+	admittedAtOnce = 32
+	landedAtOnce   = 16
+)
+
 // Concurrency.
 const (
 	// maxHelpers is how many handlers may be slow at once before others wait.

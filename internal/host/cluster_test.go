@@ -264,8 +264,8 @@ func (s *site) start(name string, options ...func(*host.Config)) *node {
 	return n
 }
 
-func (n *node) Submit(_ uint32, c *pb.Command, done func(*pb.Result)) {
-	n.submitted <- submission{c.CloneVT(), done}
+func (n *node) Propose(_ uint32, commands [][]byte, done func([]*pb.Result)) {
+	pb.SubmitEach(commands, done, func(c *pb.Command, done func(*pb.Result)) { n.submitted <- submission{c, done} })
 }
 
 func (n *node) carry() {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/fifo"
-	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/prefetch"
 )
 
@@ -22,16 +21,23 @@ type crew struct {
 	watch      *time.Timer
 	watching   bool
 	turnsEnded int
+	// admitting says that a member is putting subjects in line, and will start the watch if it needs one.
+	admitting bool
 }
 
 // queueTurn puts a subject in line. Like the rest of this file, it runs under the table's lock.
 func (t *table) queueTurn(a *incarnation) {
-	c := &t.crew
-	c.due.Push(a)
-	if c.working == 0 {
+	t.crew.due.Push(a)
+	t.now = time.Time{}
+	t.callCrew()
+}
+
+// callCrew makes sure that what was just left for the crew is soon seen to.
+func (t *table) callCrew() {
+	if c := &t.crew; c.working == 0 {
 		t.addWorker()
-	} else if !c.watching {
-		t.watchTurns()
+	} else if !c.admitting {
+		t.watchCrew()
 	}
 }
 
@@ -46,8 +52,12 @@ func (t *table) addWorker() {
 	}
 }
 
-func (t *table) watchTurns() {
+// watchCrew starts the watch, unless it runs already.
+func (t *table) watchCrew() {
 	c := &t.crew
+	if c.watching {
+		return
+	}
 	if c.watching, c.turnsEnded = true, 0; c.watch == nil {
 		c.watch = time.AfterFunc(helpAfter, t.sendHelp)
 	} else {
@@ -55,12 +65,18 @@ func (t *table) watchTurns() {
 	}
 }
 
-// sendHelp adds a goroutine if turns still wait. If most of those at work are stuck, it doubles them.
+// sendHelp does for a crew that is held up whatever needs no handler. It adds a
+// goroutine if turns still wait, and doubles those at work if most of them are stuck.
 func (t *table) sendHelp() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &t.crew
-	if c.watching = false; c.due.Len() == 0 {
+	c, kit := &t.crew, t.host.takeKit()
+	t.propose()
+	t.admitArrivals(kit)
+	t.deliverUnlocked(kit)
+	t.host.kits.Put(kit)
+	t.now, c.watching = time.Time{}, false
+	if c.working == 0 {
 		return
 	}
 	for range min(max(c.working-c.turnsEnded, 1), c.due.Len()) {
@@ -70,7 +86,10 @@ func (t *table) sendHelp() {
 		}
 		t.addWorker()
 	}
-	t.watchTurns()
+	// More may have come while the lock was let go.
+	if c.due.Len() > 0 || len(t.arrivals) > 0 || t.outgoing.open != nil {
+		t.watchCrew()
+	}
 }
 
 // work runs the turns that are due, and then parks unless another goroutine has.
@@ -81,7 +100,7 @@ func (t *table) work() {
 	t.mu.Lock()
 	c.members = append(c.members, m)
 	for {
-		t.runDueTurns(m)
+		t.runBatches(m)
 		t.stopWorking()
 		if c.parked || t.closed {
 			t.mu.Unlock()
@@ -105,18 +124,34 @@ func (t *table) stopWorking() {
 	}
 }
 
-func (t *table) runDueTurns(m *member) {
-	draft := t.host.drafts.Get().(*decide.Draft)
-	draft.CountCalls(&m.calls)
-	c := &t.crew
-	for prefetch.Front(c.due.Items(), turnDepths); c.due.Len() > 0; c.turnsEnded++ {
-		prefetch.Ahead(c.due.Items(), turnDepths)
-		m.serving, m.turns = c.due.Pop(), m.turns+1
-		t.runTurn(m.serving, draft)
+// runBatches is the path of a step: requests go to their subjects, subjects decide, and their steps go to the shard.
+func (t *table) runBatches(m *member) {
+	kit := t.host.takeKit()
+	kit.draft.CountCalls(&m.calls)
+	for c := &t.crew; ; {
+		switch {
+		case len(t.arrivals) > 0:
+			c.admitting = true
+			t.admitArrivals(kit)
+			c.admitting = false
+			prefetch.Front(c.due.Items(), turnDepths)
+			t.deliverUnlocked(kit)
+		case c.due.Len() > 0:
+			prefetch.Ahead(c.due.Items(), turnDepths)
+			m.serving, m.turns = c.due.Pop(), m.turns+1
+			if c.due.Len() > 0 || t.outgoing.open != nil {
+				t.watchCrew()
+			}
+			t.runTurn(m.serving, kit)
+			m.serving, c.turnsEnded = nil, c.turnsEnded+1
+		case t.outgoing.open != nil:
+			t.propose()
+		default:
+			// Not deferred, since the kit of a member that is lost in a handler is still needed.
+			t.host.kits.Put(kit)
+			return
+		}
 	}
-	m.serving = nil
-	// Not deferred, since the draft of a member that is lost in a handler is still needed.
-	t.host.drafts.Put(draft)
 }
 
 // dismissCrew ends the parked goroutine of a closed table.

@@ -13,8 +13,7 @@ import (
 
 // flight is a step from when it is decided until its result is dealt with.
 type flight struct {
-	// by is whose step it is, and work and view are what that had at the time.
-	by   *incarnation
+	// work and view are what its subject had at the time.
 	work *work
 	view *decide.View
 	next *flight
@@ -87,9 +86,10 @@ func (a *incarnation) flightsFull() bool {
 // for good, the draft runs no handler. The subject's own work may have lost a
 // race, so it gets a second try first.
 func (a *incarnation) draftStep(cause any) *flight {
-	f := &flight{by: a, work: a.work, view: a.view, cause: cause}
+	a.kit.deliver()
+	f := &flight{work: a.work, view: a.view, cause: cause}
 	a.drafted = f
-	a.draft.Start(a.view, a, a.table.host.clock.Now())
+	a.draft.Start(a.view, a, a.kit.stepTime())
 	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
 		if _, isRequest := cause.(*request); isRequest || refused.count >= vetoAfter {
 			a.draft.Veto(refused.why)
@@ -125,25 +125,15 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 		f.asked = a.uptime()
 	}
 	step.Command.GetStep().Validity = a.validity(f)
-	a.table.airborne.add(f)
-	a.table.submit(&step.Command, f.answered)
-}
-
-func (f *flight) answered(result *pb.Result) {
-	a := f.by
-	a.table.airborne.landOne()
-	f.result.Store(result)
-	if result.Verdict != pb.Verdict_ACCEPTED {
-		a.tell(nil)
-	} else if a.table.claimTurn(a) {
-		a.table.endClaim(a, a.landAlone())
-	}
+	a.table.submitStep(&step.Command, a, f)
 }
 
 // landAlone is a short turn on the goroutine that brought a result. For most steps all
 // that is left is the answer, which runs no handler. Anything more gets a turn of its own.
-func (a *incarnation) landAlone() ending {
+func (a *incarnation) landAlone(kit *kit) ending {
+	a.kit = kit
 	a.land()
+	a.kit = nil
 	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes
 	return a.rest(!settled || a.busyOnGround())
 }

@@ -18,19 +18,18 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // Cluster is a host's way to the shards.
 type Cluster interface {
-	// Submit keeps trying until the shard answers, and keeps the order of one
-	// shard's commands. It must copy what it keeps of c. done is called once,
-	// must not block, gets a non-nil result, and is not called after shutdown.
-	Submit(shard uint32, c *pb.Command, done func(*pb.Result))
+	// Propose takes a batch of encoded commands. It keeps trying until the shard answers, and keeps the order of one
+	// shard's commands. done is called once, with a result for each. It does not block, and is not called after shutdown.
+	Propose(shard uint32, commands [][]byte, done func([]*pb.Result))
 	// Query keeps trying until ctx ends. A refusal in the answer comes back as the error.
 	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
 }
@@ -98,8 +97,8 @@ type Host struct {
 	goroutines sync.WaitGroup
 	// helpers counts the goroutines that give turns beyond the first of each table.
 	helpers atomic.Int32
-	// drafts are lent to the goroutines that give turns.
-	drafts sync.Pool
+	// kits are lent to the goroutines that give turns.
+	kits sync.Pool
 
 	// sweptAt is the uptime at the last sweep. It dates requests without a system call.
 	sweptAt  atomic.Int64
@@ -137,7 +136,6 @@ func New(config Config) *Host {
 	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.drafts.New = func() any { return new(decide.Draft) }
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted)
 	}
@@ -153,19 +151,13 @@ func New(config Config) *Host {
 // Handle runs a request. The shard's leader chose this host, so it begins an
 // epoch if the subject is vacant. It never blocks; done is called once and must not block.
 func (h *Host) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	if refused := h.table(req.Subject).handle(req, done); refused != nil {
-		done(refusal.Receipt(refused))
-	}
+	h.table(req.Subject).arrive(arrival{requests: []*tesselv1.SendRequest{req}, replyTo: reply.Func(done), placed: true})
 }
 
-// Offer is Handle for a subject that is in memory and held here, and never
-// begins an epoch. If it returns false, done is not called.
-func (h *Host) Offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) bool {
-	held, refused := h.table(req.Subject).offer(req, done)
-	if refused != nil {
-		done(refusal.Receipt(refused))
-	}
-	return held
+// Offer runs a batch of one shard's requests, and never begins an epoch. A request whose subject is not in
+// memory and held here gets a nil receipt. It never blocks, and has read the list before its first reply.
+func (h *Host) Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	h.tables[shard].arrive(arrival{requests: requests, replyTo: replyTo})
 }
 
 // Wake makes a subject see to its inbox and its unsettled commitments. Like

@@ -46,8 +46,8 @@ type incarnation struct {
 	*work
 }
 
-func (a *incarnation) takeTurn(m mail, draft *decide.Draft) ending {
-	a.draft = draft
+func (a *incarnation) takeTurn(m mail, kit *kit) ending {
+	a.kit, a.draft = kit, &kit.draft
 	if a.run != 0 && a.run != a.table.run.Load() {
 		a.fence()
 		a.loseIfFenced()
@@ -61,7 +61,8 @@ func (a *incarnation) takeTurn(m mail, draft *decide.Draft) ending {
 func (a *incarnation) endTurn(ready bool) ending {
 	a.passOnSlots()
 	a.endTrial()
-	a.draft, a.drafted = nil, nil
+	a.kit.deliver()
+	a.kit, a.draft, a.drafted = nil, nil, nil
 	return a.rest(ready)
 }
 
@@ -204,7 +205,8 @@ func (a *incarnation) lose() {
 }
 
 // abandon is a subject's last turn on a host that is closing.
-func (a *incarnation) abandon(m mail) {
+func (a *incarnation) abandon(m mail, kit *kit) {
+	a.kit = kit
 	for r := m.requests.pop(); r != nil; r = m.requests.pop() {
 		a.waiting.push(r)
 	}
@@ -215,6 +217,7 @@ func (a *incarnation) abandon(m mail) {
 	}
 	a.refuseAll(refusal.New(refusal.Unavailable, "host %s is shutting down", a.Self().Name))
 	a.stopAlarm()
+	kit.deliver()
 }
 
 func (a *incarnation) moving() *tesselv1.Refusal {

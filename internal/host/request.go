@@ -7,16 +7,20 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 )
 
-// request is one attempt of a caller or, without done, a queued request whose
+// request is one attempt of a caller or, without replyTo, a queued request whose
 // step is in flight and which repeats can join.
 type request struct {
-	send   *tesselv1.SendRequest
-	done   func(*tesselv1.Receipt)
+	send    *tesselv1.SendRequest
+	replyTo reply.Receiver
+	// index is its place in the batch that replyTo sent.
+	index int32
+	// weight counts against its subject and its host until it is answered.
+	weight int32
 	next   *request
 	digest uint64
 	// since is when it came, by Host.timeFor.
@@ -43,36 +47,11 @@ type requestID struct {
 
 func (r *request) id() requestID { return requestID{r.send.RequestId, r.send.Sequence} }
 
-func (r *request) weight() int64 { return int64(len(r.send.Data) + requestWeight) }
-
 // requests is a subject's work for callers.
 type requests struct {
 	waiting requestList
 	// byID holds the first of each id that is waiting or in flight.
 	byID requestIndex
-}
-
-// reserve makes room for a request, or refuses it.
-func (a *incarnation) reserve(r *request) *tesselv1.Refusal {
-	if len(r.send.Data) > limits.RequestBytes {
-		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit is %d", len(r.send.Data), limits.RequestBytes)
-	}
-	h, weight := a.table.host, r.weight()
-	r.since = h.timeFor(r)
-	subjectFull, hostFull := a.queued.Add(weight) > subjectQueueWeight, h.queued.Add(weight) > hostQueueWeight
-	if !subjectFull && !hostFull {
-		return nil
-	}
-	a.unreserve(r)
-	if subjectFull {
-		return refusal.New(refusal.Overloaded, "too many requests wait for %s", a.id)
-	}
-	return refusal.New(refusal.Overloaded, "too many requests wait on host %s", h.self.Name)
-}
-
-func (a *incarnation) unreserve(r *request) {
-	a.queued.Add(-r.weight())
-	a.table.host.queued.Add(-r.weight())
 }
 
 func (a *incarnation) admit(r *request) {
@@ -109,8 +88,8 @@ func (a *incarnation) lookUp(r *request) {
 		return
 	}
 	r.lookups++
+	ask := &tesselv1.GetOutcomeRequest{Subject: a.id, RequestId: r.send.RequestId, Sequence: r.send.Sequence}
 	a.table.reads.submit(jobFunc(func() {
-		ask := &tesselv1.GetOutcomeRequest{Subject: a.id, RequestId: r.send.RequestId, Sequence: r.send.Sequence}
 		answer, _ := a.table.query(&pb.Query{Relaxed: true, Query: &pb.Query_Outcome{Outcome: ask}})
 		a.tell(func() { a.lookedUp(r, answer.GetOutcome()) })
 	}))
@@ -119,6 +98,7 @@ func (a *incarnation) lookUp(r *request) {
 func (a *incarnation) lookedUp(r *request, outcome *pb.Outcome) {
 	r.lookups--
 	switch {
+	case r.send == nil: // It was answered meanwhile.
 	case outcome.GetSuperseded():
 		r.known = refusal.Receipt(refusal.New(refusal.Superseded, "lane %q has gone on to a later request", r.send.RequestId))
 	case outcome.GetReceipt() == nil:
@@ -174,7 +154,7 @@ func (a *incarnation) decideRequest(r *request) {
 // requestRejected deals with a request whose step was not accepted.
 func (a *incarnation) requestRejected(r *request, result *pb.Result) {
 	switch {
-	case r.done == nil:
+	case r.replyTo == nil:
 		a.finish(r, nil)
 	case result.Verdict == pb.Verdict_DUPLICATE && result.Receipt != nil:
 		a.finish(r, result.Receipt)
@@ -216,11 +196,16 @@ func (a *incarnation) finish(r *request, receipt *tesselv1.Receipt) {
 	}
 }
 
+// answer leaves a receipt with the turn's kit.
 func (a *incarnation) answer(r *request, receipt *tesselv1.Receipt) {
-	if r.done != nil {
-		a.unreserve(r)
-		r.done(receipt)
+	if r.replyTo == nil {
+		return
 	}
+	a.queued.Add(-int64(r.weight))
+	a.kit.answered += int64(r.weight)
+	a.kit.replies.Add(r.replyTo, int(r.index), receipt)
+	// Requests are allocated side by side, so one that waits for long would keep what its neighbours point to.
+	r.send, r.replyTo, r.known = nil, nil, nil
 }
 
 // refuse ends an attempt that has no entry in the journal.

@@ -26,9 +26,9 @@ type place struct {
 func newRoll() roll { return roll{places: make([]place, 1)} }
 
 // find returns nil unless the subject is in memory.
-func (r *roll) find(id string) *incarnation {
-	return r.places[r.numberOf(fingerprint.OfString(id))].subject
-}
+func (r *roll) find(id string) *incarnation { return r.at(fingerprint.OfString(id)) }
+
+func (r *roll) at(id fingerprint.Print) *incarnation { return r.places[r.numberOf(id)].subject }
 
 func (r *roll) numberOf(id fingerprint.Print) uint32 {
 	if number := r.numbers.Get(id); number != nil {

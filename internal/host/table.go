@@ -20,17 +20,20 @@ type table struct {
 	loads, reads *pool
 	run          atomic.Uint64
 	stepsSaved   atomic.Uint64
-	airborne     airborne
 	ending       runEnding
 	listeners    listeners
 
 	mu          sync.Mutex
 	subjects    roll
+	arrivals    []arrival
 	crew        crew
+	outgoing    outgoing
 	spareWork   spares[work]
 	spareDuties spares[duties]
 	// sweptAt is a clock that is good enough for idle times, and costs no system call.
 	sweptAt time.Duration
+	// now is zero, or a reading of the wall clock that is later than all mail, and about as young as helpAfter at most.
+	now time.Time
 	// retired means that the last run has ended, and no other may begin.
 	retired, closed bool
 }
@@ -66,33 +69,8 @@ func (t *table) endRun(run uint64) {
 	}
 }
 
-func (t *table) submit(c *pb.Command, done func(*pb.Result)) { t.host.cluster.Submit(t.shard, c, done) }
-
 func (t *table) query(q *pb.Query) (*pb.Answer, error) {
 	return t.host.cluster.Query(t.host.ctx, t.shard, q)
-}
-
-func (t *table) handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) *tesselv1.Refusal {
-	r := &request{send: req, done: done}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	a, refused := t.open(req.Subject)
-	if refused != nil {
-		return refused
-	}
-	refused = t.deliver(a, r)
-	a.mail.invited = t.run.Load()
-	return refused
-}
-
-func (t *table) offer(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (held bool, _ *tesselv1.Refusal) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	a := t.subjects.find(req.Subject)
-	if a == nil || t.closed || a.heldBy.Load() != t.run.Load() {
-		return false, nil
-	}
-	return true, t.deliver(a, &request{send: req, done: done})
 }
 
 func (t *table) wake(id string) {
@@ -156,15 +134,6 @@ func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	t.subjects.add(a)
 	t.host.awake.Add(1)
 	return a, nil
-}
-
-func (t *table) deliver(a *incarnation, r *request) *tesselv1.Refusal {
-	t.schedule(a)
-	if refused := a.reserve(r); refused != nil {
-		return refused
-	}
-	a.mail.requests.push(r)
-	return nil
 }
 
 func (t *table) close() {

@@ -1,10 +1,10 @@
 package host
 
-import "github.com/tessel-freight/tessel/internal/host/decide"
+import "time"
 
 // schedule makes sure that a turn of the subject starts after now. Until then, mail may be left with its work.
 func (t *table) schedule(a *incarnation) {
-	a.stirred = true
+	a.stirred, t.now = true, time.Time{}
 	if !a.scheduled {
 		t.engage(a)
 		t.queueTurn(a)
@@ -34,19 +34,23 @@ func (a *incarnation) tell(note func()) {
 }
 
 // runTurn hands a subject its mail, and lets go of the lock while it acts. A closed table gives each subject one last turn.
-func (t *table) runTurn(a *incarnation, draft *decide.Draft) {
+func (t *table) runTurn(a *incarnation, kit *kit) {
 	m := a.mail
 	a.mail, a.stirred = mail{}, false
 	t.lendDuties(a)
 	if t.closed {
 		t.remove(a)
 		t.mu.Unlock()
-		a.abandon(m)
+		a.abandon(m, kit)
 		t.mu.Lock()
 		return
 	}
+	if t.now.IsZero() {
+		t.now = t.host.clock.Now()
+	}
+	kit.now = t.now
 	t.mu.Unlock()
-	how := a.takeTurn(m, draft)
+	how := a.takeTurn(m, kit)
 	t.mu.Lock()
 	t.endTurn(a, how)
 }
@@ -54,8 +58,6 @@ func (t *table) runTurn(a *incarnation, draft *decide.Draft) {
 // claimTurn gives the caller a subject's turn, without its mail, if none is due.
 // Otherwise it makes sure that one starts after now.
 func (t *table) claimTurn(a *incarnation) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if a.gone || a.scheduled {
 		a.stirred = true
 		return false
@@ -77,11 +79,9 @@ const (
 )
 
 // endClaim ends a claimed turn. If the host has closed meanwhile its crew may be gone, so the last turn runs here.
-func (t *table) endClaim(a *incarnation, how ending) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (t *table) endClaim(a *incarnation, how ending, kit *kit) {
 	if t.closed {
-		t.runTurn(a, nil)
+		t.runTurn(a, kit)
 	} else {
 		t.endTurn(a, how)
 	}

@@ -22,6 +22,8 @@ type work struct {
 	invited uint64
 	// invitedIfPinned is the same for a wake that came as the last epoch ended.
 	invitedIfPinned uint64
+	// kit is nil between turns.
+	kit *kit
 	// draft is nil outside a whole turn, and drafted is the flight for its latest step.
 	draft   *decide.Draft
 	drafted *flight

@@ -11,9 +11,10 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 )
 
-// timedOneIn keeps reading the clock off the path of most requests.
+// timedOneIn keeps the histogram off the path of most requests.
 const timedOneIn = 16
 
 // Requests counts how the requests that a server took have ended.
@@ -36,25 +37,26 @@ func NewRequests() *Requests {
 	}
 }
 
-// Begin returns what to give End.
-func (*Requests) Begin() (began time.Time) {
-	if rand.Uint32N(timedOneIn) == 0 {
-		return time.Now()
-	}
-	return began
-}
-
 // journaledCodes are the runtime's own refusals that a receipt with a position may have.
 var journaledCodes = []refusal.Code{refusal.HandlerFailed, refusal.HandlerHung, refusal.Expired, refusal.Discarded}
 
-// End counts a request.
-func (r *Requests) End(began time.Time, receipt *tesselv1.Receipt) {
-	if receipt.Status == tesselv1.Status_SAVED {
-		if r.saved.Add(1); !began.IsZero() {
-			r.waits.Observe(time.Since(began).Seconds())
+// End counts requests that came together.
+func (r *Requests) End(began time.Time, replies []reply.Reply) {
+	var saved uint64
+	for _, each := range replies {
+		if each.Receipt.Status == tesselv1.Status_SAVED {
+			saved++
+		} else {
+			r.endUnsaved(each.Receipt)
 		}
-		return
 	}
+	r.saved.Add(saved)
+	for range (saved + rand.Uint64N(timedOneIn)) / timedOneIn {
+		r.waits.Observe(time.Since(began).Seconds())
+	}
+}
+
+func (r *Requests) endUnsaved(receipt *tesselv1.Receipt) {
 	code := receipt.Refusal.GetCode()
 	// A handler's codes are the application's text, and could be without number.
 	if receipt.Position != 0 && !slices.Contains(journaledCodes, refusal.Code(code)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/route"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -94,14 +95,19 @@ func (n *lifetime) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
 }
 
 // Send and Command refuse at once what a shard has no room for.
-func (b backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	if b.node.room.refusals.Load() != nil {
+func (b backend) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	if b.node.room.refusals.Load() == nil {
+		b.Dispatcher.Send(requests, replyTo)
+		return
+	}
+	for i, req := range requests {
+		done := reply.To(replyTo, i)
 		if refused := b.node.room.refusal(subject.Shard(req.Subject, b.node.cfg.Shards)); refused != nil {
 			done(refusal.Receipt(refused))
-			return
+		} else {
+			b.Dispatcher.Send(requests[i:i+1], reply.Func(done))
 		}
 	}
-	b.Dispatcher.Send(req, done)
 }
 
 func (b backend) Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error) {

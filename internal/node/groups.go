@@ -194,12 +194,19 @@ func (g *groups) Trouble() string {
 	return g.health.Load().Trouble
 }
 
-func (g *groups) Submit(group uint32, command []byte, done func(*pb.Result)) bool {
-	if g.isControl(group) {
-		r := g.control.Load()
-		return r != nil && r.Submit(command, done)
+func (g *groups) Propose(group uint32, commands [][]byte, done func([]*pb.Result)) bool {
+	if !g.isControl(group) {
+		return g.shards.Propose(group, commands, done)
 	}
-	return g.shards.Submit(group, command, done)
+	// Its commands come from callers, one at a time.
+	r := g.control.Load()
+	return r != nil && len(commands) == 1 && r.Submit(commands[0], func(result *pb.Result) {
+		if result == nil {
+			done(nil)
+		} else {
+			done([]*pb.Result{result})
+		}
+	})
 }
 
 func (g *groups) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {

@@ -143,10 +143,10 @@ func TestOnlyAServersCredentialCommandsTheControlGroup(t *testing.T) {
 			defer peer.Close()
 			time.Sleep(time.Second)
 			begin := &pb.Command{Command: &pb.Command_BeginDecision{BeginDecision: &tesselv1.BeginDecisionRequest{Server: "yard3"}}}
-			require.True(t, peer.Send(leader, roster.AskChannel, pb.Encode(&pb.Ask{Ticket: &pb.Ticket{Shard: nodetest.Shards}, Command: pb.Encode(begin)})))
+			require.True(t, peer.Send(leader, roster.AskChannel, pb.Encode(&pb.Ask{Ticket: &pb.Ticket{Shard: nodetest.Shards}, Commands: [][]byte{pb.Encode(begin)}})))
 			var reply pb.Reply
 			require.NoError(t, reply.UnmarshalVT(<-replies))
-			return reply.Result
+			return pb.First(reply.Results)
 		}
 		require.Equal(t, "forbidden", ask("w1", trust.Identity{Role: trust.Worker, Name: "w1", Site: "yard"}).GetRefusal().GetCode())
 		require.NotZero(t, ask("east.e1", trust.Identity{Role: trust.Server, Name: "e1", Site: "east"}).GetToken().GetToken())

@@ -354,9 +354,9 @@ func (x *Presence) GetUnreadable() []*tesselv1.Unreadable {
 type Ask struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// An encoded Command, or else a query.
-	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Query         *Query `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// Encoded Commands, which are logged together, or else a query.
+	Commands      [][]byte `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	Query         *Query   `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,9 +398,9 @@ func (x *Ask) GetTicket() *Ticket {
 	return nil
 }
 
-func (x *Ask) GetCommand() []byte {
+func (x *Ask) GetCommands() [][]byte {
 	if x != nil {
-		return x.Command
+		return x.Commands
 	}
 	return nil
 }
@@ -479,8 +479,8 @@ type Reply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With neither of these, the server could not answer: ask the leader again.
-	Result        *Result `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Answer        *Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	Results       []*Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	Answer        *Answer   `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,9 +522,9 @@ func (x *Reply) GetTicket() *Ticket {
 	return nil
 }
 
-func (x *Reply) GetResult() *Result {
+func (x *Reply) GetResults() []*Result {
 	if x != nil {
-		return x.Result
+		return x.Results
 	}
 	return nil
 }
@@ -948,18 +948,18 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"BootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"~\n" +
 	"\x03Ask\x12.\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\x12+\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x1a\n" +
+	"\bcommands\x18\x02 \x03(\fR\bcommands\x12+\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.tessel.cluster.QueryR\x05query\"F\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\"\x97\x01\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\"\x99\x01\n" +
 	"\x05Reply\x12.\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12.\n" +
-	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
+	"\aresults\x18\x02 \x03(\v2\x16.tessel.cluster.ResultR\aresults\x12.\n" +
 	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\"\x9e\x01\n" +
 	"\aForward\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
@@ -1040,7 +1040,7 @@ var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	2,  // 8: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
 	17, // 9: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
 	2,  // 10: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	18, // 11: tessel.cluster.Reply.result:type_name -> tessel.cluster.Result
+	18, // 11: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
 	19, // 12: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
 	2,  // 13: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
 	20, // 14: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest

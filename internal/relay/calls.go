@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
@@ -42,16 +43,16 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 	case *pb.Call_Query:
 		l.tasks.Go(func(context.Context) { l.query(call.Query, answer) })
 	case *pb.Call_Send:
-		reply := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
+		done := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
 		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
-			reply(refusal.Receipt(refused))
+			done(refusal.Receipt(refused))
 		} else if refused := gateway.CheckSend(call.Send); refused != nil {
-			reply(refusal.Receipt(refused))
+			done(refusal.Receipt(refused))
 		} else if call.Send.RequestId == "" {
-			reply(refusal.Receipt(refusal.New(refusal.Invalid, "a forwarded request needs an id")))
+			done(refusal.Receipt(refusal.New(refusal.Invalid, "a forwarded request needs an id")))
 		} else {
 			call.Send.Caller = gateway.TractorCaller(from.subject)
-			l.Site.Send(call.Send, reply)
+			l.Site.Send([]*tesselv1.SendRequest{call.Send}, reply.Func(done))
 		}
 	default:
 		return refusal.New(refusal.Invalid, "the call is empty or of an unknown kind")

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/fleet"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/trust"
 	"github.com/tessel-freight/tessel/internal/uplink"
@@ -32,7 +33,7 @@ type Site interface {
 	Submit(shard uint32, c *pb.Command, done func(*pb.Result))
 	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
 	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
-	Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
+	Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver)
 }
 
 // Config is a relay's surroundings.

@@ -86,7 +86,7 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 		if entry.Waiter != nil {
 			p := entry.Waiter.(*proposal)
 			p.finish(applied.Results[i])
-			if len(p.done) > 0 {
+			if len(p.submissions) > 0 {
 				m.saves.add(p.since, m.Clock.Uptime())
 			}
 		}

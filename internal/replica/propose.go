@@ -15,34 +15,47 @@ const (
 	maxQueuedBytes = 32 << 20
 )
 
-// proposal is a list of commands with those who wait for each.
-type proposal struct {
+// submission is commands that are logged together, with who waits for their results.
+type submission struct {
 	commands [][]byte
-	done     []func(*pb.Result)
-	// since is when the first command came.
+	bytes    int
+	done     func([]*pb.Result)
+}
+
+// proposal is the submissions of one Raft entry, or those that wait for one.
+type proposal struct {
+	submissions []submission
+	// since is when the first came.
 	since time.Duration
 }
 
 // Abandon tells the waiters that the outcome is unknown.
 func (p *proposal) Abandon() {
-	for _, done := range p.done {
-		done(nil)
+	for _, s := range p.submissions {
+		s.done(nil)
 	}
 }
 
 func (p *proposal) finish(results []*pb.Result) {
-	for i, done := range p.done {
-		done(results[i])
+	for _, s := range p.submissions {
+		s.done(results[:len(s.commands):len(s.commands)])
+		results = results[len(s.commands):]
 	}
 }
 
+// submit is enqueue for one command.
 func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
+	return r.enqueue(pb.Alone(command, done))
+}
+
+func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 	t := r.tenure.Load()
 	if t == nil {
 		return false
 	}
-	if refused := shard.Screen(command, t.format.Load()); refused != nil {
-		r.tasks.Go(func(context.Context) { done(refused) })
+	s := screen(commands, done, t.format.Load())
+	if len(s.commands) == 0 {
+		r.tasks.Go(func(context.Context) { s.done([]*pb.Result{}) })
 		return true
 	}
 	r.mu.Lock()
@@ -50,13 +63,11 @@ func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
 		r.mu.Unlock()
 		return false
 	}
-	first := len(r.queue.commands) == 0
+	first := len(r.queue.submissions) == 0
 	if first {
-		r.queue = proposal{make([][]byte, 0, r.lastCount), make([]func(*pb.Result), 0, r.lastCount), r.Clock.Uptime()}
+		r.queue.since = r.Clock.Uptime()
 	}
-	r.queue.commands = append(r.queue.commands, command)
-	r.queue.done = append(r.queue.done, done)
-	r.queuedBytes += len(command)
+	r.queue.submissions, r.queuedBytes = append(r.queue.submissions, s), r.queuedBytes+s.bytes
 	r.mu.Unlock()
 	if first {
 		r.group.Notify()
@@ -64,23 +75,59 @@ func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
 	return true
 }
 
+// screen keeps out of the log the commands that a format does not know, and puts their refusals among the results.
+func screen(commands [][]byte, done func([]*pb.Result), format uint32) submission {
+	s := submission{commands: commands, done: done}
+	var refusals []*pb.Result
+	for i, command := range commands {
+		if refused := shard.Screen(command, format); refused == nil {
+			s.bytes += len(command)
+		} else {
+			refusals = append(append(refusals, make([]*pb.Result, i-len(refusals))...), refused)
+		}
+	}
+	if refusals == nil {
+		return s
+	}
+	s.commands, refusals = nil, append(refusals, make([]*pb.Result, len(commands)-len(refusals))...)
+	for i, command := range commands {
+		if refusals[i] == nil {
+			s.commands = append(s.commands, command)
+		}
+	}
+	s.done = func(logged []*pb.Result) {
+		if logged == nil {
+			done(nil)
+			return
+		}
+		for i := range refusals {
+			if refusals[i] == nil {
+				refusals[i], logged = logged[0], logged[1:]
+			}
+		}
+		done(refusals)
+	}
+	return s
+}
+
 // nextBatch takes the front of the queue. It reads the clock afterwards, so a
 // batch is stamped no earlier than any lease in or before it was asked for.
 func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	r.mu.Lock()
-	count, size := 0, 0
-	for count < len(r.queue.commands) && size < batchBytes {
-		size += len(r.queue.commands[count])
-		count++
+	queued, taken, count, size := r.queue.submissions, 0, 0, 0
+	for ; taken < len(queued) && size < batchBytes; taken++ {
+		count, size = count+len(queued[taken].commands), size+queued[taken].bytes
 	}
-	p := &proposal{r.queue.commands[:count:count], r.queue.done[:count:count], r.queue.since}
-	r.queue = proposal{r.queue.commands[count:], r.queue.done[count:], r.queue.since}
-	if r.queuedBytes -= size; len(r.queue.commands) == 0 {
+	p := &proposal{queued[:taken:taken], r.queue.since}
+	if r.queue.submissions, r.queuedBytes = queued[taken:], r.queuedBytes-size; taken == len(queued) {
 		r.queue = proposal{}
 	}
-	r.lastCount = max(count, r.lastCount*3/4)
 	r.mu.Unlock()
 
+	commands := make([][]byte, 0, count)
+	for _, s := range p.submissions {
+		commands = append(commands, s.commands...)
+	}
 	if tick := t.tick.Swap(false); count == 0 && !tick {
 		return nil, nil
 	}
@@ -91,6 +138,6 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		WallUnixMs: r.Clock.Now().UnixMilli(),
 		MostAlarms: new(t.mostAlarms.Swap(0)),
 		OutageMs:   t.takeOutage(),
-		Commands:   p.commands,
+		Commands:   commands,
 	}), p
 }

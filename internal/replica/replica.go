@@ -41,8 +41,6 @@ type Replica struct {
 	mu          sync.Mutex
 	queue       proposal
 	queuedBytes int
-	// lastCount is about how many commands a batch has had of late.
-	lastCount int
 }
 
 // tenure is one term as leader.

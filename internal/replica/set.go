@@ -97,11 +97,11 @@ func (s *Set) Get(shard uint32) *Replica {
 	return s.replicas[shard].Load()
 }
 
-// Submit proposes an encoded command, or reports false if this server does not
-// lead the shard or is too far behind. done gets nil if the outcome is unknown.
-func (s *Set) Submit(shard uint32, command []byte, done func(*pb.Result)) bool {
+// Propose logs a batch of encoded commands together, or reports false if this server does not
+// lead the shard or is too far behind. done gets no results if the outcome is unknown.
+func (s *Set) Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) bool {
 	r := s.Get(shard)
-	return r != nil && r.submit(command, done)
+	return r != nil && r.enqueue(commands, done)
 }
 
 // Query returns nil if this server does not lead the shard.

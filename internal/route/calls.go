@@ -52,15 +52,16 @@ func (r *Router) Command(ctx context.Context, shard uint32, c *pb.Command) (resu
 	if waiting.Add(cost) > maxCallerBytes {
 		return nil, refusal.New(refusal.Overloaded, "too many commands are waiting for shard %d", shard)
 	}
-	command, copies := pb.Encode(c), 0
+	commands, copies := [][]byte{pb.Encode(c)}, 0
 	r.repeat(ctx, shard, func(leader roster.Leader) bool {
-		result = r.exchange(ctx, shard, leader, func(ticket *pb.Ticket) bool {
-			sent := r.sendCopy(leader, ticket, command)
+		reply := r.exchange(ctx, shard, leader, func(ticket *pb.Ticket) bool {
+			sent := r.sendCopy(leader, ticket, commands)
 			if sent {
 				copies++
 			}
 			return sent
-		}).GetResult()
+		})
+		result = pb.First(reply.GetResults())
 		return result != nil
 	})
 	switch {
@@ -74,11 +75,11 @@ func (r *Router) Command(ctx context.Context, shard uint32, c *pb.Command) (resu
 	return result, nil
 }
 
-func (r *Router) sendCopy(leader roster.Leader, ticket *pb.Ticket, command []byte) bool {
+func (r *Router) sendCopy(leader roster.Leader, ticket *pb.Ticket, commands [][]byte) bool {
 	if leader.Link.Name == r.roster.Name() {
-		return r.local.Submit(ticket.Shard, command, func(result *pb.Result) { r.answered(ticket.Tag, &pb.Reply{Result: result}) })
+		return r.local.Propose(ticket.Shard, commands, func(results []*pb.Result) { r.answered(ticket.Tag, &pb.Reply{Results: results}) })
 	}
-	return r.mesh.Offer(leader.Link.Name, roster.AskChannel, pb.Encode(&pb.Ask{Ticket: ticket, Command: command}))
+	return r.mesh.Offer(leader.Link.Name, roster.AskChannel, pb.Encode(&pb.Ask{Ticket: ticket, Commands: commands}))
 }
 
 // repeat makes attempts at a shard's leader until one reports true, or ctx ends.

@@ -8,18 +8,21 @@ import (
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
-// roomBytes are allocated at a time for commands. They are answered in order, so none keeps much more alive.
-const roomBytes = 32 << 10
-
-// Submit repeats a command until its shard answers. The commands for one shard
-// are sent, and their done functions called, in order. The caller bounds how
+// Propose repeats a batch of encoded commands until its shard answers. The batches for one
+// shard are sent, and their done functions called, in order. The caller bounds how
 // many it has waiting. It is for commands that are harmless however late they land.
-func (r *Router) Submit(shard uint32, c *pb.Command, done func(*pb.Result)) {
-	r.queues[shard].add(c, done)
+func (r *Router) Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) {
+	r.queues[shard].add(waiting{commands: commands, done: done})
 }
 
-// queue holds one shard's unanswered commands. Each round sends all of them, in
-// order, to one leader; a new leader or a lost command starts a new round.
+// Submit is Propose for one command.
+func (r *Router) Submit(shard uint32, c *pb.Command, done func(*pb.Result)) {
+	commands, all := pb.Alone(pb.Encode(c), done)
+	r.Propose(shard, commands, all)
+}
+
+// queue holds one shard's unanswered batches. Each round sends all of them, in
+// order, to one leader; a new leader or a lost batch starts a new round.
 type queue struct {
 	router *Router
 	shard  uint32
@@ -27,45 +30,28 @@ type queue struct {
 	mu      sync.Mutex
 	waiting fifo.Queue[waiting]
 	first   uint64 // the tag of the first that waits
-	// room is where the next commands are encoded.
-	room   []byte
-	leader roster.Leader
-	round  uint32
+	leader  roster.Leader
+	round   uint32
 	// unsent is the tag of the first that this round has yet to send.
 	unsent uint64
-	// paused says that the leader turned a command down, so later ones would overtake it.
+	// paused says that the leader turned a batch down, so later ones would overtake it.
 	paused     bool
 	delivering bool
 }
 
 type waiting struct {
-	command []byte
-	done    func(*pb.Result)
-	result  *pb.Result
+	commands [][]byte
+	done     func([]*pb.Result)
+	results  []*pb.Result
 }
 
-func (q *queue) add(c *pb.Command, done func(*pb.Result)) {
-	command := q.allot(c.SizeVT())
-	_, _ = c.MarshalToSizedBufferVT(command) // It cannot fail.
+func (q *queue) add(batch waiting) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting.Push(waiting{command: command, done: done})
+	q.waiting.Push(batch)
 	if q.unsent == q.first+uint64(q.waiting.Len()-1) {
 		q.sendRest()
 	}
-}
-
-func (q *queue) allot(size int) (command []byte) {
-	if size > roomBytes/8 {
-		return make([]byte, size)
-	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if size > len(q.room) {
-		q.room = make([]byte, roomBytes)
-	}
-	command, q.room = q.room[:size:size], q.room[size:]
-	return command
 }
 
 func (q *queue) follow(leader roster.Leader) {
@@ -96,7 +82,7 @@ func (q *queue) startRound() {
 	q.sendRest()
 }
 
-// sendRest stops at a command that finds no room, and later goes on from there.
+// sendRest stops at a batch that finds no room, and later goes on from there.
 // A new round would fill whatever room came free with copies of those before it.
 func (q *queue) sendRest() {
 	if q.paused || q.leader.Term == 0 {
@@ -104,7 +90,7 @@ func (q *queue) sendRest() {
 	}
 	q.unsent = max(q.unsent, q.first)
 	for _, w := range q.waiting.Items()[q.unsent-q.first:] {
-		if w.result == nil && !q.send(q.unsent, w.command) {
+		if w.results == nil && !q.send(q.unsent, w.commands) {
 			q.router.turnedDown.Ring()
 			return
 		}
@@ -112,12 +98,12 @@ func (q *queue) sendRest() {
 	}
 }
 
-func (q *queue) send(tag uint64, command []byte) bool {
+func (q *queue) send(tag uint64, commands [][]byte) bool {
 	to, round := q.leader.Link.Name, q.round
 	if to == q.router.roster.Name() {
-		return q.router.local.Submit(q.shard, command, func(result *pb.Result) { q.answered(tag, round, result) })
+		return q.router.local.Propose(q.shard, commands, func(results []*pb.Result) { q.answered(tag, round, results) })
 	}
-	ask := pb.Ask{Ticket: &pb.Ticket{Shard: q.shard, Tag: tag, Round: round}, Command: command}
+	ask := pb.Ask{Ticket: &pb.Ticket{Shard: q.shard, Tag: tag, Round: round}, Commands: commands}
 	return q.router.mesh.Offer(to, roster.AskChannel, pb.Encode(&ask))
 }
 
@@ -126,31 +112,31 @@ func (q *queue) pause() {
 	q.router.turnedDown.Ring()
 }
 
-// answered takes a result from any round, since each says what the shard did.
-func (q *queue) answered(tag uint64, round uint32, result *pb.Result) {
+// answered takes results from any round, since each says what the shard did.
+func (q *queue) answered(tag uint64, round uint32, results []*pb.Result) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	i, all := tag-q.first, q.waiting.Items()
-	if i >= uint64(len(all)) || all[i].result != nil {
+	if i >= uint64(len(all)) || all[i].results != nil {
 		return
 	}
-	if result == nil {
+	if len(results) != len(all[i].commands) {
 		if round == q.round {
 			q.pause()
 		}
 		return
 	}
-	all[i].result = result
+	all[i].results = results
 	if q.delivering {
 		return
 	}
 	// One goroutine at a time calls back, which keeps the order without holding the lock.
 	q.delivering = true
-	for q.waiting.Len() > 0 && q.waiting.First().result != nil {
+	for q.waiting.Len() > 0 && q.waiting.First().results != nil {
 		next := q.waiting.Pop()
 		q.first++
 		q.mu.Unlock()
-		next.done(next.result)
+		next.done(next.results)
 		q.mu.Lock()
 	}
 	q.delivering = false

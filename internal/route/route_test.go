@@ -30,12 +30,16 @@ type leader struct {
 	results map[int64]*pb.Result
 }
 
-func (l *leader) Submit(_ uint32, _ []byte, done func(*pb.Result)) bool {
+func (l *leader) Propose(_ uint32, _ [][]byte, done func([]*pb.Result)) bool {
 	result, set := l.results[l.commands.Add(1)]
 	if !set {
 		result = new(pb.Result)
 	}
-	done(result)
+	if result == nil {
+		done(nil)
+	} else {
+		done([]*pb.Result{result})
+	}
 	return true
 }
 

@@ -20,8 +20,8 @@ const retryPause = 20 * time.Millisecond
 
 // Local is the shards that this process may lead.
 type Local interface {
-	// Submit proposes an encoded command, or reports false. done gets nil if the outcome is unknown.
-	Submit(shard uint32, command []byte, done func(*pb.Result)) bool
+	// Propose logs a batch of encoded commands together, or reports false. done gets no results if the outcome is unknown.
+	Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) bool
 	// Query returns nil if this process does not lead the shard.
 	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
 }
@@ -98,6 +98,6 @@ func (r *Router) receive(_ string, frame []byte) {
 	if ticket := reply.Ticket; ticket.Round == callRound {
 		r.answered(ticket.Tag, reply)
 	} else {
-		r.queues[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Result)
+		r.queues[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Results)
 	}
 }

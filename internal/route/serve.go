@@ -24,15 +24,16 @@ func (r *Router) serve(from string, frame []byte) {
 	if ask.UnmarshalVTUnsafe(frame) != nil || ask.Ticket == nil {
 		return
 	}
-	reply := func(result *pb.Result) {
-		r.mesh.Send(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Result: result}))
+	reply := func(results []*pb.Result) {
+		r.mesh.Send(from, roster.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Results: results}))
 	}
 	if int(ask.Ticket.Shard) == r.roster.View().Shards() && !r.mayControl(from) {
-		reply(&pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Forbidden, "a worker's credential may not command the control group")})
+		forbidden := refusal.New(refusal.Forbidden, "a worker's credential may not command the control group")
+		reply([]*pb.Result{{Verdict: pb.Verdict_REFUSED, Refusal: forbidden}})
 		return
 	}
 	if ask.Query == nil {
-		if !r.local.Submit(ask.Ticket.Shard, ask.Command, reply) {
+		if !r.local.Propose(ask.Ticket.Shard, ask.Commands, reply) {
 			reply(nil)
 		}
 		return

@@ -145,7 +145,7 @@ func (k *Keeper) passPinOn(ctx context.Context, shard uint32, id string) error {
 	}
 	repin := &pb.Takeover{Subject: id, Epoch: now.Epoch, IfAwaiting: self, To: heir, Reason: self + " is draining"}
 	done := make(chan struct{})
-	k.Shards.Submit(shard, &pb.Command{Command: &pb.Command_Takeover{Takeover: repin}}, func(*pb.Result) { close(done) })
+	k.Shards.Propose(shard, [][]byte{pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: repin}})}, func([]*pb.Result) { close(done) })
 	select {
 	case <-done:
 		return nil

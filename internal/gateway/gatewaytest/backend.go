@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/gateway"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/reply"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -58,9 +59,11 @@ func (b *Backend) OnCommand(f func(*pb.Command) (*pb.Result, error)) { b.command
 func (b *Backend) SetRoutes(routes *tesselv1.Routes) { b.routes.Store(routes) }
 
 // Send implements gateway.Backend.
-func (b *Backend) Send(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	b.Sends.Add(1)
-	(*b.send.Load())(req, done)
+func (b *Backend) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		b.Sends.Add(1)
+		(*b.send.Load())(req, reply.To(replyTo, i))
+	}
 }
 
 // Query implements gateway.Backend.

@@ -1,0 +1,44 @@
+package host
+
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/reply"
+)
+
+// kit is what a goroutine lends to each subject whose turn it runs.
+type kit struct {
+	host  *Host
+	draft decide.Draft
+	// now is for the turn's first step, and zero once that has used it.
+	now time.Time
+	// replies are not yet delivered, and answered is the weight of their requests.
+	replies  reply.Buffer
+	answered int64
+}
+
+func (h *Host) takeKit() *kit {
+	if spare, ok := h.kits.Get().(*kit); ok {
+		return spare
+	}
+	return &kit{host: h}
+}
+
+// deliver runs without the table's lock, and before any handler, which may take long.
+func (k *kit) deliver() {
+	if k.replies.Len() > 0 {
+		k.host.queued.Add(-k.answered)
+		k.answered = 0
+		k.replies.Flush()
+	}
+}
+
+// stepTime is the wall time of a step.
+func (k *kit) stepTime() time.Time {
+	now := k.now
+	if k.now = (time.Time{}); now.IsZero() {
+		return k.host.clock.Now()
+	}
+	return now
+}
