@@ -399,7 +399,11 @@ func (x *ShardLoss) GetObstacle() string {
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many MiB a second the backup may read. 0 means 32.
-	MibPerSecond  uint32 `protobuf:"varint,1,opt,name=mib_per_second,json=mibPerSecond,proto3" json:"mib_per_second,omitempty"`
+	MibPerSecond uint32 `protobuf:"varint,1,opt,name=mib_per_second,json=mibPerSecond,proto3" json:"mib_per_second,omitempty"`
+	// From a piece of a stream that broke off. Any server of the site goes on after that piece.
+	Resume []byte `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Write the backup to the site's archive. The pieces then hold no data.
+	ToArchive     bool `protobuf:"varint,3,opt,name=to_archive,json=toArchive,proto3" json:"to_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,9 +445,30 @@ func (x *BackupRequest) GetMibPerSecond() uint32 {
 	return 0
 }
 
+func (x *BackupRequest) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+func (x *BackupRequest) GetToArchive() bool {
+	if x != nil {
+		return x.ToArchive
+	}
+	return false
+}
+
 type BackupPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// If set, a stream can go on from the end of this piece.
+	Resume []byte `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	// In the last piece of a backup to the archive: its name there, and its time.
+	Name  string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Taken *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=taken,proto3" json:"taken,omitempty"`
+	// No stream can go on from the end of this piece, but one can from a later piece.
+	Continued     bool `protobuf:"varint,5,opt,name=continued,proto3" json:"continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +508,34 @@ func (x *BackupPiece) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *BackupPiece) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+func (x *BackupPiece) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupPiece) GetTaken() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *BackupPiece) GetContinued() bool {
+	if x != nil {
+		return x.Continued
+	}
+	return false
 }
 
 type MoveSubjectRequest struct {
@@ -805,7 +858,9 @@ type SiteStatus struct {
 	// The same in words. They are not among the problems, since the deploy that mends them must not wait for them to go.
 	Warnings []string `protobuf:"bytes,51,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Who runs what, of the hosts that are heard and all known tractors.
-	Code          []*CodeInUse `protobuf:"bytes,77,rep,name=code,proto3" json:"code,omitempty"`
+	Code []*CodeInUse `protobuf:"bytes,77,rep,name=code,proto3" json:"code,omitempty"`
+	// Absent if no server that is heard has an archive.
+	Archive       *ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +961,13 @@ func (x *SiteStatus) GetWarnings() []string {
 func (x *SiteStatus) GetCode() []*CodeInUse {
 	if x != nil {
 		return x.Code
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -1287,6 +1349,121 @@ func (x *ShardStatus) GetLostCopies() []string {
 	return nil
 }
 
+// ArchiveStatus says how a site's archive and its continuous backup stand.
+type ArchiveStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Sealed segments that are in the archive, and that have yet to get there.
+	ArchivedSegments uint64 `protobuf:"varint,2,opt,name=archived_segments,json=archivedSegments,proto3" json:"archived_segments,omitempty"`
+	WaitingSegments  uint64 `protobuf:"varint,3,opt,name=waiting_segments,json=waitingSegments,proto3" json:"waiting_segments,omitempty"`
+	// Objects that are missing or damaged, and not yet mended, with the name of one.
+	BadObjects       uint64 `protobuf:"varint,4,opt,name=bad_objects,json=badObjects,proto3" json:"bad_objects,omitempty"`
+	BadObjectExample string `protobuf:"bytes,5,opt,name=bad_object_example,json=badObjectExample,proto3" json:"bad_object_example,omitempty"`
+	// Why calls to the archive fail. Empty if they work.
+	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The servers are set to keep a continuous backup.
+	ContinuousBackup bool `protobuf:"varint,7,opt,name=continuous_backup,json=continuousBackup,proto3" json:"continuous_backup,omitempty"`
+	// All that was saved before this is in the continuous backup. Absent until there is one.
+	BackedUp *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// Why that backup cannot go on, if it cannot.
+	BackupFailure string `protobuf:"bytes,9,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ArchiveStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetArchivedSegments() uint64 {
+	if x != nil {
+		return x.ArchivedSegments
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetWaitingSegments() uint64 {
+	if x != nil {
+		return x.WaitingSegments
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetBadObjects() uint64 {
+	if x != nil {
+		return x.BadObjects
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetBadObjectExample() string {
+	if x != nil {
+		return x.BadObjectExample
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetContinuousBackup() bool {
+	if x != nil {
+		return x.ContinuousBackup
+	}
+	return false
+}
+
+func (x *ArchiveStatus) GetBackedUp() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BackedUp
+	}
+	return nil
+}
+
+func (x *ArchiveStatus) GetBackupFailure() string {
+	if x != nil {
+		return x.BackupFailure
+	}
+	return ""
+}
+
 var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
@@ -1312,11 +1489,18 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\twitnessed\x18\x05 \x01(\x04R\twitnessed\x12\x1c\n" +
 	"\tsurvivors\x18\x06 \x03(\tR\tsurvivors\x12\x16\n" +
 	"\x06forced\x18\a \x01(\bR\x06forced\x12\x1a\n" +
-	"\bobstacle\x18\b \x01(\tR\bobstacle\"5\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\"l\n" +
 	"\rBackupRequest\x12$\n" +
-	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\"!\n" +
+	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1d\n" +
+	"\n" +
+	"to_archive\x18\x03 \x01(\bR\ttoArchive\"\x9d\x01\n" +
 	"\vBackupPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x88\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x120\n" +
+	"\x05taken\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x1c\n" +
+	"\tcontinued\x18\x05 \x01(\bR\tcontinued\"\x88\x01\n" +
 	"\x12MoveSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\"\n" +
@@ -1338,7 +1522,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\x04R\bprevious\"J\n" +
 	"\rDecisionToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12#\n" +
-	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\x96\x03\n" +
+	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xcb\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1352,7 +1536,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x18.tessel.v1.TractorStatusR\btractors\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12\x1a\n" +
 	"\bwarnings\x183 \x03(\tR\bwarnings\x12(\n" +
-	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\"\xa4\x05\n" +
+	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\x123\n" +
+	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\"\xa4\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1395,7 +1580,18 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06moving\x18\x06 \x01(\bR\x06moving\x12\x1f\n" +
 	"\vlost_copies\x18\n" +
 	" \x03(\tR\n" +
-	"lostCopies*_\n" +
+	"lostCopies\"\xf7\x02\n" +
+	"\rArchiveStatus\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
+	"\x11archived_segments\x18\x02 \x01(\x04R\x10archivedSegments\x12)\n" +
+	"\x10waiting_segments\x18\x03 \x01(\x04R\x0fwaitingSegments\x12\x1f\n" +
+	"\vbad_objects\x18\x04 \x01(\x04R\n" +
+	"badObjects\x12,\n" +
+	"\x12bad_object_example\x18\x05 \x01(\tR\x10badObjectExample\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12+\n" +
+	"\x11continuous_backup\x18\a \x01(\bR\x10continuousBackup\x127\n" +
+	"\tbacked_up\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bbackedUp\x12%\n" +
+	"\x0ebackup_failure\x18\t \x01(\tR\rbackupFailure*_\n" +
 	"\vServerState\x12\x1c\n" +
 	"\x18SERVER_STATE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1427,7 +1623,7 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(ServerState)(0),               // 0: tessel.v1.ServerState
 	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
@@ -1445,51 +1641,55 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*HostStatus)(nil),             // 13: tessel.v1.HostStatus
 	(*Breaker)(nil),                // 14: tessel.v1.Breaker
 	(*ShardStatus)(nil),            // 15: tessel.v1.ShardStatus
-	(*TractorStatus)(nil),          // 16: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 17: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 18: tessel.v1.CodeInUse
-	(HostClass)(0),                 // 19: tessel.v1.HostClass
-	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
-	(*Description)(nil),            // 21: tessel.v1.Description
+	(*ArchiveStatus)(nil),          // 16: tessel.v1.ArchiveStatus
+	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
+	(*TractorStatus)(nil),          // 18: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 19: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 20: tessel.v1.CodeInUse
+	(HostClass)(0),                 // 21: tessel.v1.HostClass
+	(*Description)(nil),            // 22: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
-	13, // 1: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	15, // 2: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	15, // 3: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	16, // 4: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	17, // 5: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	18, // 6: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
-	19, // 7: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	0,  // 8: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	20, // 9: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	20, // 10: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	14, // 11: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	17, // 12: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	20, // 13: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	1,  // 14: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 15: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 16: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 17: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 18: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 19: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 20: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 21: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 22: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	12, // 23: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	12, // 24: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 25: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 26: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 27: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 28: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	21, // 29: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	21, // 30: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	11, // 31: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 1: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
+	13, // 2: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	15, // 3: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	15, // 4: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	18, // 5: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	19, // 6: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	20, // 7: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	16, // 8: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
+	21, // 9: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	0,  // 10: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	17, // 11: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	17, // 12: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	14, // 13: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	19, // 14: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	17, // 15: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	17, // 16: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	1,  // 17: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 18: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 19: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 20: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 21: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 22: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 23: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 24: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 25: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	12, // 26: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	12, // 27: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 28: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 29: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 30: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 31: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	22, // 32: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	22, // 33: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	11, // 34: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1508,7 +1708,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

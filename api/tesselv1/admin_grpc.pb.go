@@ -48,7 +48,7 @@ type AdminClient interface {
 	// which may lose saved entries. Without `yes` it only says what that would cost.
 	AbandonServers(ctx context.Context, in *AbandonRequest, opts ...grpc.CallOption) (*Abandonment, error)
 	// Backup streams a backup of the site of the server that is asked. The pieces,
-	// joined, are the file. It is whole only if the stream ends without an error.
+	// joined, are the file. It is whole only if the stream ends without an error. One that breaks off can be resumed.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPiece], error)
 	// MoveSubject asks a subject's holder to hand it over.
 	MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error)
@@ -184,7 +184,7 @@ type AdminServer interface {
 	// which may lose saved entries. Without `yes` it only says what that would cost.
 	AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error)
 	// Backup streams a backup of the site of the server that is asked. The pieces,
-	// joined, are the file. It is whole only if the stream ends without an error.
+	// joined, are the file. It is whole only if the stream ends without an error. One that breaks off can be resumed.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error
 	// MoveSubject asks a subject's holder to hand it over.
 	MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error)

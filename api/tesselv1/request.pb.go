@@ -111,8 +111,11 @@ type SendRequest struct {
 	// If not 0, the receipt waits until each commitment that the step opens is settled, and has their settlements.
 	// It waits for no longer than this, counted from when the server got the request. The most is 60,000.
 	AwaitSettlementMs uint32 `protobuf:"varint,9,opt,name=await_settlement_ms,json=awaitSettlementMs,proto3" json:"await_settlement_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When the caller first sent a request under this id of its own, in Unix milliseconds. A site that was restored
+	// from a backup since, and has no record of the id, refuses it. A UUIDv7 or a ULID gives its own time if this is 0.
+	FirstSentUnixMs int64 `protobuf:"varint,170,opt,name=first_sent_unix_ms,json=firstSentUnixMs,proto3" json:"first_sent_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SendRequest) Reset() {
@@ -204,6 +207,13 @@ func (x *SendRequest) GetCaller() uint64 {
 func (x *SendRequest) GetAwaitSettlementMs() uint32 {
 	if x != nil {
 		return x.AwaitSettlementMs
+	}
+	return 0
+}
+
+func (x *SendRequest) GetFirstSentUnixMs() int64 {
+	if x != nil {
+		return x.FirstSentUnixMs
 	}
 	return 0
 }
@@ -454,7 +464,7 @@ var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\"\x93\x02\n" +
+	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\"\xc1\x02\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -465,7 +475,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\rqueue_seconds\x18\x06 \x01(\rR\fqueueSeconds\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x16\n" +
 	"\x06caller\x18\b \x01(\x06R\x06caller\x12.\n" +
-	"\x13await_settlement_ms\x18\t \x01(\rR\x11awaitSettlementMs\";\n" +
+	"\x13await_settlement_ms\x18\t \x01(\rR\x11awaitSettlementMs\x12,\n" +
+	"\x12first_sent_unix_ms\x18\xaa\x01 \x01(\x03R\x0ffirstSentUnixMs\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe7\x02\n" +

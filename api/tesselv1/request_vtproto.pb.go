@@ -34,6 +34,7 @@ func (m *SendRequest) CloneVT() *SendRequest {
 	r.Retry = m.Retry
 	r.Caller = m.Caller
 	r.AwaitSettlementMs = m.AwaitSettlementMs
+	r.FirstSentUnixMs = m.FirstSentUnixMs
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -156,6 +157,13 @@ func (m *SendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstSentUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSentUnixMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.AwaitSettlementMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitSettlementMs))
@@ -456,6 +464,9 @@ func (m *SendRequest) SizeVT() (n int) {
 	}
 	if m.AwaitSettlementMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitSettlementMs))
+	}
+	if m.FirstSentUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstSentUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -790,6 +801,25 @@ func (m *SendRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AwaitSettlementMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixMs", wireType)
+			}
+			m.FirstSentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSentUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1608,6 +1638,25 @@ func (m *SendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AwaitSettlementMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixMs", wireType)
+			}
+			m.FirstSentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSentUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

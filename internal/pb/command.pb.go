@@ -229,8 +229,10 @@ type Restoration struct {
 	// Above every epoch that the earlier site can have reached.
 	EpochFloor uint64 `protobuf:"varint,1,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// The earlier site may have run on between these times.
-	TakenUnixMs   int64 `protobuf:"varint,2,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`
-	UntilUnixMs   int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	TakenUnixMs int64 `protobuf:"varint,2,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// How many of the shard's first segments are in the restored site's archive.
+	Archived      uint64 `protobuf:"varint,170,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Restoration) GetUntilUnixMs() int64 {
 	return 0
 }
 
+func (x *Restoration) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
 // Command changes a shard. Senders repeat whatever goes unanswered, so each may be applied
 // again, at any later time. One that would then do harm bears a validity or a token.
 type Command struct {
@@ -306,6 +315,8 @@ type Command struct {
 	//	*Command_Unpark
 	//	*Command_Trial
 	//	*Command_FireTimer
+	//	*Command_Archived
+	//	*Command_Sending
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -474,6 +485,24 @@ func (x *Command) GetFireTimer() *FireTimer {
 	return nil
 }
 
+func (x *Command) GetArchived() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Archived); ok {
+			return x.Archived
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetSending() *Sending {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Sending); ok {
+			return x.Sending
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -538,6 +567,15 @@ type Command_FireTimer struct {
 	FireTimer *FireTimer `protobuf:"bytes,40,opt,name=fire_timer,json=fireTimer,proto3,oneof"`
 }
 
+type Command_Archived struct {
+	// This many of the shard's first segments were read back from the archive, and found sound.
+	Archived uint64 `protobuf:"varint,170,opt,name=archived,proto3,oneof"`
+}
+
+type Command_Sending struct {
+	Sending *Sending `protobuf:"bytes,171,opt,name=sending,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -565,6 +603,10 @@ func (*Command_Unpark) isCommand_Command() {}
 func (*Command_Trial) isCommand_Command() {}
 
 func (*Command_FireTimer) isCommand_Command() {}
+
+func (*Command_Archived) isCommand_Command() {}
+
+func (*Command_Sending) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -1366,8 +1408,10 @@ type Parcels struct {
 	//
 	//	*Parcels_To
 	//	*Parcels_Key
-	Destination   isParcels_Destination `protobuf_oneof:"destination"`
-	Parcels       []*Parcel             `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	Destination isParcels_Destination `protobuf_oneof:"destination"`
+	Parcels     []*Parcel             `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	// To another site: the era that the sender believes it to be in. A site of any other takes nothing.
+	ToEra         uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1485,13 @@ func (x *Parcels) GetParcels() []*Parcel {
 	return nil
 }
 
+func (x *Parcels) GetToEra() uint64 {
+	if x != nil {
+		return x.ToEra
+	}
+	return 0
+}
+
 type isParcels_Destination interface {
 	isParcels_Destination()
 }
@@ -1471,7 +1522,9 @@ type Parcel struct {
 	// The epoch floor of the sender's shard. A restore raises it, and so tells a position from its earlier use.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// As in tessel.v1.Entry, for the step that handles the message.
-	EchoMs        uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// To another site: that site's era when the parcel first set out. It may have been taken then, and forgotten.
+	FirstSentIn   uint64 `protobuf:"varint,170,opt,name=first_sent_in,json=firstSentIn,proto3" json:"first_sent_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,6 +1621,13 @@ func (x *Parcel) GetEchoMs() uint64 {
 	return 0
 }
 
+func (x *Parcel) GetFirstSentIn() uint64 {
+	if x != nil {
+		return x.FirstSentIn
+	}
+	return 0
+}
+
 type isParcel_Content interface {
 	isParcel_Content()
 }
@@ -1602,9 +1662,11 @@ type Delivered struct {
 	//	*Delivered_Key
 	Destination isDelivered_Destination `protobuf_oneof:"destination"`
 	// The last parcel that the other shard took.
-	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Verdicts      []*tesselv1.KeyVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Index    uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Verdicts []*tesselv1.KeyVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The parcels' to_era.
+	ToEra         uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1752,13 @@ func (x *Delivered) GetVerdicts() []*tesselv1.KeyVerdict {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *Delivered) GetToEra() uint64 {
+	if x != nil {
+		return x.ToEra
+	}
+	return 0
 }
 
 type isDelivered_Destination interface {
@@ -1879,6 +1948,92 @@ func (x *Result) GetLacks() []*Excerpt {
 	return nil
 }
 
+// Sending tells a shard the era of another site, and which parcels are about to set out for it.
+type Sending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	// A queue, if any, and the last of those parcels.
+	From          string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To            string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	Index         uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sending) Reset() {
+	*x = Sending{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sending) ProtoMessage() {}
+
+func (x *Sending) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sending.ProtoReflect.Descriptor instead.
+func (*Sending) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Sending) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Sending) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Sending) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Sending) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Sending) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Sending) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
@@ -1899,12 +2054,13 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +
-	"\f_most_alarms\"v\n" +
+	"\f_most_alarms\"\x93\x01\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x92\x06\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\x12\x1b\n" +
+	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\"\xe7\x06\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -1920,7 +2076,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
 	"\n" +
-	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimerB\t\n" +
+	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
+	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
+	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asendingB\t\n" +
 	"\acommand\"\xac\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -1986,13 +2144,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"ifAwaiting\x12\x14\n" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x18\n" +
 	"\acurrent\x18\b \x01(\bR\acurrent\x12\x18\n" +
-	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\x84\x01\n" +
+	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\x9c\x01\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
 	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x120\n" +
-	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcelsB\r\n" +
-	"\vdestination\"\xd4\x01\n" +
+	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcels\x12\x16\n" +
+	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
+	"\vdestination\"\xf9\x01\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -2000,15 +2159,17 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\tH\x00R\x05claim\x12\x1a\n" +
 	"\aunclaim\x18\x05 \x01(\tH\x00R\aunclaim\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x17\n" +
-	"\aecho_ms\x18) \x01(\x04R\x06echoMsB\t\n" +
-	"\acontent\"\xb9\x01\n" +
+	"\aecho_ms\x18) \x01(\x04R\x06echoMs\x12#\n" +
+	"\rfirst_sent_in\x18\xaa\x01 \x01(\x04R\vfirstSentInB\t\n" +
+	"\acontent\"\xd1\x01\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
 	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
-	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdictsB\r\n" +
+	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
+	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
 	"\vdestination\"\xa9\x04\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
@@ -2026,7 +2187,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
-	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks*`\n" +
+	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\"\x85\x01\n" +
+	"\aSending\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\rR\x05index*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -2049,7 +2217,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -2069,27 +2237,28 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Parcel)(nil),                        // 15: tessel.cluster.Parcel
 	(*Delivered)(nil),                     // 16: tessel.cluster.Delivered
 	(*Result)(nil),                        // 17: tessel.cluster.Result
-	(*Slice)(nil),                         // 18: tessel.cluster.Slice
-	(*Segment)(nil),                       // 19: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 20: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 21: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 22: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 23: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),             // 24: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 25: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 26: tessel.v1.InboxItem
-	(*tesselv1.Refusal)(nil),              // 27: tessel.v1.Refusal
-	(*tesselv1.FiredTimer)(nil),           // 28: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 29: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 30: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 31: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 32: tessel.v1.DecisionToken
+	(*Sending)(nil),                       // 18: tessel.cluster.Sending
+	(*Slice)(nil),                         // 19: tessel.cluster.Slice
+	(*Segment)(nil),                       // 20: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 21: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 22: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 23: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 24: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),             // 25: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 26: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 27: tessel.v1.InboxItem
+	(*tesselv1.Refusal)(nil),              // 28: tessel.v1.Refusal
+	(*tesselv1.FiredTimer)(nil),           // 29: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 30: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 31: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 32: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 33: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	18, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	19, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	19, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	20, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	20, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	21, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	4,  // 4: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 5: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 6: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
@@ -2098,35 +2267,36 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	13, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
 	14, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
 	16, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	21, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	22, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 13: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	22, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	23, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
 	8,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	23, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	24, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	12, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	9,  // 18: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	24, // 19: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	25, // 20: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	24, // 21: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	26, // 22: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	9,  // 23: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	27, // 24: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	9,  // 25: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	28, // 26: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	15, // 27: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	29, // 28: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	30, // 29: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 30: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	27, // 31: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	31, // 32: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	16, // 33: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	32, // 34: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	20, // 35: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	9,  // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	25, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	26, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	25, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	27, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	9,  // 24: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	28, // 25: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	9,  // 26: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	29, // 27: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	15, // 28: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	30, // 29: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	31, // 30: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 31: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	28, // 32: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	32, // 33: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	16, // 34: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	33, // 35: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	21, // 36: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -2154,6 +2324,8 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Unpark)(nil),
 		(*Command_Trial)(nil),
 		(*Command_FireTimer)(nil),
+		(*Command_Archived)(nil),
+		(*Command_Sending)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
 		(*Parcels_To)(nil),
@@ -2174,7 +2346,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,9 +82,11 @@ type Presence struct {
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
 	ClockSkewMs int64 `protobuf:"zigzag64,90,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	// Those among the ones that it hears which are suspects, and soon may be silent.
-	Suspects      []string               `protobuf:"bytes,91,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	Code          *tesselv1.Code         `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
-	Unreadable    []*tesselv1.Unreadable `protobuf:"bytes,78,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Suspects   []string               `protobuf:"bytes,91,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Code       *tesselv1.Code         `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
+	Unreadable []*tesselv1.Unreadable `protobuf:"bytes,78,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Of the shards that it leads, its own disk, and the continuous backup if it takes that.
+	Archive       *tesselv1.ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *Presence) GetCode() *tesselv1.Code {
 func (x *Presence) GetUnreadable() []*tesselv1.Unreadable {
 	if x != nil {
 		return x.Unreadable
+	}
+	return nil
+}
+
+func (x *Presence) GetArchive() *tesselv1.ArchiveStatus {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -891,7 +900,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xaf\v\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe4\v\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -934,7 +943,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x125\n" +
 	"\n" +
 	"unreadable\x18N \x03(\v2\x15.tessel.v1.UnreadableR\n" +
-	"unreadable\x1a8\n" +
+	"unreadable\x123\n" +
+	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1003,30 +1013,31 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 
 var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_cluster_peer_proto_goTypes = []any{
-	(*Presence)(nil),             // 0: tessel.cluster.Presence
-	(*Ask)(nil),                  // 1: tessel.cluster.Ask
-	(*Ticket)(nil),               // 2: tessel.cluster.Ticket
-	(*Reply)(nil),                // 3: tessel.cluster.Reply
-	(*Forward)(nil),              // 4: tessel.cluster.Forward
-	(*Return)(nil),               // 5: tessel.cluster.Return
-	(*Rescue)(nil),               // 6: tessel.cluster.Rescue
-	(*RescueReport)(nil),         // 7: tessel.cluster.RescueReport
-	(*Inquiry)(nil),              // 8: tessel.cluster.Inquiry
-	nil,                          // 9: tessel.cluster.Presence.LeadsEntry
-	nil,                          // 10: tessel.cluster.Presence.GroupsEntry
-	nil,                          // 11: tessel.cluster.Presence.FindingsEntry
-	nil,                          // 12: tessel.cluster.Presence.BootsEntry
-	(tesselv1.HostClass)(0),      // 13: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),  // 14: tessel.v1.HostStatus
-	(*tesselv1.Code)(nil),        // 15: tessel.v1.Code
-	(*tesselv1.Unreadable)(nil),  // 16: tessel.v1.Unreadable
-	(*Query)(nil),                // 17: tessel.cluster.Query
-	(*Result)(nil),               // 18: tessel.cluster.Result
-	(*Answer)(nil),               // 19: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil), // 20: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),     // 21: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),   // 22: tessel.v1.ShardLoss
-	(*GroupReport)(nil),          // 23: tessel.cluster.GroupReport
+	(*Presence)(nil),               // 0: tessel.cluster.Presence
+	(*Ask)(nil),                    // 1: tessel.cluster.Ask
+	(*Ticket)(nil),                 // 2: tessel.cluster.Ticket
+	(*Reply)(nil),                  // 3: tessel.cluster.Reply
+	(*Forward)(nil),                // 4: tessel.cluster.Forward
+	(*Return)(nil),                 // 5: tessel.cluster.Return
+	(*Rescue)(nil),                 // 6: tessel.cluster.Rescue
+	(*RescueReport)(nil),           // 7: tessel.cluster.RescueReport
+	(*Inquiry)(nil),                // 8: tessel.cluster.Inquiry
+	nil,                            // 9: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 10: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 11: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 12: tessel.cluster.Presence.BootsEntry
+	(tesselv1.HostClass)(0),        // 13: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 14: tessel.v1.HostStatus
+	(*tesselv1.Code)(nil),          // 15: tessel.v1.Code
+	(*tesselv1.Unreadable)(nil),    // 16: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 17: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 18: tessel.cluster.Query
+	(*Result)(nil),                 // 19: tessel.cluster.Result
+	(*Answer)(nil),                 // 20: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 21: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 22: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 23: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 24: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	13, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
@@ -1037,22 +1048,23 @@ var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	12, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
 	15, // 6: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
 	16, // 7: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	2,  // 8: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	17, // 9: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 10: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	18, // 11: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	19, // 12: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 13: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	20, // 14: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 15: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	21, // 16: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	22, // 17: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	23, // 18: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 8: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	2,  // 9: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	18, // 10: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 11: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	19, // 12: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	20, // 13: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 14: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	21, // 15: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 16: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	22, // 17: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	23, // 18: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	24, // 19: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }

@@ -142,6 +142,15 @@ func (m *Presence) CloneVT() *Presence {
 		}
 		r.Unreadable = tmpContainer
 	}
+	if rhs := m.Archive; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *tesselv1.ArchiveStatus
+		}); ok {
+			r.Archive = vtpb.CloneVT()
+		} else {
+			r.Archive = proto.Clone(rhs).(*tesselv1.ArchiveStatus)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -394,6 +403,30 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Archive != nil {
+		if vtmsg, ok := interface{}(m.Archive).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Archive)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.StartedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedUnixMs))
@@ -1490,6 +1523,16 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.StartedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedUnixMs))
+	}
+	if m.Archive != nil {
+		if size, ok := interface{}(m.Archive).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Archive)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.DiedOnTrial) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DiedOnTrial)*8)) + len(m.DiedOnTrial)*8
@@ -2969,6 +3012,50 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &tesselv1.ArchiveStatus{}
+			}
+			if unmarshal, ok := interface{}(m.Archive).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Archive); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 180:
 			if wireType == 1 {
 				var v uint64
@@ -5623,6 +5710,50 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Archive == nil {
+				m.Archive = &tesselv1.ArchiveStatus{}
+			}
+			if unmarshal, ok := interface{}(m.Archive).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Archive); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 180:
 			if wireType == 1 {
 				var v uint64

@@ -34,7 +34,9 @@ type SiteMap struct {
 	// One for each shard, and then the control group's own.
 	Groups []*Placement `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The epoch floor of the restore that began the site, or 0. A later restore has a higher one.
-	Era           uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	// When the backup of that restore was taken.
+	BackupUnixMs  int64 `protobuf:"varint,170,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *SiteMap) GetGroups() []*Placement {
 func (x *SiteMap) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *SiteMap) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
 	}
 	return 0
 }
@@ -539,14 +548,15 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\"\xcb\x01\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\"\xf2\x01\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tessel.cluster.ServerR\aservers\x121\n" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\"\xcd\x01\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12%\n" +
+	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\"\xcd\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -31,6 +31,7 @@ func (m *SiteMap) CloneVT() *SiteMap {
 	r.SiteId = m.SiteId
 	r.Version = m.Version
 	r.Era = m.Era
+	r.BackupUnixMs = m.BackupUnixMs
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]*Server, len(rhs))
 		for k, v := range rhs {
@@ -225,6 +226,13 @@ func (m *SiteMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackupUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -706,6 +714,9 @@ func (m *SiteMap) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
+	if m.BackupUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1025,6 +1036,25 @@ func (m *SiteMap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2284,6 +2314,25 @@ func (m *SiteMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

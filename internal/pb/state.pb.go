@@ -787,6 +787,76 @@ func (x *FormsRow) GetForms() []*tesselv1.Form {
 	return nil
 }
 
+// SiteRow is what a shard knows of another site that it sends messages to.
+type SiteRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Era   uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	// The deliveries that are kept have the numbers from first to before next.
+	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteRow) Reset() {
+	*x = SiteRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRow) ProtoMessage() {}
+
+func (x *SiteRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRow.ProtoReflect.Descriptor instead.
+func (*SiteRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SiteRow) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *SiteRow) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SiteRow) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *SiteRow) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
@@ -870,7 +940,12 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tcontested\x18( \x01(\bR\tcontested\"1\n" +
 	"\bFormsRow\x12%\n" +
-	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05formsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"[\n" +
+	"\aSiteRow\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytesB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_state_proto_rawDescOnce sync.Once
@@ -884,7 +959,7 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
 	(*Ouster)(nil),              // 1: tessel.cluster.Ouster
@@ -894,18 +969,19 @@ var file_tessel_cluster_state_proto_goTypes = []any{
 	(*CommitmentRow)(nil),       // 5: tessel.cluster.CommitmentRow
 	(*RequestRow)(nil),          // 6: tessel.cluster.RequestRow
 	(*FormsRow)(nil),            // 7: tessel.cluster.FormsRow
-	(*Tokens)(nil),              // 8: tessel.cluster.Tokens
-	(*tesselv1.Host)(nil),       // 9: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 10: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 11: tessel.v1.Form
+	(*SiteRow)(nil),             // 8: tessel.cluster.SiteRow
+	(*Tokens)(nil),              // 9: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 10: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 11: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 12: tessel.v1.Form
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
 	1,  // 0: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
 	3,  // 1: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	8,  // 2: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
-	9,  // 3: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	10, // 4: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	11, // 5: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	9,  // 2: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	10, // 3: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	11, // 4: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	12, // 5: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -925,7 +1001,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
