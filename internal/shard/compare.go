@@ -12,7 +12,7 @@ import (
 )
 
 // DigestFormat must rise whenever one log may give other rows, or other digests of them.
-const DigestFormat = 6
+const DigestFormat = 7
 
 // What a slice takes in, of rows and again of entries. The last one may take it over the bytes.
 const (
@@ -74,10 +74,16 @@ func (v *view) sliceEntries(slice *pb.Slice) {
 			slice.Keys = append(slice.Keys, subjectTable.key().last(left.Subject))
 		}
 		stretch := &pb.Stretch{Subject: left.Subject, After: left.After, Through: left.Through}
-		must(v.tables.Links(left.Subject, left.After, func(link Link) bool {
-			entries, size, stretch.Through = entries+1, size+len(link.Entry), link.Position
-			return link.Position < left.Through && entries < sliceEntries && size < sliceBytes
-		}))
+		if sealed := unlessSealed(func() {
+			must(v.tables.Links(left.Subject, left.After, func(link Link) bool {
+				entries, size, stretch.Through = entries+1, size+len(link.Entry), link.Position
+				return link.Position < left.Through && entries < sliceEntries && size < sliceBytes
+			}))
+		}); sealed > 0 {
+			// Each replica compared those when it made their segment.
+			left.After = sealed
+			continue
+		}
 		slice.Stretches, left.After = append(slice.Stretches, stretch), stretch.Through
 	}
 	slice.To.Journal = left
@@ -99,12 +105,13 @@ func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 	d := digester{sum: xxhash.New()}
 	err := guard(func() {
 		d.view = newView(tables)
+		sealed := d.sealedThrough() > 0
 		d.scanRows(slice.GetFrom().GetRow(), slice.GetTo().GetRow())
 		for _, key := range slice.Keys {
 			d.lookUp(key)
 		}
 		for _, stretch := range slice.Stretches {
-			d.reread(stretch)
+			d.reread(stretch, sealed)
 		}
 	})
 	return &pb.Digest{Format: DigestFormat, Sum: d.sum.Sum64(), Broken: d.broken}, err
@@ -160,18 +167,31 @@ func (d *digester) lookUp(key rowKey) {
 	}
 }
 
-func (d *digester) reread(stretch *pb.Stretch) {
+// reread adds nothing to the sum of a shard that has sealed, since its replicas differ in which entries are on their
+// tapes. A sound chain still shows that they agree, when their heads are compared.
+func (d *digester) reread(stretch *pb.Stretch, sealed bool) {
 	position, hash, sound := stretch.After, chain.Origin(stretch.Subject), true
-	must(d.tables.Links(stretch.Subject, max(stretch.After, 1)-1, func(link Link) bool {
-		if link.Position != stretch.After {
-			if sound = link.Position == position+1 && link.Hash == chain.Next(hash, link.Entry); !sound {
-				return false
-			}
+	for after, anchor := max(stretch.After, 1)-1, stretch.After; ; anchor = after + 1 {
+		if after = unlessSealed(func() {
+			must(d.tables.Links(stretch.Subject, after, func(link Link) bool {
+				if link.Position != anchor {
+					if sound = link.Position == position+1 && link.Hash == chain.Next(hash, link.Entry); !sound {
+						return false
+					}
+				}
+				position, hash = link.Position, link.Hash
+				return position < stretch.Through
+			}))
+		}); after == 0 {
+			break
 		}
-		position, hash = link.Position, link.Hash
-		return position < stretch.Through
-	}))
-	d.add(encodeNumber(position), hash[:])
+		if after >= stretch.Through {
+			return
+		}
+	}
+	if !sealed {
+		d.add(encodeNumber(position), hash[:])
+	}
 	if d.broken == "" && (!sound || position < stretch.Through) {
 		d.broken = fmt.Sprintf("entry %d of %q is missing, or does not extend its chain", position+1, stretch.Subject)
 	}

@@ -63,15 +63,11 @@ func (v *view) confineEntry(tractor string, entry *tesselv1.Entry) *tesselv1.Ref
 }
 
 // maySnapshot keeps a tractor from replacing the state that another host left.
-func (m *Machine) maySnapshot(h *head, u *pb.Upload) (may bool) {
-	if u.Tractor == "" {
-		return true
+func (m *Machine) maySnapshot(h *head, u *pb.Upload) bool {
+	at := u.Snapshot.Position
+	if u.Tractor == "" || at == 0 || at > h.position {
+		return u.Tractor == ""
 	}
-	if at := u.Snapshot.Position; at > 0 && at <= h.position {
-		m.links(h, at-1, func(link Link) bool {
-			may = m.confineRun(u.Tractor, decode[tesselv1.Entry](link.Entry).Run) == nil
-			return false
-		})
-	}
-	return may
+	link, found := m.linkAt(h, at, true)
+	return found && m.confineRun(u.Tractor, decode[tesselv1.Entry](link.Entry).Run) == nil
 }

@@ -115,19 +115,16 @@ func (v *view) links(h *head, after uint64, visit func(Link) bool) {
 	}
 }
 
-// hashAt returns the hash at a position that is not past the head.
-func (v *view) hashAt(h *head, position uint64) (hash chain.Hash) {
+// hashAt returns the hash at a position that is not past the head, or zeros if a machine lacks it.
+func (v *view) hashAt(h *head, position uint64) chain.Hash {
 	switch position {
 	case h.position:
 		return h.hash
 	case 0:
 		return chain.Origin(h.subject)
 	}
-	v.links(h, position-1, func(link Link) bool {
-		hash = link.Hash
-		return false
-	})
-	return hash
+	link, _ := v.linkAt(h, position, false)
+	return link.Hash
 }
 
 // hasHash reports whether the journal reaches a position, and has this hash there.

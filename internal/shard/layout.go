@@ -14,6 +14,7 @@ const (
 	clockTable   table = 'T' // → the shard's clock
 	outageTable  table = 'O' // → that clock at the last outage that no server timed
 	rulesTable   table = 'V' // → the newest format of batch that was applied, if above the first
+	segmentTable table = 'S' // → the number of the last sealed entry; and ordinal → Segment
 	restoreTable table = 'F' // → the latest Restoration
 
 	liveRunTable    table = 'L' // run → RunRow

@@ -38,6 +38,10 @@ type Applied struct {
 	RunEnded bool
 	// Outgoing lists the outgoing queues that were empty and no longer are.
 	Outgoing []Queue
+	// Sealed lists the new segments.
+	Sealed []*pb.Segment
+	// Lacking says that some result lists what its command lacks.
+	Lacking bool
 }
 
 // Machine applies one shard's log. It is not safe for concurrent use.
@@ -72,6 +76,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
 		m.loadRules()
 		m.loadRuns()
+		m.loadSegments()
 		m.restored = m.restoration()
 		m.due = dueBound{unixMS: earliest, loose: true}
 		m.tightenDue()
@@ -119,6 +124,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.put(outageTable.key(), encodeNumber(outage))
 	}
 	m.wallUnixMS, m.term = batch.GetWallUnixMs(), batch.GetTerm()
+	m.beginBatch(batch)
 	if batch.GetRestore() != nil {
 		m.restore(batch.Restore)
 	}
@@ -128,6 +134,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	for i, command := range commands {
 		prefetch.Bytes(commands[min(i+2, len(commands)-1)])
 		results[i] = cmp.Or(m.applyCommand(command), pb.Accepted)
+		if m.history.lacks != nil {
+			results[i] = m.withLacks(results[i])
+		}
 		m.heads.endCommand()
 	}
 	if most := mostAlarms(batch); most > 0 {

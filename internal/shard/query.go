@@ -104,7 +104,11 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 
 // recent returns the newest entries that fit in a page, oldest first.
 func (v *view) recent(h *head) (recent []*tesselv1.JournalEntry) {
-	last := v.entries(h, h.position-min(h.position, describedEntries), page{items: describedEntries, bytes: unbounded}, false)
+	var last []*tesselv1.JournalEntry
+	// It goes on after those that cannot be read now.
+	for after := h.position - min(h.position, describedEntries); last == nil && after < h.position; {
+		after = unlessSealed(func() { last = v.entries(h, after, page{items: describedEntries, bytes: unbounded}, false) })
+	}
 	room := pageOf(0)
 	for _, entry := range slices.Backward(last) {
 		if !gather(&room, &recent, entry) {

@@ -128,10 +128,7 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 		if known.row.Subject != "" && known.row.Subject != h.subject {
 			h = v.head(known.row.Subject)
 		}
-		v.links(h, known.row.Position-1, func(link Link) bool {
-			outcome.Receipt = decode[tesselv1.Entry](link.Entry).Receipt()
-			return false
-		})
+		outcome.Receipt = v.receiptAt(h, known.row.Position)
 	}
 	return outcome
 }

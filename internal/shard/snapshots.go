@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -17,6 +19,11 @@ func snapshotKey(subject string, position uint64) rowKey {
 }
 
 func (m *Machine) saveSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
+	defer m.blind(math.MaxUint64)()
+	return m.takeSnapshot(save)
+}
+
+func (m *Machine) takeSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 	snapshot := save.Snapshot
 	if refused := cmp.Or(checkSubject(save.Subject), checkSize("the snapshot", len(snapshot.GetData()), limits.SnapshotBytes)); refused != nil {
 		return refused
@@ -32,7 +39,7 @@ func (m *Machine) saveSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 	}
 	i, present := slices.BinarySearch(h.Snapshots, snapshot.Position)
 	if present {
-		if kept := m.soundSnapshot(h, snapshot.Position); kept != nil && kept.Version >= snapshot.Version {
+		if kept := m.soundSnapshot(h, snapshot.Position); kept != nil && bytes.Equal(kept.Hash, snapshot.Hash) && kept.Version >= snapshot.Version {
 			return nil
 		}
 	} else {
@@ -56,7 +63,7 @@ func (v *view) newestSnapshot(h *head, after, before uint64) *tesselv1.Snapshot 
 		if position <= after || position >= before {
 			continue
 		}
-		if snapshot := v.soundSnapshot(h, position); snapshot != nil {
+		if snapshot := v.soundSnapshot(h, position); snapshot != nil && v.leadsToTail(h, snapshot) {
 			return snapshot
 		}
 	}
@@ -67,9 +74,17 @@ func (v *view) newestSnapshot(h *head, after, before uint64) *tesselv1.Snapshot 
 func (v *view) soundSnapshot(h *head, position uint64) *tesselv1.Snapshot {
 	value, _ := v.get(snapshotKey(h.subject, position))
 	snapshot := new(tesselv1.Snapshot)
-	if snapshot.UnmarshalVTUnsafe(value) == nil && snapshot.Position == position &&
-		snapshot.Checksum == chain.Checksum(snapshot.Data) && v.hasHash(h, position, snapshot.Hash) {
+	if snapshot.UnmarshalVTUnsafe(value) == nil && snapshot.Position == position && snapshot.Checksum == chain.Checksum(snapshot.Data) {
 		return snapshot
 	}
 	return nil
+}
+
+// leadsToTail checks a snapshot's hash by the entry after it, since its own may be in a segment that is far away.
+func (v *view) leadsToTail(h *head, snapshot *tesselv1.Snapshot) bool {
+	if snapshot.Position >= h.position || len(snapshot.Hash) != len(h.hash) {
+		return v.hasHash(h, snapshot.Position, snapshot.Hash)
+	}
+	next, _ := v.linkAt(h, snapshot.Position+1, true)
+	return next.Hash == chain.Next(chain.Hash(snapshot.Hash), next.Entry)
 }

@@ -21,10 +21,15 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
 	mayWait := m.mayHoldBack(h)
+	defer m.blind(h.position)()
 	for i, entry := range u.Entries {
 		before := h.position
 		step.Entry = entry
 		answer := m.judge(step, mayWait)
+		if lacks := m.history.lacks; lacks != nil {
+			lacks[0].Count = uint32(len(u.Entries) - i)
+			return nil
+		}
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
 			answer.SavedEntries = uint32(i)
 			if answer.HeldBack || m.behindHeldBack(h, entry, answer.Verdict) {
@@ -47,7 +52,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	}
 	// A snapshot of rejected steps, or a report that is no longer news, needs no answer.
 	if u.Snapshot != nil && m.maySnapshot(h, u) {
-		_ = m.saveSnapshot(&pb.SaveSnapshot{Subject: u.Subject, Snapshot: u.Snapshot})
+		_ = m.takeSnapshot(&pb.SaveSnapshot{Subject: u.Subject, Snapshot: u.Snapshot})
 	}
 	for _, report := range u.Reports {
 		m.report(u.Subject, report)

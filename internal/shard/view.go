@@ -41,11 +41,12 @@ func guard(work func()) (err error) {
 
 // view reads a shard's state. Queries use a bare one; a Machine's has caches.
 type view struct {
-	tables Reader
-	clock  uint64
-	live   map[uint64]*pb.RunRow
-	heads  *heads
-	lanes  *cache[lane]
+	tables  Reader
+	clock   uint64
+	live    map[uint64]*pb.RunRow
+	heads   *heads
+	lanes   *cache[lane]
+	history history
 }
 
 func newView(tables Reader) *view {

@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+)
+
+// Once a shard has sealed some history, a replica may lack any entry but a journal's head, and replicas
+// differ in which they lack. So a command never waits for an old entry. It ends with a result that lists
+// what it lacks, and the leader proposes it again with those excerpts in the batch.
+//
+// A repeated step or request changes nothing whatever the entry says, so it reads the entry if it is at hand.
+// An upload or a snapshot may change the state, so it must lack the same on every replica, and does not look.
+
+// mostLevels is far above the levels of index that any history needs.
+const mostLevels = 64
+
+// SealedError says that a journal's entries up to a position are sealed, and were not read.
+type SealedError struct {
+	Through uint64
+	// Cause is nil if the tables do not read segments.
+	Cause error
+}
+
+func (e *SealedError) Error() string {
+	if e.Cause == nil {
+		return fmt.Sprintf("the entries up to %d are sealed", e.Through)
+	}
+	return "old entries cannot be read now: " + e.Cause.Error()
+}
+
+// history is what a machine knows of its shard's segments. A view that only answers queries has none.
+type history struct {
+	segments uint64
+	// through has the last entry that each level covers.
+	through []uint64
+
+	// excerpts are the batch's, and lacks the command's.
+	excerpts, lacks []*pb.Excerpt
+	// blindThrough is the last position that the command may not look up.
+	blindThrough uint64
+}
+
+// Segments lists a shard's segments, in the order of its log.
+func Segments(tables Reader) (all []*pb.Segment, err error) {
+	err = guard(func() { all = newView(tables).listSegments() })
+	return all, err
+}
+
+func (v *view) listSegments() (all []*pb.Segment) {
+	v.scan(segmentTable.key().next(), segmentTable.key().end(), func(_, value []byte) bool {
+		all = append(all, decode[pb.Segment](value))
+		return true
+	})
+	return all
+}
+
+// SealedThrough returns the number of a shard's last sealed entry.
+func SealedThrough(tables Reader) (number uint64, err error) {
+	err = guard(func() { number = newView(tables).sealedThrough() })
+	return number, err
+}
+
+func (v *view) sealedThrough() uint64 {
+	if row, found := v.get(segmentTable.key()); found {
+		return decodeNumber(row)
+	}
+	return 0
+}
+
+func (m *Machine) loadSegments() {
+	for _, segment := range m.listSegments() {
+		m.history.add(segment)
+	}
+}
+
+func (h *history) add(segment *pb.Segment) {
+	if int(segment.Level) == len(h.through) {
+		h.through = append(h.through, 0)
+	}
+	h.segments, h.through[segment.Level] = h.segments+1, segment.Through
+}
+
+// follows is false for a segment that is proposed twice, or by two leaders.
+func (h *history) follows(segment *pb.Segment) bool {
+	level, through := int(segment.Level), append(slices.Clone(h.through), 0)
+	return level < min(len(through), mostLevels) && segment.After == through[level] && segment.Through > segment.After &&
+		(level == 0 || segment.Through <= through[level-1]) && segment.Bytes > 0 && len(segment.Hash) == sha256.Size
+}
+
+// beginBatch takes what only a leader can put in a batch.
+func (m *Machine) beginBatch(batch *pb.Batch) {
+	m.history.excerpts = batch.GetExcerpts()
+	segment := batch.GetSeal()
+	if segment == nil || !m.history.follows(segment) {
+		return
+	}
+	m.history.add(segment)
+	m.write(segmentTable.key().number(m.history.segments), segment)
+	if segment.Level == 0 {
+		m.put(segmentTable.key(), encodeNumber(segment.Through))
+	}
+	m.applied.Sealed = append(m.applied.Sealed, segment.CloneVT())
+}
+
+// withLacks ends a command that could not be judged, or whose receipt could not be read.
+func (m *Machine) withLacks(result *pb.Result) *pb.Result {
+	lacking := &pb.Result{Verdict: pb.Verdict_REFUSED}
+	if result.GetReceipt() != nil {
+		lacking = result
+	}
+	lacking.Lacks, m.history.lacks, m.applied.Lacking = m.history.lacks, nil, true
+	return lacking
+}
+
+// blind keeps the command from looking up entries through a position, until undo.
+func (v *view) blind(through uint64) (undo func()) {
+	before := v.history.blindThrough
+	v.history.blindThrough = through
+	return func() { v.history.blindThrough = before }
+}
+
+// linkAt returns the entry at a position that is not past the head. It returns false only to a machine that lacks it.
+// The entry's bytes are left out unless whole is set.
+func (v *view) linkAt(h *head, position uint64, whole bool) (link Link, found bool) {
+	look := func() {
+		v.links(h, position-1, func(l Link) bool {
+			if link, found = (Link{Position: position, Hash: l.Hash}), true; whole {
+				link.Entry = slices.Clone(l.Entry)
+			}
+			return false
+		})
+	}
+	if v.history.segments == 0 {
+		look()
+		return link, found
+	}
+	for _, e := range v.history.excerpts {
+		if i := position - e.First; e.Subject == h.subject && i < uint64(len(e.Hashes)) && (!whole || len(e.Entry) > 0) {
+			return Link{position, chain.Hash(e.Hashes[i]), e.Entry}, true
+		}
+	}
+	if position > v.history.blindThrough {
+		unlessSealed(look)
+	}
+	if !found {
+		v.history.lacks = append(v.history.lacks, &pb.Excerpt{Subject: strings.Clone(h.subject), First: position, Count: 1})
+	}
+	return link, found
+}
+
+// unlessSealed runs work, which may stop at entries that were not read. It returns the last of those, or 0.
+func unlessSealed(work func()) (through uint64) {
+	err := guard(work)
+	if sealed, ok := errors.AsType[*SealedError](err); ok {
+		return sealed.Through
+	}
+	must(err)
+	return 0
+}
+
+// Excerpt fills in what a command lacked, as far as the journal goes.
+func Excerpt(tables Reader, lack *pb.Excerpt) (*pb.Excerpt, error) {
+	excerpt := &pb.Excerpt{Subject: lack.Subject, First: lack.First}
+	err := guard(func() {
+		v := newView(tables)
+		v.links(v.head(lack.Subject), lack.First-1, func(link Link) bool {
+			if excerpt.Hashes = append(excerpt.Hashes, slices.Clone(link.Hash[:])); lack.Count == 1 {
+				excerpt.Entry = slices.Clone(link.Entry)
+			}
+			return len(excerpt.Hashes) < int(lack.Count)
+		})
+	})
+	return excerpt, err
+}
+
+// Tail returns the positions of a subject's newest snapshot and of its head. A load reads what is between them.
+func Tail(tables Reader, subject string) (after, through uint64, err error) {
+	err = guard(func() {
+		h := newView(tables).head(subject)
+		if through = h.position; len(h.Snapshots) > 0 {
+			after = slices.Max(h.Snapshots)
+		}
+	})
+	return after, through, err
+}
+
+// receiptAt returns the receipt of a saved request. The one that stands in for it is given only if no source has its entry.
+func (v *view) receiptAt(h *head, position uint64) *tesselv1.Receipt {
+	if link, found := v.linkAt(h, position, true); found {
+		return decode[tesselv1.Entry](link.Entry).Receipt()
+	}
+	return refusal.Receipt(refusal.New(refusal.Unknown, "the request was answered at position %d, which cannot be read now", position))
+}
