@@ -15,9 +15,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// releasedTranscripts holds the logs of the first release's own tests of the shard, as that release judged them. Never replace the file.
-func releasedTranscripts(t *testing.T) (all []transcript) {
-	file, err := os.Open("testdata/first.transcripts")
+// releasedTranscripts holds the logs of a release's own tests of the shard, as that release judged them. Never replace the file.
+func releasedTranscripts(t *testing.T, release string) (all []transcript) {
+	file, err := os.Open("testdata/" + release + ".transcripts")
 	require.NoError(t, err)
 	defer file.Close()
 	unpacked, err := gzip.NewReader(file)
@@ -39,7 +39,7 @@ func inWords(t *testing.T, results [][]byte) (words []string) {
 
 // One replica may have applied a batch before the upgrade and another after it, so even the rows' bytes must match.
 func TestAReleasedLogGetsItsReleasesVerdictsAndRows(t *testing.T) {
-	for _, want := range releasedTranscripts(t) {
+	for _, want := range slices.Concat(releasedTranscripts(t, "first"), releasedTranscripts(t, "second")) {
 		t.Run(want.Name, func(t *testing.T) {
 			t.Parallel()
 			replay(t, want.Batches, func(i int, batch *pb.Batch, got effect) {
@@ -54,7 +54,7 @@ func TestAReleasedLogGetsItsReleasesVerdictsAndRows(t *testing.T) {
 
 // A tractor of the first release goes on sending such steps to a site that has the new rules.
 func TestTodaysRulesAcceptAReleasedTractorsSteps(t *testing.T) {
-	for _, want := range releasedTranscripts(t) {
+	for _, want := range releasedTranscripts(t, "first") {
 		t.Run(want.Name, func(t *testing.T) {
 			t.Parallel()
 			// Only the tractors' accepted steps get today's rules, so that each meets the state for which it was written.

@@ -60,8 +60,8 @@ type recordedEntry struct {
 func shortHash(linked *tesselv1.JournalEntry) string { return hex.EncodeToString(linked.Hash[:6]) }
 
 // resume goes forward to the moment of the kill, with the crane as it was then.
-func (s *memorySite) resume() *recording {
-	text, err := os.ReadFile("testdata/first.json")
+func (s *memorySite) resume(release string) *recording {
+	text, err := os.ReadFile("testdata/" + release + ".json")
 	require.NoError(s.t, err)
 	kept := new(recording)
 	require.NoError(s.t, json.Unmarshal(text, kept))
@@ -102,10 +102,19 @@ func (s *memorySite) requireWhole(kept *recording) {
 	}
 }
 
-func TestTheFirstReleasesDisksOpenWhole(t *testing.T) {
-	inMemory(t, func(t *testing.T, s *memorySite) {
-		kept := s.resume()
-		s.Disks = nodetest.Unpack(t, "testdata/first.zip")
+// forEachRelease names the recordings in testdata.
+func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release string)) {
+	for _, release := range []string{"first", "second"} {
+		t.Run(release, func(t *testing.T) {
+			inMemory(t, func(t *testing.T, s *memorySite) { test(t, s, release) })
+		})
+	}
+}
+
+func TestAReleasesDisksOpenWhole(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, s *memorySite, release string) {
+		kept := s.resume(release)
+		s.Disks = nodetest.Unpack(t, "testdata/"+release+".zip")
 		s.startServers()
 		s.startTractor("t1")
 		s.requireWhole(kept)
@@ -117,7 +126,7 @@ func TestTheFirstReleasesDisksOpenWhole(t *testing.T) {
 		s.requireOutboxFull()
 		time.Sleep(farOff)
 		s.awaitNotes(noting, "rang far off")
-		// Meanwhile the replicas were compared. s1 applied under the first release what the others have replayed under this one.
+		// Meanwhile the replicas were compared. s1 applied under that release what the others have replayed under this one.
 		s.requireWhole(kept)
 		require.NotContains(t, s.problems(), "differ")
 	})
@@ -156,9 +165,9 @@ func (p *powerCut) happened() bool {
 func cutPowerDuringFirstStart(t *testing.T, beforeWrites ...int) {
 	for _, before := range beforeWrites {
 		t.Run(fmt.Sprint("before write ", before), func(t *testing.T) {
-			inMemory(t, func(t *testing.T, s *memorySite) {
-				kept := s.resume()
-				cut := &powerCut{before: before, live: nodetest.Unpack(t, "testdata/first.zip")}
+			forEachRelease(t, func(t *testing.T, s *memorySite, release string) {
+				kept := s.resume(release)
+				cut := &powerCut{before: before, live: nodetest.Unpack(t, "testdata/"+release+".zip")}
 				s.Disks, s.wrap = maps.Clone(cut.live), func(disk vfs.FS) vfs.FS { return errorfs.Wrap(disk, errorfs.InjectorFunc(cut.inject)) }
 				// The crane is out of this life's reach, which goes on for a moment after its disks were copied.
 				s.crane = newCrane()
@@ -182,10 +191,10 @@ func TestAPowerCutDuringTheFirstStartLosesNothing(t *testing.T) {
 	cutPowerDuringFirstStart(t, 5, 45, 250)
 }
 
-func TestTheFirstReleasesBackupRestoresWhole(t *testing.T) {
-	inMemory(t, func(t *testing.T, s *memorySite) {
-		kept := s.resume()
-		packed, err := os.ReadFile("testdata/first.backup.gz")
+func TestAReleasesBackupRestoresWhole(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, s *memorySite, release string) {
+		kept := s.resume(release)
+		packed, err := os.ReadFile("testdata/" + release + ".backup.gz")
 		require.NoError(t, err)
 		unpacked, err := gzip.NewReader(bytes.NewReader(packed))
 		require.NoError(t, err)
