@@ -72,16 +72,16 @@ func (s *Shard) freeze() (last *state, size int64) {
 func (s *Shard) save(last *state) (saved checkpoint, slips slip.Stack, err error) {
 	saved = s.saved
 	w := &saver{shard: s.id, old: s.store.diskOf(last), tape: last.tape.Extend(saved.tape.end), draft: s.store.newDraft()}
-	subjects, rows := splitRows(last.active.Table.Rows())
-	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active, subjects))
+	runs := w.runs(last.runs, last.active.Table)
+	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active))
 	if err == nil {
 		w.order(last.beforeActive, saved.tape.end)
-		err = w.rows(last.active.Table.Discarded(), rows)
+		err = w.rows(last.active.Table)
 	}
 	if err = errors.Join(err, w.tape.Close(), w.old.close()); err != nil {
 		return checkpoint{}, nil, errors.Join(err, w.draft.abandon())
 	}
 	saved.mark, saved.tape.end = last.mark, w.tape.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
-	return saved, slips, s.ingest(w.draft, w.replaced)
+	return saved, slips, s.ingest(w.draft, w.replaced, runs)
 }

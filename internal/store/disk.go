@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
+	"github.com/tessel-freight/tessel/internal/store/tier"
 )
 
 // disk reads a shard as of one checkpoint, for one goroutine. The checkpoint is
@@ -21,10 +22,12 @@ type disk struct {
 	store *Store
 	tape  *tape.Tape
 	slips slip.Stack
+	runs  tier.Set
 	still *still
 	// points serves lookups. Each scan has a clone, since its visitor may read too.
 	points *pebble.Iterator
 	key    []byte
+	finder tier.Finder
 	passed int
 
 	// A query often comes back to the last head and the last chunk that it read.
@@ -35,7 +38,7 @@ type disk struct {
 }
 
 func (s *Store) diskOf(now *state) *disk {
-	return &disk{store: s, tape: now.tape, slips: now.slips, still: now.still}
+	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, still: now.still}
 }
 
 func (d *disk) pin() (err error) {
@@ -48,6 +51,11 @@ func (d *disk) pin() (err error) {
 		d.points, err = d.store.db.NewIter(&options)
 	}
 	return err
+}
+
+func (d *disk) Points() (*pebble.Iterator, error) {
+	err := d.pin()
+	return d.points, err
 }
 
 func (d *disk) close() error {
@@ -118,12 +126,24 @@ func (d *disk) Get(key []byte) ([]byte, bool, error) {
 		}
 		return h.row, len(h.row) > 0, nil
 	}
+	if name := shard.GroupOf(key); name != nil {
+		group := d.runs.Group(string(name))
+		switch row, err := d.finder.Find(d, group, key); {
+		case row != nil:
+			return bytes.Clone(row.Value), !row.Deleted, nil
+		case err != nil || !group.Plain:
+			return nil, false, err
+		}
+	}
 	d.key = d.rowKey(d.key[:0], key)
 	value, found, err := d.find(d.key)
 	return bytes.Clone(value), found, err
 }
 
 func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if d.runs.Reaches(from, to) {
+		return d.runs.Scan(d, from, to, visit)
+	}
 	return d.scan(d.rowKey(nil, from), d.rowKey(nil, to), func(key, value []byte) bool { return visit(key[areaPrefixBytes:], value) })
 }
 

@@ -25,7 +25,9 @@ type draft struct {
 	// bytes counts what the last table was given. It is not ended while whole is set.
 	bytes int
 	whole bool
-	err   error
+	// compressed is for tables that are kept for long.
+	compressed bool
+	err        error
 }
 
 func (s *Store) newDraft() *draft { return &draft{store: s} }
@@ -46,7 +48,11 @@ func (d *draft) ready(bytes int) bool {
 		return false
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
-	d.paths, d.writer = append(d.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.tableOptions)
+	options := s.tableOptions
+	if d.compressed {
+		options.Compression = sstable.FastestCompression
+	}
+	d.paths, d.writer = append(d.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return true
 }
 
@@ -73,7 +79,7 @@ func (d *draft) deleteSpan(from, to []byte) {
 func (d *draft) endTable() {
 	if d.writer != nil {
 		d.err = errors.Join(d.err, d.writer.Close())
-		d.writer, d.bytes = nil, 0
+		d.writer, d.bytes, d.whole = nil, 0, false
 	}
 }
 

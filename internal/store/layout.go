@@ -26,6 +26,7 @@ const (
 type area byte
 
 const (
+	runArea     area = 'a' // a group, a run's id, a part of the run → that part
 	headArea    area = 'h' // subject → the last hash, the subject's row, and the open stretch
 	stretchArea area = 'i' // subject, 0, last position → a full stretch
 	orderArea   area = 'o' // the number of an order chunk's last entry → where that chunk is
@@ -59,7 +60,7 @@ func tableEnd(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		return pebble.SpanPolicy{}, append(bytes.Clone(first), 0), nil
 	}
 	id := binary.BigEndian.Uint32(first[1:])
-	for _, span := range []pebble.KeyRange{headSpan(id), shardSpan(id)} {
+	for _, span := range []pebble.KeyRange{{End: (runArea + 1).of(nil, id)}, headSpan(id), shardSpan(id)} {
 		if bytes.Compare(first, span.End) < 0 {
 			return pebble.SpanPolicy{}, span.End, nil
 		}

@@ -16,7 +16,9 @@ type bounds struct {
 	// cache is for the heads, lanes and slips of all shards together.
 	cache int64
 	// slips is how much they may take together however few heads are cached.
-	slips    int64
+	slips int64
+	// filters is for those of all shards' sorted runs.
+	filters  int64
 	tapeFile int64
 }
 

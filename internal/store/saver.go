@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/store/recent"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
+	"github.com/tessel-freight/tessel/internal/store/tier"
 )
 
 // usualAmendmentBytes sizes a slip, so that it seldom has to grow.
@@ -29,22 +33,16 @@ type saver struct {
 	records   slip.Records
 	// spots says where each entry went, in the order of their saving.
 	spots []tape.Spot
-}
-
-// splitRows parts the subjects' own rows, whose keys become the subjects, from the others.
-func splitRows(all []recent.Row) (subjects, others []recent.Row) {
-	others = slices.DeleteFunc(all, func(row recent.Row) bool {
-		subject, ok := shard.SubjectOf(row.Key)
-		if ok {
-			subjects = append(subjects, recent.Row{Key: subject, Value: row.Value})
-		}
-		return ok
-	})
-	return subjects, others
+	// lanes has the rows of the lasting tables that belong in no run.
+	lanes []recent.Row
 }
 
 // journals puts a table's entries on the tape. It returns an amendment for each subject that has new entries, a new row or both.
-func (w *saver) journals(view recent.View, rows []recent.Row) slip.Records {
+func (w *saver) journals(view recent.View) slip.Records {
+	rows := slices.AppendSeq(make([]recent.Row, 0, view.Table.Keys(shard.SubjectTable)), view.Table.Rows(shard.SubjectTable))
+	for i := range rows {
+		rows[i].Key, _ = shard.SubjectOf(rows[i].Key)
+	}
 	w.spots = make([]tape.Spot, view.Count())
 	w.records = make(slip.Records, 0, usualAmendmentBytes*max(view.Table.Subjects(), len(rows)))
 	for subject, journal := range view.Table.Journals() {
@@ -90,22 +88,89 @@ func (w *saver) extend(h *head, subject []byte, links []shard.Link, ranks []uint
 	}
 }
 
-func (w *saver) rows(discarded []recent.Span, rows []recent.Row) error {
-	for _, span := range discarded {
+// runs writes the rows that pile up, as a run for each group, and returns the shard's runs with those.
+// Each run has tables of its own, which overlap none of Pebble's and so are never merged there.
+func (w *saver) runs(set tier.Set, table *recent.Table) tier.Set {
+	for _, discarded := range table.Discarded() {
+		var spans []pebble.KeyRange
+		set, spans = set.Without(discarded.From, discarded.To)
+		for _, span := range spans {
+			w.draft.deleteSpan(span.Start, span.End)
+			w.draft.endTable()
+		}
+	}
+	var name string
+	var run *tier.Writer
+	finish := func() {
+		if run != nil {
+			set = set.With(name, run.Finish())
+			w.draft.endTable()
+		}
+	}
+	for _, letter := range []byte(shard.LastingTables) {
+		for row := range table.Rows(letter) {
+			group := shard.GroupOf(row.Key)
+			if group == nil {
+				w.lanes = append(w.lanes, row)
+				continue
+			}
+			if string(group) != name {
+				finish()
+				name = string(group)
+				run = set.NewWriter(name, table.Keys(letter), w.draft.set)
+			}
+			run.Add(tier.Row(row))
+		}
+	}
+	finish()
+	return set
+}
+
+// plainRows yields, in order, the rows that go neither in a head nor in a run.
+func (w *saver) plainRows(table *recent.Table) iter.Seq[recent.Row] {
+	return func(yield func(recent.Row) bool) {
+		for letter := range byte(0xff) {
+			rows := table.Rows(letter)
+			switch {
+			case len(w.lanes) > 0 && w.lanes[0].Key[0] == letter:
+				rows = slices.Values(w.lanes)
+			case letter == shard.SubjectTable, strings.IndexByte(shard.LastingTables, letter) >= 0:
+				continue
+			}
+			for row := range rows {
+				if !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (w *saver) rows(table *recent.Table) (err error) {
+	for _, span := range table.Discarded() {
 		w.draft.deleteSpan(w.old.rowKey(nil, span.From), w.old.rowKey(nil, span.To))
 	}
-	for _, row := range rows {
+	stored, err := w.old.store.db.NewIter(&pebble.IterOptions{LowerBound: rowArea.of(nil, w.shard), UpperBound: (rowArea + 1).of(nil, w.shard)})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stored.Close()) }()
+	var letter byte
+	for row := range w.plainRows(table) {
 		w.key = w.old.rowKey(w.key[:0], row.Key)
 		if !row.Deleted {
 			w.draft.set(w.key, row.Value)
 			continue
 		}
+		if row.Key[0] != letter {
+			letter = row.Key[0]
+			stored.SeekGE(w.key)
+		}
 		// Most rows of a queue come and go between two checkpoints, and need leave no trace.
-		_, stored, err := w.old.find(w.key)
-		if err != nil {
+		if _, err := advance(stored, w.key); err != nil {
 			return err
 		}
-		if stored {
+		if stored.Valid() && bytes.Equal(stored.Key(), w.key) {
 			w.draft.delete(w.key)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/store/recent"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
+	"github.com/tessel-freight/tessel/internal/store/tier"
 )
 
 // Applied is what some batches did.
@@ -42,6 +43,7 @@ type Shard struct {
 	durable     atomic.Uint64
 	activeBytes atomic.Int64
 	claimed     atomic.Bool
+	merging     atomic.Bool
 	importing   atomic.Bool
 }
 
@@ -50,7 +52,7 @@ type state struct {
 	mark      Mark
 	clock     uint64
 	rules     uint32
-	runs      []*pb.Run
+	live      []*pb.Run
 	nextDue   int64
 	nextRetry uint64
 	anyDue    bool
@@ -62,6 +64,7 @@ type state struct {
 	active, frozen recent.View
 	tape           *tape.Tape
 	slips          slip.Stack
+	runs           tier.Set
 	// still, if set, is read in place of the database.
 	still *still
 	// beforeActive counts the entries that are older than the active table.
@@ -85,6 +88,9 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 		return err
 	}
 	d := &disk{store: s.store, tape: t, slips: slips}
+	if d.runs, err = tier.Load(d, runArea.of(nil, s.id), rowArea.of(nil, s.id)); err != nil {
+		return errors.Join(err, d.close())
+	}
 	machine, err := shard.Open(d)
 	count, failed := d.count()
 	if err = errors.Join(err, failed, d.close()); err != nil {
@@ -93,6 +99,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
 	next.active, next.tape, next.slips, next.beforeActive = recent.New(&s.store.pool).View(), t, slips, count
+	next.runs = d.runs
 	s.summarize(next, saved.mark)
 	return nil
 }
@@ -100,7 +107,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 func (s *Shard) summarize(next *state, mark Mark) {
 	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
 	next.rules = s.machine.Rules()
-	next.clock, next.runs = s.machine.Clock(), s.machine.Runs()
+	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextRetry = s.machine.NextRetry()
 	next.headBytes = s.machine.HeadBytes()
@@ -187,7 +194,7 @@ func (s *Shard) Clock() uint64 { return s.state.Load().clock }
 func (s *Shard) Rules() uint32 { return s.state.Load().rules }
 
 // Runs lists the runs that have not ended, by id. The list must not be changed.
-func (s *Shard) Runs() []*pb.Run { return s.state.Load().runs }
+func (s *Shard) Runs() []*pb.Run { return s.state.Load().live }
 
 // NextRetry returns a reading of the shard's clock before which no retry is due.
 func (s *Shard) NextRetry() uint64 { return s.state.Load().nextRetry }

@@ -38,6 +38,8 @@ const (
 	recentBytes = 112 << 20
 	cacheBytes  = 120 << 20
 	slipBytes   = 48 << 20
+	// leastFilterBytes holds the filters of 32 million keys.
+	leastFilterBytes = 64 << 20
 )
 
 // stuckWait is how long Close waits for a write that a failed disk may hold for ever.
@@ -49,6 +51,7 @@ type Config struct {
 	// Site is recorded in a new store. One of another site is refused.
 	Dir, Site string
 	// CacheBytes bounds the heads, lanes and slips that are kept in memory. Zero means 120 MiB.
+	// The filters of sorted runs may take half as much again, or 64 MiB if that is more.
 	CacheBytes int64
 	Log        *slog.Logger
 	// Fatal is called once if the disk fails or is damaged, after which every
@@ -71,6 +74,8 @@ type Store struct {
 
 	pool   recent.Pool
 	memory memory
+	// mergeDue rings when a shard's runs have changed.
+	mergeDue wait.Bell
 
 	// ended is cancelled, with the reason, once the store fails or closes.
 	ended  context.Context
@@ -95,7 +100,7 @@ type Store struct {
 // Open opens the store in a folder, or makes one there.
 func Open(config Config) (*Store, error) {
 	cache := cmp.Or(config.CacheBytes, cacheBytes)
-	return openWithin(config, bounds{recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), tapeFile: tape.FileBytes})
+	return openWithin(config, bounds{recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2), tapeFile: tape.FileBytes})
 }
 
 func openWithin(config Config, b bounds) (*Store, error) {
@@ -107,6 +112,8 @@ func openWithin(config Config, b bounds) (*Store, error) {
 		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile},
 		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.tapeFile},
 		memory: memory{bound: b.recent, crowded: wait.NewBell()},
+
+		mergeDue: wait.NewBell(),
 	}
 	s.ended, s.end = context.WithCancelCause(context.Background())
 	options := s.options()
@@ -121,6 +128,9 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	s.measure()
 	for range checkpointers {
 		s.users.Go(s.checkpointWhenCrowded)
+	}
+	for range mergers {
+		s.users.Go(s.mergeWhenDue)
 	}
 	return s, nil
 }

@@ -1,7 +1,6 @@
 package recent
 
 import (
-	"encoding/binary"
 	"math"
 	"sync"
 
@@ -34,47 +33,19 @@ func (p *Pool) put(block []byte) {
 	}
 }
 
-// ref says where a record is: its block, counted from 1, and its offset there.
-// A later record has a higher ref, and 0 is none.
+// ref says where some bytes are: their block, counted from 1, and their offset there.
+// Later bytes have a higher ref.
 type ref uint64
 
-const (
-	everything ref = math.MaxUint64
-	refBytes       = 8
-)
+const everything ref = math.MaxUint64
 
-// blocks hold records one after another. A record never changes once it is linked.
+// blocks hold keys and values one after another.
 type blocks [][]byte
 
-func (b blocks) at(r ref) record { return b[r>>32-1][uint32(r):] }
+func (b blocks) at(r ref) []byte { return b[r>>32-1][uint32(r):] }
 
-// record is the ref of the last record with the same key, the sizes of its key
-// and value, and then both.
-type record []byte
-
-const (
-	headerBytes = 16
-	// deleted stands in place of the size of a value.
-	deleted = math.MaxUint32
-)
-
-func (r record) previous() ref { return ref(binary.LittleEndian.Uint64(r)) }
-func (r record) key() []byte   { return r[headerBytes:][:binary.LittleEndian.Uint32(r[8:])] }
-func (r record) deleted() bool { return binary.LittleEndian.Uint32(r[12:]) == deleted }
-
-func (r record) value() []byte {
-	if r.deleted() {
-		return nil
-	}
-	return r[headerBytes+len(r.key()):][:binary.LittleEndian.Uint32(r[12:])]
-}
-
-func (r record) setPrevious(previous ref) { binary.LittleEndian.PutUint64(r, uint64(previous)) }
-func (r record) setDeleted()              { binary.LittleEndian.PutUint32(r[12:], deleted) }
-
-// allocate returns a record whose key and value are yet to be filled in.
-func (t *Table) allocate(keyBytes, valueBytes int) (ref, record) {
-	size := headerBytes + keyBytes + valueBytes
+// allocate returns bytes that are yet to be filled in.
+func (t *Table) allocate(size int) (ref, []byte) {
 	if size > len(t.free) {
 		t.free = t.pool.get(size)
 		t.bytes += len(t.free)
@@ -83,11 +54,9 @@ func (t *Table) allocate(keyBytes, valueBytes int) (ref, record) {
 		t.mu.Unlock()
 		t.end = ref(len(t.blocks)) << 32
 	}
-	at, r := t.end, record(t.free[:size])
+	at, room := t.end, t.free[:size]
 	t.end, t.free = t.end+ref(size), t.free[size:]
 	// A block was last used long ago, and writing to memory that is not at hand holds up whatever follows.
 	prefetch.Bytes(t.free[min(lead, len(t.free)):min(lead+size, len(t.free))])
-	binary.LittleEndian.PutUint32(r[8:], uint32(keyBytes))
-	binary.LittleEndian.PutUint32(r[12:], uint32(valueBytes))
-	return at, r
+	return at, room
 }

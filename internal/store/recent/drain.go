@@ -5,50 +5,14 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // These read a whole table, which must have stopped changing.
 
-// ahead is how many records before its turn a record is asked of memory.
+// ahead is how many writes before its turn a write is asked of memory.
 const ahead = 8
-
-// sorted returns the newest record of each key, by key.
-func (t *Table) sorted(in *index) []keyed {
-	list := make([]keyed, 0, in.Len())
-	for _, at := range in.From(fingerprint.Print{}) {
-		list = append(list, keyed{at: *at})
-	}
-	// Keys are far apart in the blocks, so they are sorted as a copy.
-	keys := make([]byte, 0, usualKeyBytes*len(list))
-	for i := range list {
-		t.blocks.at(list[min(i+ahead, len(list)-1)].at).expect(2 * lineBytes)
-		list[i].start = uint32(len(keys))
-		keys = append(keys, t.blocks.at(list[i].at).key()...)
-		list[i].end = uint32(len(keys))
-	}
-	slices.SortFunc(list, func(a, b keyed) int { return bytes.Compare(keys[a.start:a.end], keys[b.start:b.end]) })
-	return list
-}
-
-// keyed is a record, and where a copy of its key is.
-type keyed struct {
-	at         ref
-	start, end uint32
-}
-
-const (
-	lineBytes     = 64
-	usualKeyBytes = 48
-	// typicalBytes is about the size of an entry's record.
-	typicalBytes = 6 * lineBytes
-	// abreast is how many subjects' records are traced together, so that their misses of the cache overlap.
-	abreast = 16
-)
-
-func (r record) expect(size int) { prefetch.Bytes(r[:min(size, len(r))]) }
 
 // Journal is one subject's entries in a table.
 type Journal struct {
@@ -58,45 +22,49 @@ type Journal struct {
 }
 
 // Subjects is how many subjects have entries in the table.
-func (t *Table) Subjects() int { return t.links.Len() }
+func (t *Table) Subjects() int { return t.entries.newest.Len() }
 
 // Journals yields each subject, in order, with its entries, which are good until the next.
 func (t *Table) Journals() iter.Seq2[[]byte, Journal] {
 	return func(yield func([]byte, Journal) bool) {
-		var chains [abreast][]record
+		h := history{t.entries.writes, t.blocks}
+		ranks := h.bySubject(t.Subjects())
 		var j Journal
-		for newest := range slices.Chunk(t.sorted(&t.links), abreast) {
-			t.trace(chains[:len(newest)], newest)
-			for _, chain := range chains[:len(newest)] {
-				j.Links, j.Ranks = j.Links[:0], j.Ranks[:0]
-				for _, r := range slices.Backward(chain) {
-					j.Links, j.Ranks = append(j.Links, r.link()), append(j.Ranks, r.rank())
-				}
-				if !yield(chain[0].key(), j) {
-					return
-				}
+		for i, rank := range ranks {
+			prefetch.Value(&h.writes[ranks[min(i+2*ahead, len(ranks)-1)]])
+			h.blocks.expect(&h.writes[ranks[min(i+ahead, len(ranks)-1)]], true)
+			w := &h.writes[rank]
+			if j.Links = append(j.Links, h.blocks.link(w)); i+1 < len(ranks) && h.writes[ranks[i+1]].first == w.first {
+				continue
 			}
+			if j.Ranks = ranks[i+1-len(j.Links) : i+1]; !yield(h.blocks.key(w), j) {
+				return
+			}
+			j.Links = j.Links[:0]
 		}
 	}
 }
 
-// trace fills each chain with the records of one key, from its newest back.
-func (t *Table) trace(chains [][]record, newest []keyed) {
-	for i, k := range newest {
-		r := t.blocks.at(k.at)
-		r.expect(typicalBytes)
-		chains[i] = append(chains[i][:0], r)
-	}
-	for depth, more := 0, true; more; depth++ {
-		more = false
-		for i, chain := range chains {
-			if len(chain) > depth && chain[depth].previous() != 0 {
-				r := t.blocks.at(chain[depth].previous())
-				r.expect(typicalBytes)
-				chains[i], more = append(chain, r), true
-			}
+// bySubject returns the ranks of all entries, by subject and then by position. Only the subjects are sorted, and the entries are counted into place.
+func (h history) bySubject(subjects int) []uint32 {
+	firsts, places := make([]number, 0, subjects), make([]uint32, len(h.writes)+1)
+	for i := range h.writes {
+		w := &h.writes[i]
+		if places[w.first]++; w.previous == 0 {
+			firsts = append(firsts, w.first)
 		}
 	}
+	next := uint32(0)
+	for _, first := range h.byKey(firsts) {
+		places[first], next = next, next+places[first]
+	}
+	ranks := make([]uint32, len(h.writes))
+	for i := range h.writes {
+		place := &places[h.writes[i].first]
+		ranks[*place] = uint32(i)
+		*place++
+	}
+	return ranks
 }
 
 // Row is the last that was written to a key.
@@ -105,19 +73,33 @@ type Row struct {
 	Deleted    bool
 }
 
-// Rows returns the rows that were written and not discarded, in order.
-func (t *Table) Rows() []Row {
-	list := t.sorted(&t.rows)
-	rows := make([]Row, 0, len(list))
-	for i, k := range list {
-		t.blocks.at(list[min(i+ahead, len(list)-1)].at).expect(2 * lineBytes)
-		r := t.blocks.at(k.at)
-		holds := func(s Span) bool { return bytes.Compare(s.From, r.key()) <= 0 && bytes.Compare(r.key(), s.To) < 0 }
-		if !slices.ContainsFunc(t.discarded, holds) {
-			rows = append(rows, Row{r.key(), r.value(), r.deleted()})
+// Rows yields the rows of one of the shard's tables that were written and not discarded, in order.
+func (t *Table) Rows(table byte) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		if t.rows[table] == nil {
+			return
+		}
+		h := history{t.rows[table].writes, t.blocks}
+		list := h.byKey(h.latest(0, number(len(h.writes))))
+		for i, n := range list {
+			prefetch.Value(h.write(list[min(i+2*ahead, len(list)-1)]))
+			h.blocks.expect(h.write(list[min(i+ahead, len(list)-1)]), true)
+			w := h.write(n)
+			key := h.blocks.key(w)
+			holds := func(s Span) bool { return bytes.Compare(s.From, key) <= 0 && bytes.Compare(key, s.To) < 0 }
+			if !slices.ContainsFunc(t.discarded, holds) && !yield(Row{key, h.blocks.value(w), w.deleted()}) {
+				return
+			}
 		}
 	}
-	return rows
+}
+
+// Keys is how many keys of one of the shard's tables were written.
+func (t *Table) Keys(table byte) int {
+	if t.rows[table] == nil {
+		return 0
+	}
+	return t.rows[table].newest.Len()
 }
 
 // Discarded returns the spans that were discarded, in order and apart.

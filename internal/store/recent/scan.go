@@ -12,12 +12,23 @@ func (l *layer) Passed() int { return l.passed + l.below.Passed() }
 
 func (l *layer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	more, next := true, bytes.Clone(from)
+	// A table's rows are put in order only once the scan reaches it.
+	var ordered *tree
+	table := -1
 	visitOwn := func(before []byte) bool {
-		l.ordered.AscendFunc(btreemap.GE(next), btreemap.LT(before), func(key, value []byte) bool {
-			more = visit(key, value)
-			return more
-		})
-		return more
+		for {
+			if ordered != nil {
+				ordered.AscendFunc(btreemap.GE(next), btreemap.LT(before), func(key, value []byte) bool {
+					more = visit(key, value)
+					return more
+				})
+			}
+			following := max(table+1, tableOf(next))
+			if !more || following > tableOf(before) {
+				return more
+			}
+			table, ordered = following, l.ordered(byte(following))
+		}
 	}
 	err := l.scanBelow(from, to, func(key, value []byte) bool {
 		more = visitOwn(key) && visit(key, value)
@@ -28,6 +39,13 @@ func (l *layer) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 		visitOwn(to)
 	}
 	return err
+}
+
+func tableOf(key []byte) int {
+	if len(key) == 0 {
+		return 0
+	}
+	return int(key[0])
 }
 
 // scanBelow visits the rows below that this table has neither replaced nor
@@ -42,7 +60,7 @@ func (l *layer) scanBelow(from, to []byte, visit func(key, value []byte) bool) e
 		stopped, lower := false, from
 		from = nil
 		err := l.below.Scan(lower, to, func(key, value []byte) bool {
-			if l.row(key) != nil {
+			if _, written := l.row(key); written {
 				l.passed++
 				return true
 			}

@@ -20,21 +20,17 @@ type Reader interface {
 type View struct {
 	Table   *Table
 	limit   ref
-	ordered *tree
-	order   []ref
+	entries int
 }
 
 // View returns the table as it stands. Only the writer may ask.
 func (t *Table) View() View {
 	t.settle()
-	if t.shown == nil {
-		t.shown = t.ordered.Clone()
-	}
-	return View{t, t.end, t.shown, t.order}
+	return View{t, t.end, len(t.entries.writes)}
 }
 
 // Live returns a view that follows every write, for the writer alone.
-func (t *Table) Live() View { return View{Table: t, limit: everything, ordered: t.ordered} }
+func (t *Table) Live() View { return View{Table: t, limit: everything} }
 
 // Over lays the view over an older state, for one goroutine. That state may or
 // may not include what the view has.
@@ -51,42 +47,77 @@ type layer struct {
 	passed int
 }
 
-// newest returns the last record of a key that the view sees, or nil.
-func (v View) newest(in *index, key fingerprint.Print) (record, blocks) {
+// history returns one of the table's series, which may be nil, and at least the writes that the view sees.
+func (v View) history(place **series) (*series, history) {
 	if v.limit == everything {
 		v.Table.settle()
 	}
-	var at ref
 	v.Table.mu.Lock()
-	if newest := in.Get(key); newest != nil {
-		at = *newest
+	defer v.Table.mu.Unlock()
+	if *place == nil {
+		return nil, history{}
 	}
-	held := v.Table.blocks
-	v.Table.mu.Unlock()
-	for at >= v.limit && at != 0 {
-		at = held.at(at).previous()
-	}
-	if at == 0 {
-		return nil, nil
-	}
-	return held.at(at), held
+	return *place, history{(*place).writes, v.Table.blocks}
 }
 
-func (v View) row(key []byte) record {
-	r, _ := v.newest(&v.Table.rows, fingerprint.Of(key))
-	return r
+// newest returns the last write of a key that the view sees, or nil.
+func (v View) newest(place **series, key fingerprint.Print) (*write, history) {
+	t, last := v.Table, number(0)
+	var h history
+	if v.limit != everything {
+		t.mu.Lock()
+	}
+	if s := *place; s != nil {
+		if known := s.newest.Get(key); known != nil {
+			last, h = known.last, history{s.writes, t.blocks}
+		}
+	}
+	if v.limit != everything {
+		t.mu.Unlock()
+	}
+	for last != 0 && h.write(last).at >= v.limit {
+		last = h.write(last).previous
+	}
+	if last == 0 {
+		return nil, h
+	}
+	return h.write(last), h
+}
+
+// row returns the value that was last written to a key, which is nil if that deleted it.
+func (v View) row(key []byte) (value []byte, written bool) {
+	t, print := v.Table, fingerprint.Of(key)
+	if v.limit == everything {
+		for i := len(t.arrivals) - 1; i >= 0; i-- {
+			if a := &t.arrivals[i]; a.key == print && a.series != t.entries {
+				return t.blocks.value(&a.write), true
+			}
+		}
+	}
+	if w, h := v.newest(&t.rows[key[0]], print); w != nil {
+		return h.blocks.value(w), true
+	}
+	return nil, false
 }
 
 func (l *layer) Get(key []byte) ([]byte, bool, error) {
-	if r := l.row(key); r != nil {
-		return bytes.Clone(r.value()), !r.deleted(), nil
+	if value, written := l.row(key); written {
+		return bytes.Clone(value), value != nil, nil
 	}
 	return l.below.Get(key)
 }
 
+// lastEntry returns the newest of a subject's entries that the view sees, or nil.
+func (v View) lastEntry(subject string) (*write, history) {
+	if v.limit == everything {
+		v.Table.settle()
+	}
+	return v.newest(&v.Table.entries, fingerprint.OfString(subject))
+}
+
 func (l *layer) Head(subject string) (uint64, chain.Hash, error) {
-	if r, _ := l.newest(&l.Table.links, fingerprint.OfString(subject)); r != nil {
-		link := r.link()
+	if w, h := l.lastEntry(subject); w != nil {
+		link := h.blocks.link(w)
 		return link.Position, link.Hash, nil
 	}
 	return l.below.Head(subject)
@@ -96,18 +127,19 @@ func (l *layer) Head(subject string) (uint64, chain.Hash, error) {
 const nearHead = 256
 
 func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool) error {
-	last, held := l.newest(&l.Table.links, fingerprint.OfString(subject))
+	last, h := l.lastEntry(subject)
 	if last == nil {
 		return l.below.Links(subject, after, visit)
 	}
-	if last.position() <= after {
+	head := h.blocks.link(last).Position
+	if head <= after {
 		return nil
 	}
-	var walked []record
-	if last.position()-after <= nearHead {
-		walked = held.back(last, after)
+	var walked []*write
+	if head-after <= nearHead {
+		walked = h.back(last, head-after)
 	}
-	if len(walked) == 0 || walked[len(walked)-1].position() > after+1 {
+	if uint64(len(walked)) < head-after {
 		more := true
 		err := l.below.Links(subject, after, func(link shard.Link) bool {
 			after, more = link.Position, visit(link)
@@ -117,25 +149,22 @@ func (l *layer) Links(subject string, after uint64, visit func(shard.Link) bool)
 			return err
 		}
 	}
-	if len(walked) == 0 && after < last.position() {
-		walked = held.back(last, after)
+	if len(walked) == 0 && after < head {
+		walked = h.back(last, head-after)
 	}
-	for _, r := range slices.Backward(walked) {
+	for _, w := range slices.Backward(walked) {
 		// Below has the table's own entries too, from the moment that its checkpoint is written.
-		if r.position() > after && !visit(r.link()) {
+		if link := h.blocks.link(w); link.Position > after && !visit(link) {
 			break
 		}
 	}
 	return nil
 }
 
-// back lists a subject's entries from the given one down to just after a position.
-func (b blocks) back(r record, after uint64) (walked []record) {
-	for {
-		walked = append(walked, r)
-		if r.previous() == 0 || r.position() == after+1 {
-			return walked
-		}
-		r = b.at(r.previous())
+// back lists a write and those of its key before it, up to a count.
+func (h history) back(w *write, count uint64) (walked []*write) {
+	for walked = append(walked, w); w.previous != 0 && uint64(len(walked)) < count; walked = append(walked, w) {
+		w = h.write(w.previous)
 	}
+	return walked
 }

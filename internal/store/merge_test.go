@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+// ask saves a step that answers a chosen id.
+func (r *rig) ask(w *writer, id int) pb.Verdict {
+	before := *w
+	verdict := r.Do(st.Batch(0, 0, w.step(nil, &tesselv1.Handled{Id: &tesselv1.RequestID{Name: fmt.Sprint("id-", id)}})), false).Verdict
+	if verdict != pb.Verdict_ACCEPTED {
+		*w = before
+	}
+	return verdict
+}
+
+// keysIn counts Pebble's keys in one of the shard's areas.
+func (r *rig) keysIn(a area) (count int) {
+	r.scanKeys(a.of(nil, r.id), (a+1).of(nil, r.id), func([]byte) { count++ })
+	return count
+}
+
+func TestIDsAreRememberedThroughMergesAndPowerCuts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const checkpoints, each = 14, 40
+		var crashes []*vfs.MemFS
+		var cutting atomic.Bool
+		var mu sync.Mutex
+		fs, bounds := vfs.NewCrashableMem(), roomy
+		bounds.filters = 1200
+		r, w := openRig(t, errorfs.Wrap(lockedLinks{fs, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if cutting.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				crashes = append(crashes, crash(fs, len(crashes)%3*50))
+			}
+			return nil
+		})), bounds), newWriter(job)
+		var merged, handedOver bool
+		for round := range checkpoints {
+			for id := range each {
+				require.Equal(t, pb.Verdict_ACCEPTED, r.ask(w, round*each+id))
+			}
+			before := r.keysIn(runArea)
+			cutting.Store(round == 7 || round == 11)
+			require.NoError(t, r.Flush())
+			synctest.Wait()
+			cutting.Store(false)
+			merged = merged || round == 7 && r.keysIn(runArea) < before
+			handedOver = handedOver || round == 11 && r.keysIn(runArea) <= before && r.keysIn(rowArea) > 8*each
+		}
+		require.True(t, merged && handedOver, "the cuts must meet a merge of each sort")
+		for id := range checkpoints * each {
+			require.Equal(t, pb.Verdict_DUPLICATE, r.ask(w, id))
+		}
+		for _, disk := range crashes {
+			survivor := openRig(t, disk, bounds)
+			survivor.replay(r.log)
+			survivor.requireSame(r)
+		}
+		mark, stream := r.export()
+		copied := open(t, vfs.NewMem())
+		require.NoError(t, copied.Import(mark, bytes.NewReader(stream)))
+		for id := range checkpoints * each {
+			require.Equal(t, pb.Verdict_DUPLICATE, copied.ask(w, id))
+		}
+	})
+}
