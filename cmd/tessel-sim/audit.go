@@ -66,8 +66,8 @@ func parseFault(plan *scenario.Plan, text string) (hit scenario.Hit, err error) 
 		return hit, errors.New("it needs a verb, servers and a range of times")
 	}
 	verb := scenario.Verb(words[0])
-	if !slices.Contains([]scenario.Verb{scenario.Cut, scenario.Pause, scenario.Kill, scenario.Stall, scenario.Clock}, verb) {
-		return hit, errors.New("the verb must be cut, pause, kill, stall or clock")
+	if !verb.Hinders() && verb != scenario.Kill && verb != scenario.Clock {
+		return hit, errors.New("the verb must be cut, pause, kill, stall, delay, lose, throttle or clock")
 	}
 	for name := range strings.SplitSeq(words[1], ",") {
 		server, err := serverNumber(plan, name)

@@ -14,6 +14,7 @@ func (c *checker) actionFact(a *record.Action) Fact {
 func (s *subject) loadAction(action record.Action) {
 	c := s.checker
 	s.actions = append(s.actions, &action)
+	s.noteStart(&action)
 	c.mu.Lock()
 	first := c.keys[action.Key]
 	if first == nil {
@@ -23,6 +24,25 @@ func (s *subject) loadAction(action record.Action) {
 	if first != nil {
 		s.broke(AtMostOnce, "an action was sent twice under one key", c.actionFact(first), c.actionFact(&action))
 	}
+}
+
+func (s *subject) noteStart(a *record.Action) {
+	if a.TurnedAway {
+		return
+	}
+	if s.started == nil {
+		s.started = map[record.StepID]record.Time{}
+	}
+	s.started[a.Step] = a.At
+}
+
+// startWait is from when a step was meant to be sent until its action began. It has none if that was called off.
+func (s *subject) startWait(id record.StepID, st *step) (Span, bool) {
+	at, started := s.started[id]
+	if !started {
+		return Forever, st.is(commits) && st.entry != 0 && !st.is(cancelledUnrun)
+	}
+	return between(st.meant, at), true
 }
 
 func (s *subject) checkAction(a *record.Action) {

@@ -75,7 +75,7 @@ func (s *subject) diedWith(m *commitment) bool {
 		case !struck(f) || f.At > reportedBy:
 		case verb == scenario.Kill && m.releasedAt <= min(f.At.Add(killTime), f.until).Add(c.Skew):
 			return true
-		case verb == scenario.Cut || verb == scenario.Pause || verb == scenario.Stall:
+		case verb.Hinders():
 			reportedBy = max(reportedBy, f.until.Add(m.takes+reportTime+c.Skew))
 		}
 	}

@@ -134,6 +134,8 @@ func (in *scope) longest() (w worst) {
 		switch in.Figure {
 		case scenario.Answer:
 			span, ok = s.subject.firstAnswer(s.step), true
+		case scenario.Start:
+			span, ok = s.subject.startWait(s.id, s.step)
 		case scenario.Sync:
 			span, ok = s.subject.syncTime(s.id, s.step)
 		default:

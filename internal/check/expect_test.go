@@ -196,3 +196,17 @@ func TestFigures(t *testing.T) {
 	require.Len(t, result.Timeline, 20)
 	require.Equal(t, []float64{4, 2, 0, 2}, []float64{result.Timeline[3].Offered, result.Timeline[3].Saved, result.Timeline[4].Offered, result.Timeline[4].Saved})
 }
+
+func TestStartWaitsForEveryActionThatWasNotCalledOff(t *testing.T) {
+	r := newRun(t)
+	ran, calledOff := r.released(), r.commit()
+	r.act(ran)
+	r.list(ran, inDoubt)
+	r.cancel(calledOff)
+	r.list(calledOff, cancelled)
+	r.measures("start: 1s", "1s", true)
+	r.measures("start: 999ms", "1s", false)
+
+	r.list(r.released(), inDoubt)
+	r.measures("start: 1h", "for ever", false)
+}

@@ -30,6 +30,8 @@ type subject struct {
 	glances []record.Glance
 	ousters []record.Ousted
 	actions []*record.Action
+	// started has when the outside system began each step's action.
+	started map[record.StepID]record.Time
 	listed  []*tesselv1.Commitment
 	faults  []*fault // that named it or struck its host
 	outages []*fault // that took its tractor offline

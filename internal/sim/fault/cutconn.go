@@ -104,7 +104,7 @@ func (c *cutConn) WriteNow(data []byte) int {
 
 // route returns the detour, which it opens if there is a fault. The caller holds mu.
 func (c *cutConn) route() *pipe {
-	if c.detour == nil && !c.closed && (c.cuts.blocked(c.out) != nil || c.cuts.delay(c.out) > 0) {
+	if c.detour == nil && !c.closed && (c.cuts.blocked(c.out) != nil || c.cuts.delay(c.out) > 0 || c.cuts.flawsOf(c.out) != Flaws{}) {
 		c.detour = &pipe{cuts: c.cuts, path: c.out, writeDeadline: c.writeDeadline}
 		_ = c.Conn.SetWriteDeadline(time.Time{}) // a broken connection shows in forward
 		go c.forward(c.detour)

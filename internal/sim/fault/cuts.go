@@ -30,6 +30,7 @@ type Cuts struct {
 	cut    map[path]bool
 	off    map[string]bool // machines without power
 	delays map[path]time.Duration
+	flaws  map[string]Flaws
 	healed signal
 }
 
@@ -64,7 +65,7 @@ func (c *Cuts) change(edit func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cut == nil {
-		c.cut, c.off, c.delays = map[path]bool{}, map[string]bool{}, map[path]time.Duration{}
+		c.cut, c.off, c.delays, c.flaws = map[path]bool{}, map[string]bool{}, map[path]time.Duration{}, map[string]Flaws{}
 	}
 	edit()
 	c.healed.fire()
@@ -97,7 +98,7 @@ func (c *Cuts) delay(p path) time.Duration {
 
 // awaitDial takes as long as a dial would: a round trip, after any tries that vanish.
 func (c *Cuts) awaitDial(ctx context.Context, p path, latency time.Duration) error {
-	wait := latency + c.delay(p) + c.delay(p.reverse())
+	wait := latency + c.delay(p) + c.delay(p.reverse()) + c.flawsOf(p).draw()
 	for {
 		select {
 		case <-ctx.Done():

@@ -37,7 +37,7 @@ type pipe struct {
 }
 
 func (p *pipe) arrival() time.Time {
-	delay := p.cuts.delay(p.path)
+	delay := p.cuts.delay(p.path) + p.cuts.flawsOf(p.path).draw()
 	if p.latency != nil {
 		delay += p.latency()
 	}

@@ -226,6 +226,7 @@ func (c *child) obey() (next steering, err error) {
 		h.disk.SetStall(conditions.Stall)
 		h.clock.Jump(conditions.Skew - h.skew)
 		h.skew = conditions.Skew
+		c.wiring.Cuts.SetFlaws(name, conditions.Link)
 	}
 	return next, c.wiring.SetCuts(next.Cuts)
 }

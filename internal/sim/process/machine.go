@@ -40,6 +40,8 @@ type machine struct {
 	program string
 	// listen, if set, is given the pipe on which each life reports, and closes it.
 	listen func(life int, reports *os.File)
+	// throttling runs while the process is short of CPU.
+	throttling *wait.Group
 
 	mu sync.Mutex
 	// pipe is nil while the process is meant to be down.
@@ -196,6 +198,12 @@ type server struct {
 	host
 	// used adds up the lives that have ended.
 	used record.Usage
+}
+
+// SetConditions can throttle, since a server has its process to itself.
+func (s *server) SetConditions(conditions timeline.Conditions) error {
+	s.throttle(conditions.Frozen)
+	return s.host.SetConditions(conditions)
 }
 
 func (s *server) Leave(ctx context.Context) {

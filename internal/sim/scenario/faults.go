@@ -18,13 +18,23 @@ const (
 	Kill     Verb = "kill"
 	Restart  Verb = "restart"
 	Stall    Verb = "stall"
+	Delay    Verb = "delay"
+	Lose     Verb = "lose"
+	Throttle Verb = "throttle"
 	Clock    Verb = "clock"
 	Drain    Verb = "drain"
 	Dock     Verb = "dock"
 	Takeover Verb = "takeover"
 )
 
-var verbs = []Verb{Cut, Pause, Kill, Restart, Stall, Clock, Drain, Dock, Takeover}
+var verbs = []Verb{Cut, Pause, Kill, Restart, Stall, Delay, Lose, Throttle, Clock, Drain, Dock, Takeover}
+
+// Hinders reports whether the verb holds a machine up, and leaves it alive.
+func (v Verb) Hinders() bool {
+	return slices.Contains([]Verb{Cut, Pause, Stall, Delay, Lose, Throttle}, v)
+}
+
+func (v Verb) onlyForServers() bool { return v == Drain || v == Restart || v == Throttle }
 
 // Disk is what a killed machine restarts with.
 type Disk string
@@ -52,7 +62,9 @@ type Fault struct {
 	// Backlog is already part of what Plan.Generate gives.
 	Backlog time.Duration
 	Disk    Disk          // of Kill
-	By      time.Duration // of Stall and Clock
+	By      time.Duration // of Stall, Delay and Clock
+	// Share is that of the packets that Lose loses, or of the time for which Throttle lets a server run.
+	Share float64
 }
 
 // Hit is one moment at which a fault strikes some or all of its target.
@@ -67,7 +79,7 @@ type Hit struct {
 }
 
 func (p *Plan) parseFault(n *yaml.Node) {
-	f := fieldsOf(n, "a fault", append(words(verbs), "at", "for", "from", "backlog", "disk", "by")...)
+	f := fieldsOf(n, "a fault", append(words(verbs), "at", "for", "from", "backlog", "disk", "by", "share")...)
 	verb := f.exactlyOne(words(verbs)...)
 	fault := &Fault{Line: n.Line, Verb: Verb(verb), Names: names(f.at[verb])}
 	fault.Target = p.target(fault.Verb, f.at[verb])
@@ -95,7 +107,7 @@ func (p *Plan) parseExtras(fault *Fault, f fields) {
 	for _, extra := range []struct {
 		key   string
 		verbs []Verb
-	}{{"from", []Verb{Cut}}, {"backlog", []Verb{Cut}}, {"disk", []Verb{Kill}}, {"by", []Verb{Stall, Clock}}} {
+	}{{"from", []Verb{Cut}}, {"backlog", []Verb{Cut}}, {"disk", []Verb{Kill}}, {"by", []Verb{Stall, Clock, Delay}}, {"share", []Verb{Lose, Throttle}}} {
 		if n := f.at[extra.key]; n != nil && !slices.Contains(extra.verbs, fault.Verb) {
 			fail(n, "%q goes with %s, and not with %s", extra.key, strings.Join(words(extra.verbs), " or "), fault.Verb)
 		}
@@ -108,7 +120,12 @@ func (p *Plan) parseExtras(fault *Fault, f fields) {
 		}
 	case Kill:
 		fault.Disk = optional(f, "disk", DiskSame, disk)
-	case Stall:
+	case Lose, Throttle:
+		n := f.required("share")
+		if fault.Share = share(n); fault.Share == 0 || fault.Share == 1 {
+			fail(n, "the share of %s must be above 0%% and below 100%%; cut and pause stop a machine altogether", fault.Verb)
+		}
+	case Stall, Delay:
 		fault.By = timeSpan(f.required("by"))
 	case Clock:
 		fault.By = signedTime(f.required("by"))
@@ -131,7 +148,7 @@ func (p *Plan) target(verb Verb, n *yaml.Node) (all Members) {
 			if verb != Takeover {
 				m.Subjects = nil
 			}
-			if verb == Drain || verb == Restart {
+			if verb.onlyForServers() {
 				m.Tractors = nil
 			}
 			if verb == Dock || verb == Takeover {
@@ -139,10 +156,10 @@ func (p *Plan) target(verb Verb, n *yaml.Node) (all Members) {
 			}
 		}
 		if m.Outside && verb != Cut ||
-			(verb == Drain || verb == Restart) && len(m.Tractors) > 0 ||
+			verb.onlyForServers() && len(m.Tractors) > 0 ||
 			verb == Dock && len(m.Servers)+len(m.Subjects) > 0 ||
 			verb == Takeover && len(m.Servers) > 0 {
-			fail(name, "%s cannot be aimed at %q: drain and restart are for servers, dock for tractors, takeover for subjects or tractors, and outside can only be cut", verb, name.Value)
+			fail(name, "%s cannot be aimed at %q: drain, restart and throttle are for servers, dock for tractors, takeover for subjects or tractors, and outside can only be cut", verb, name.Value)
 		}
 		all = all.union(m)
 	}

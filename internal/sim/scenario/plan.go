@@ -212,6 +212,7 @@ const (
 	Drained  Figure = "drain"
 	InDoubt  Figure = "in_doubt"
 	Lag      Figure = "lag"
+	Start    Figure = "start"
 
 	Once          Figure = "once"
 	Cancelled     Figure = "cancelled"
@@ -219,7 +220,7 @@ const (
 	NeedlessDoubt Figure = "needless_doubt"
 )
 
-var figures = []Figure{P50, P99, P999, Max, Answer, Saved, Sync, Rejected, Drained, InDoubt, Lag, Once, Cancelled, Person, NeedlessDoubt}
+var figures = []Figure{P50, P99, P999, Max, Answer, Saved, Sync, Rejected, Drained, InDoubt, Lag, Start, Once, Cancelled, Person, NeedlessDoubt}
 
 // IsShare reports whether the figure is a share, and not a time.
 func (f Figure) IsShare() bool {

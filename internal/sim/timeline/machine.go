@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
@@ -39,6 +40,10 @@ type Server interface {
 type Conditions struct {
 	// Stall is added to each flush, and Skew to the wall clock.
 	Stall, Skew time.Duration
+	// Link is what happens to all that it sends.
+	Link fault.Flaws
+	// Frozen is the share of the time for which a server gets no CPU.
+	Frozen float64
 }
 
 // losses lists the disks from the least lost to the most.
@@ -50,7 +55,8 @@ type patient struct {
 
 	mu            sync.Mutex
 	kills, pauses int
-	conditions    Conditions
+	// lasting has the faults that make up its Conditions.
+	lasting []*scenario.Fault
 	// disk is the worst that any kill has done since it last ran.
 	disk         scenario.Disk
 	down, paused bool
@@ -68,14 +74,34 @@ func (p *patient) apply(fault *scenario.Fault, sign int) error {
 		}
 	case scenario.Pause:
 		p.pauses += sign
-	case scenario.Stall:
-		p.conditions.Stall += fault.By * time.Duration(sign)
-		return p.machine.SetConditions(p.conditions)
-	case scenario.Clock:
-		p.conditions.Skew += fault.By * time.Duration(sign)
-		return p.machine.SetConditions(p.conditions)
+	default:
+		if sign > 0 {
+			p.lasting = append(p.lasting, fault)
+		} else if i := slices.Index(p.lasting, fault); i >= 0 {
+			p.lasting = slices.Delete(p.lasting, i, i+1)
+		}
+		return p.machine.SetConditions(conditionsOf(p.lasting))
 	}
 	return p.reconcile()
+}
+
+// conditionsOf adds times up, and takes the worst of shares.
+func conditionsOf(faults []*scenario.Fault) (c Conditions) {
+	for _, f := range faults {
+		switch f.Verb {
+		case scenario.Stall:
+			c.Stall += f.By
+		case scenario.Clock:
+			c.Skew += f.By
+		case scenario.Delay:
+			c.Link.Delay += f.By
+		case scenario.Lose:
+			c.Link.Loss = max(c.Link.Loss, f.Share)
+		case scenario.Throttle:
+			c.Frozen = max(c.Frozen, 1-f.Share)
+		}
+	}
+	return c
 }
 
 func (p *patient) reconcile() error {

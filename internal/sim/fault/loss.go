@@ -1,0 +1,43 @@
+package fault
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// TCP soon repeats a packet that was lost. If the repeat is lost too it waits out a timeout, which doubles each time.
+const (
+	firstRepeat   = 10 * time.Millisecond
+	repeatTimeout = 200 * time.Millisecond
+	// mostRepeats is as in Linux.
+	mostRepeats = 15
+)
+
+// Flaws are what is wrong with all that one endpoint sends.
+type Flaws struct {
+	// Delay comes on top of that of SetDelay.
+	Delay time.Duration
+	// Loss is the share of writes that must be repeated. Later writes wait behind them.
+	Loss float64
+}
+
+// SetFlaws replaces an endpoint's flaws.
+func (c *Cuts) SetFlaws(from string, flaws Flaws) { c.change(func() { c.flaws[from] = flaws }) }
+
+func (c *Cuts) flawsOf(p path) Flaws {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.from == p.to {
+		return Flaws{}
+	}
+	return c.flaws[p.from]
+}
+
+// draw is how much later one write arrives.
+func (f Flaws) draw() time.Duration {
+	late, next := f.Delay, firstRepeat
+	for lost := 0; f.Loss > 0 && lost < mostRepeats && rand.Float64() < f.Loss; lost++ {
+		late, next = late+next, max(2*next, repeatTimeout)
+	}
+	return late
+}
