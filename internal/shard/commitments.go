@@ -6,7 +6,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
-func commitmentKey(subject, id string) rowKey { return commitmentTable.of(subject).last(id) }
+func commitmentKey(subject, id string) rowKey { return keyRoom().commitment(subject, id) }
+
+// keyRoom returns memory to make a key in, which stays on its caller's stack if it can.
+func keyRoom() rowKey { return make(rowKey, 0, 128) }
+
+func (k rowKey) commitment(subject, id string) rowKey {
+	return k.tag(byte(commitmentTable)).text(subject).last(id)
+}
 
 func (v *view) commitment(subject, id string) *pb.CommitmentRow {
 	return read[pb.CommitmentRow](v, commitmentKey(subject, id))
@@ -54,7 +61,37 @@ func shown(row *pb.CommitmentRow) *tesselv1.Commitment {
 }
 
 func (m *Machine) editCommitment(d *draft, id string) *edit[pb.CommitmentRow] {
-	return d.commitments.touch(id, func() *pb.CommitmentRow { return m.commitment(d.head.subject, id) })
+	return d.commitments.touch(id, func() *pb.CommitmentRow { return m.spareCommitment(d.head.subject, id) })
+}
+
+// spareCommitment is commitment, but its row is good only until the next draft.
+func (m *Machine) spareCommitment(subject, id string) *pb.CommitmentRow {
+	value, found := m.get(keyRoom().commitment(subject, id))
+	if !found {
+		return nil
+	}
+	p, release := m.spare.rows.take(), m.spare.releases.take()
+	p.row.Commitment, p.commitment.Promise, p.commitment.Release = &p.commitment, &p.promise, release
+	if err := p.row.UnmarshalVTUnsafe(value); err != nil {
+		damaged("commitment %q of %q: %v", id, subject, err)
+	}
+	if release.SizeVT() == 0 {
+		p.commitment.Release = nil
+	}
+	return &p.row
+}
+
+// editable returns a commitment's row after the step, apart from the one before it so that it may be changed.
+func (m *Machine) editable(e *edit[pb.CommitmentRow]) *pb.CommitmentRow {
+	if e.after == e.before {
+		p := m.spare.rows.take()
+		p.row.Commitment, e.after = &p.commitment, &p.row
+		if row := e.before; row != nil {
+			p.row.Ordinal, p.row.Orphaned, p.row.RetryUnixMs = row.Ordinal, row.Orphaned, row.RetryUnixMs
+			copyCommitment(&p.commitment, row.Commitment)
+		}
+	}
+	return e.after
 }
 
 func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
@@ -64,12 +101,7 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 		if reason := d.forbids(e.after, change); reason != "" {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
-		e.after = &pb.CommitmentRow{
-			Commitment:  Fold(e.after.GetCommitment(), d.head.subject, change, d.entry),
-			Ordinal:     e.after.GetOrdinal(),
-			Orphaned:    e.after.GetOrphaned(),
-			RetryUnixMs: e.after.GetRetryUnixMs(),
-		}
+		fold(m.editable(e).Commitment, m.spare.releases.take(), d.head.subject, change, d.entry)
 		if change.GetRelease() || e.after.Commitment.Release == nil {
 			e.after.Orphaned = ""
 		}
@@ -109,7 +141,7 @@ func (m *Machine) checkNoticeHeeded(d *draft) *tesselv1.Refusal {
 
 // current returns a stored commitment as the step leaves it.
 func (d *draft) current(row *pb.CommitmentRow) *pb.CommitmentRow {
-	if e := d.commitments.byName[row.Commitment.Id]; e != nil {
+	if e := d.commitments.find(row.Commitment.Id); e != nil {
 		return e.after
 	}
 	return row
@@ -132,7 +164,7 @@ func (d *draft) checkUnsettledRoom() *tesselv1.Refusal {
 func (m *Machine) commitCommitments(d *draft) {
 	h, floorLeft := d.head, false
 	for _, e := range d.commitments.list {
-		m.write(commitmentKey(h.subject, e.name), e.after)
+		m.write(keyRoom().commitment(h.subject, e.name), e.after)
 		m.indexCommitment(h, e)
 		m.moveRetryAlarm(d, e)
 		floorLeft = floorLeft || e.after.Ordinal == h.UnsettledFloor+1 && !isUnsettled(e.after)
@@ -145,8 +177,17 @@ func (m *Machine) commitCommitments(d *draft) {
 	}
 }
 
+// floorProbes is how many lookups cost about as much as a scan.
+const floorProbes = 16
+
 // raiseUnsettledFloor spares later scans the deleted rows of settled commitments.
 func (m *Machine) raiseUnsettledFloor(h *head) {
+	for probes := 0; probes < floorProbes && h.UnsettledItems > 0 && h.UnsettledFloor < h.Opened; probes++ {
+		if _, unsettled := m.get(unsettledTable.of(h.subject).number(h.UnsettledFloor + 1)); unsettled {
+			return
+		}
+		h.UnsettledFloor++
+	}
 	floor := h.Opened
 	m.unsettled(h, func(first *pb.CommitmentRow) bool {
 		floor = first.Ordinal - 1
@@ -160,9 +201,9 @@ func (m *Machine) indexCommitment(h *head, e *edit[pb.CommitmentRow]) {
 		h.Opened = e.after.Ordinal
 		m.put(openedTable.of(h.subject).number(e.after.Ordinal), []byte(e.name))
 	}
-	m.reindex(unsettledKey(e.before), unsettledKey(e.after), []byte(e.name))
+	m.reindex(keyRoom().unsettled(e.before), keyRoom().unsettled(e.after), []byte(e.name))
 	m.indexForLists(e)
-	m.reindex(releaseKey(e.before), releaseKey(e.after), nil)
+	m.reindex(keyRoom().release(e.before), keyRoom().release(e.after), nil)
 	m.moveAlarm(deadlineKey(e.before), deadlineKey(e.after), 0)
 }
 
@@ -179,19 +220,19 @@ func (m *Machine) reindex(before, after rowKey, value []byte) {
 	}
 }
 
-func unsettledKey(row *pb.CommitmentRow) rowKey {
+func (k rowKey) unsettled(row *pb.CommitmentRow) rowKey {
 	if !isUnsettled(row) {
 		return nil
 	}
-	return unsettledTable.of(row.Commitment.Subject).number(row.Ordinal)
+	return k.tag(byte(unsettledTable)).text(row.Commitment.Subject).number(row.Ordinal)
 }
 
-func releaseKey(row *pb.CommitmentRow) rowKey {
+func (k rowKey) release(row *pb.CommitmentRow) rowKey {
 	if !isUnsettled(row) || row.Commitment.Release == nil {
 		return nil
 	}
 	c := row.Commitment
-	return releaseTable.key().number(c.Release.Run).text(c.Subject).last(c.Id)
+	return k.tag(byte(releaseTable)).number(c.Release.Run).text(c.Subject).last(c.Id)
 }
 
 func deadlineKey(row *pb.CommitmentRow) rowKey {

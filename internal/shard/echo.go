@@ -69,13 +69,13 @@ func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.Commitmen
 func (d *draft) checkEcho() *tesselv1.Refusal {
 	least := d.taken.GetEchoMs()
 	if fired := d.taken.GetTimer(); fired != nil {
-		if set := d.timers.byName[fired.Name].before; set.GetSetAt() == fired.SetAt {
+		if set := d.timers.find(fired.Name).before; set.GetSetAt() == fired.SetAt {
 			least = max(least, set.GetEchoMs())
 		}
 	}
 	for _, change := range d.entry.Commitments {
 		if change.GetSettle() != nil || change.GetOverdue() || change.GetHandlerRetried() {
-			least = max(least, EchoOf(d.commitments.byName[change.Id].after.Commitment, change))
+			least = max(least, EchoOf(d.commitments.find(change.Id).after.Commitment, change))
 		}
 	}
 	if d.entry.EchoMs < least {

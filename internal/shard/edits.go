@@ -11,23 +11,54 @@ type edit[T any] struct {
 	before, after *T
 }
 
-// edits holds the rows that a step changes, in the order in which it first names them.
+// edits holds the rows that a step changes, in the order in which it first names them. It must not be copied.
 type edits[T any] struct {
-	list   []*edit[T]
+	list []*edit[T]
+	// byName is made only for a long list.
 	byName map[string]*edit[T]
+	// Most steps change one row, if any.
+	first edit[T]
+	room  [1]*edit[T]
+}
+
+// fewEdits are found faster without a map.
+const fewEdits = 8
+
+// find returns the edit of a row, or nil.
+func (e *edits[T]) find(name string) *edit[T] {
+	if e.byName != nil {
+		return e.byName[name]
+	}
+	for _, known := range e.list {
+		if known.name == name {
+			return known
+		}
+	}
+	return nil
 }
 
 // touch returns the edit of a row, which load reads the first time.
 func (e *edits[T]) touch(name string, load func() *T) *edit[T] {
-	if known := e.byName[name]; known != nil {
+	if known := e.find(name); known != nil {
 		return known
 	}
-	if e.byName == nil {
-		e.byName = make(map[string]*edit[T])
+	added := &e.first
+	if e.list == nil {
+		e.list = e.room[:0]
+	} else {
+		added = new(edit[T])
 	}
 	row := load()
-	added := &edit[T]{name: name, before: row, after: row}
-	e.list, e.byName[name] = append(e.list, added), added
+	*added, e.list = edit[T]{name: name, before: row, after: row}, append(e.list, added)
+	switch {
+	case e.byName != nil:
+		e.byName[name] = added
+	case len(e.list) > fewEdits:
+		e.byName = make(map[string]*edit[T])
+		for _, known := range e.list {
+			e.byName[known.name] = known
+		}
+	}
 	return added
 }
 

@@ -8,8 +8,22 @@ import (
 // Fold returns a commitment as it stands after a valid change, which entry holds.
 // c is nil for a change that opens it, and is never modified.
 func Fold(c *tesselv1.Commitment, owner string, change *tesselv1.CommitmentChange, entry *tesselv1.Entry) *tesselv1.Commitment {
+	after := new(tesselv1.Commitment)
+	if c != nil {
+		copyCommitment(after, c)
+	}
+	var release *tesselv1.Release
+	if change.GetRelease() {
+		release = new(tesselv1.Release)
+	}
+	fold(after, release, owner, change, entry)
+	return after
+}
+
+// fold is Fold in place, but leaves alone what c points to. It uses release's memory for a new one.
+func fold(c *tesselv1.Commitment, release *tesselv1.Release, owner string, change *tesselv1.CommitmentChange, entry *tesselv1.Entry) {
 	if promise := change.GetOpen(); promise != nil {
-		return &tesselv1.Commitment{
+		*c = tesselv1.Commitment{
 			Subject:        owner,
 			Id:             change.Id,
 			State:          tesselv1.CommitmentState_OPEN,
@@ -20,43 +34,48 @@ func Fold(c *tesselv1.Commitment, owner string, change *tesselv1.CommitmentChang
 			EchoMs:         entry.EchoMs,
 			Reopened:       entry.EchoMs > 0,
 		}
+		return
 	}
-	next := shallowCopy(c)
 	if change.HandlerFailure != "" {
-		next.HandlerFailure, next.HandlerFailures = change.HandlerFailure, c.HandlerFailures+1
+		c.HandlerFailure, c.HandlerFailures = change.HandlerFailure, c.HandlerFailures+1
 	} else if change.GetSettle() != nil || change.GetHandlerRetried() {
 		// A subject that has heard how it ended need not hear that it was late.
-		next.HandlerFailure, next.HandlerFailures = "", 0
+		c.HandlerFailure, c.HandlerFailures = "", 0
 	}
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
-		next.AwaitingKey = false
+		c.AwaitingKey = false
 	case *tesselv1.CommitmentChange_Release:
 		if c.State == tesselv1.CommitmentState_IN_DOUBT || c.EchoMs > 0 {
-			next.State, next.Repeats = tesselv1.CommitmentState_OPEN, c.Repeats+1
+			c.State, c.Repeats = tesselv1.CommitmentState_OPEN, c.Repeats+1
 		}
-		next.Release = &tesselv1.Release{Run: entry.Run, Epoch: entry.Epoch, Position: entry.Position}
+		release.Run, release.Epoch, release.Position, c.Release = entry.Run, entry.Epoch, entry.Position, release
 	case *tesselv1.CommitmentChange_HandBack:
-		next.State, next.Release = tesselv1.CommitmentState_OPEN, nil
+		c.State, c.Release = tesselv1.CommitmentState_OPEN, nil
 	case *tesselv1.CommitmentChange_FreshKey:
-		next.State, next.Release, next.Repeats = tesselv1.CommitmentState_OPEN, nil, 0
-		next.IdempotencyKey, next.FreshKeys = change.FreshKey.GetNewKey(), c.FreshKeys+1
+		c.State, c.Release, c.Repeats = tesselv1.CommitmentState_OPEN, nil, 0
+		c.IdempotencyKey, c.FreshKeys = change.FreshKey.GetNewKey(), c.FreshKeys+1
 	case *tesselv1.CommitmentChange_Doubt:
-		next.State, next.Doubt = tesselv1.CommitmentState_IN_DOUBT, change.Doubt
+		c.State, c.Doubt = tesselv1.CommitmentState_IN_DOUBT, change.Doubt
 	case *tesselv1.CommitmentChange_Settle:
-		next.State, next.Settlement, next.AwaitingKey = change.Settle.GetState(), change.Settle, false
+		c.State, c.Settlement, c.AwaitingKey = change.Settle.GetState(), change.Settle, false
 	case *tesselv1.CommitmentChange_CancelRequested:
-		next.CancelRequested = true
+		c.CancelRequested = true
 	case *tesselv1.CommitmentChange_Overdue:
-		next.Overdue = true
+		c.Overdue = true
 	case *tesselv1.CommitmentChange_Contradict:
-		next.Contradiction = change.Contradict
+		c.Contradiction = change.Contradict
 	}
-	return next
 }
 
 func shallowCopy(c *tesselv1.Commitment) *tesselv1.Commitment {
-	return &tesselv1.Commitment{
+	to := new(tesselv1.Commitment)
+	copyCommitment(to, c)
+	return to
+}
+
+func copyCommitment(to, c *tesselv1.Commitment) {
+	*to = tesselv1.Commitment{
 		Subject:         c.Subject,
 		Id:              c.Id,
 		State:           c.State,

@@ -33,10 +33,11 @@ func (r *shortRow) fits() bool { return int(r.size) <= len(r.bytes) }
 type heads struct {
 	cached *cache[tip]
 	// A command has one copy of each head. Most need only the first, whose memory is reused.
-	first    head
-	firstRow pb.SubjectRow
-	others   map[string]*head
-	names    strings.Builder
+	first     head
+	firstRow  pb.SubjectRow
+	snapshots [keptSnapshots + 1]uint64
+	others    map[string]*head
+	names     strings.Builder
 }
 
 // namesBytes is the size of one allocation for many subjects' names.
@@ -58,7 +59,7 @@ func (hs *heads) take(subject string) (h *head, fresh bool) {
 	case hs == nil:
 		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
 	case hs.first.SubjectRow == nil:
-		hs.firstRow.Reset()
+		hs.firstRow = pb.SubjectRow{Snapshots: hs.snapshots[:0]}
 		h = &hs.first
 		*h = head{SubjectRow: &hs.firstRow, subject: hs.clone(subject)}
 	case hs.first.subject == subject:

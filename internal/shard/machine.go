@@ -59,11 +59,11 @@ type Machine struct {
 	// term is that batch's.
 	term uint64
 	// format is that of the batch that is being applied, and firstRules says that it must get the first release's verdicts.
-	format     uint32
-	firstRules bool
-	rules      uint32
-	scratch    []byte
-	spare      spares
+	format         uint32
+	firstRules     bool
+	rules          uint32
+	scratch, value []byte
+	spare          spares
 	// restored is nil unless the shard comes from a backup.
 	restored *pb.Restoration
 }
@@ -209,8 +209,14 @@ func wrongState(format string, args ...any) *tesselv1.Refusal {
 	return refusal.New(refusal.WrongState, format, args...)
 }
 
-func (m *Machine) put(key rowKey, value []byte) { m.out.Put(key, value) }
-func (m *Machine) remove(key rowKey)            { m.out.Delete(key) }
+func (m *Machine) put(key rowKey, value []byte) { m.out.Put(m.lend(key), m.lendValue(value)) }
+func (m *Machine) remove(key rowKey)            { m.out.Delete(m.lend(key)) }
+
+// lendValue is lend for a short value.
+func (m *Machine) lendValue(value []byte) []byte {
+	m.value = append(m.value[:0], value...)
+	return m.value
+}
 
 type encodable interface {
 	SizeVT() int
@@ -220,7 +226,7 @@ type encodable interface {
 // scratchBytes is the size up to which a row is encoded without allocating.
 const scratchBytes = 4 << 10
 
-func (m *Machine) write(key rowKey, row encodable) { m.put(key, m.encode(row)) }
+func (m *Machine) write(key rowKey, row encodable) { m.out.Put(m.lend(key), m.encode(row)) }
 
 // encode returns bytes that are good until it is next called.
 func (m *Machine) encode(row encodable) []byte {

@@ -238,7 +238,7 @@ func (m *Machine) markAnswered(h *head, id *tesselv1.RequestID, position uint64)
 
 // writeRequest files the spare request row.
 func (m *Machine) writeRequest(subject string, sequence uint64, name string) {
-	m.write(rowKey(m.spare.key[:]).request(generation(m.clock), subject, sequence, name), &m.spare.request)
+	m.write(requestTable.key().request(generation(m.clock), subject, sequence, name), &m.spare.request)
 }
 
 func (m *Machine) postRequest(p *pb.Post) *pb.Result {

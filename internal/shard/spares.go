@@ -1,26 +1,23 @@
 package shard
 
 import (
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
-// spares is memory that one step after another is decoded into and written from.
-// Decoding fills in the parts that a message has already, and allocates the rest.
+// spares is memory that one step after another is decoded into, checked in and written from.
+// Fresh memory would cost a step more than its hash, in misses of the processor's cache.
 type spares struct {
 	command pb.Command
 	asStep  pb.Command_Step
 	step    pb.Step
 
-	entry   tesselv1.Entry
-	time    timestamppb.Timestamp
-	handled tesselv1.Handled
-	id      tesselv1.RequestID
-	events  [4]*tesselv1.Event
+	entry entryDecoder
+	draft draft
 
-	key     [96]byte
+	rows     stock[commitmentParts]
+	releases stock[tesselv1.Release]
+
 	request pb.RequestRow
 }
 
@@ -36,14 +33,32 @@ func (s *spares) commandFor(encoded []byte) *pb.Command {
 	return &s.command
 }
 
-// decodeEntry returns an entry that is good until the end of the command.
-func (s *spares) decodeEntry(encoded []byte) (*tesselv1.Entry, error) {
-	s.time, s.id, s.handled = timestamppb.Timestamp{}, tesselv1.RequestID{}, tesselv1.Handled{Id: &s.id}
-	s.entry = tesselv1.Entry{Time: &s.time, Request: &s.handled, Events: s.events[:0]}
-	if err := s.entry.UnmarshalVTUnsafe(encoded); err != nil || onlyRecords(&s.entry) {
-		return &s.entry, err
+// newDraft returns a draft that is good until the next, as are the rows in it.
+func (s *spares) newDraft() *draft {
+	s.rows.used, s.releases.used, s.draft = 0, 0, draft{}
+	return &s.draft
+}
+
+// commitmentParts is a commitment's row with what it always points to.
+type commitmentParts struct {
+	row        pb.CommitmentRow
+	commitment tesselv1.Commitment
+	promise    tesselv1.Promise
+}
+
+// stock hands out a few values again and again, and allocates any more.
+type stock[T any] struct {
+	values [4]T
+	used   int
+}
+
+// take returns a zero value.
+func (s *stock[T]) take() *T {
+	if s.used == len(s.values) {
+		return new(T)
 	}
-	// Only to such an entry does it matter whether a part is absent or empty.
-	entry := new(tesselv1.Entry)
-	return entry, entry.UnmarshalVTUnsafe(encoded)
+	var zero T
+	s.values[s.used] = zero
+	s.used++
+	return &s.values[s.used-1]
 }

@@ -61,17 +61,19 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	if step.Validity != nil && !m.inTime(step.Validity) {
 		return brokenChain("entry %d did not reach the shard of %s in time, or its leader changed", link.Position, h.subject)
 	}
-	d := draft{head: h, entry: entry, mayWait: mayWait, live: m.live, firstRules: m.firstRules, byTractor: m.live[entry.Run].GetHost().IsTractor()}
+	d := m.spare.newDraft()
+	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, m.firstRules
+	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
 		if m.live[h.Run] != nil {
 			d.rebooted = h.Run
 		}
 	}
-	if denied := m.check(&d); denied != nil {
+	if denied := m.check(d); denied != nil {
 		return denied
 	}
-	m.commit(&d, link)
+	m.commit(d, link)
 	m.extendLease(entry.Run, step.LeaseMs)
 	return m.accept(h, entry)
 }
@@ -153,7 +155,7 @@ func (m *Machine) decodeStep(step *pb.Step) (*tesselv1.Entry, *tesselv1.Refusal)
 	if len(step.PreviousHash) != len(chain.Hash{}) {
 		return nil, invalid("the previous hash has %d bytes", len(step.PreviousHash))
 	}
-	entry, err := m.spare.decodeEntry(step.Entry)
+	entry, err := m.spare.entry.decode(step.Entry)
 	if err != nil {
 		return nil, invalid("the entry cannot be decoded: %v", err)
 	}

@@ -4,7 +4,8 @@ import "github.com/tessel-freight/tessel/internal/chain"
 
 // RowReader reads a sorted map of bytes.
 type RowReader interface {
-	// Get returns a value that the caller may keep.
+	// Get returns a value that the caller may keep. One from the [Tables] of a machine is good
+	// only until Apply returns, and must not be changed.
 	Get(key []byte) (value []byte, found bool, err error)
 	// Scan visits the rows from one key up to another, which is left out, until
 	// visit returns false. visit may read but not write, and keeps neither argument.

@@ -46,6 +46,7 @@ type view struct {
 	live    map[uint64]*pb.RunRow
 	heads   *heads
 	lanes   *cache[lane]
+	key     []byte
 	history history
 }
 
@@ -57,8 +58,15 @@ func newView(tables Reader) *view {
 	return v
 }
 
+// lend returns a copy of a key that is good until the next. Whatever is passed
+// to the tables has to be on the heap, and this way the caller's key need not be.
+func (v *view) lend(key rowKey) []byte {
+	v.key = append(v.key[:0], key...)
+	return v.key
+}
+
 func (v *view) get(key rowKey) ([]byte, bool) {
-	value, found, err := v.tables.Get(key)
+	value, found, err := v.tables.Get(v.lend(key))
 	must(err)
 	return value, found
 }

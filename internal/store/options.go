@@ -46,6 +46,8 @@ func (s *Store) options() *pebble.Options {
 		},
 	}
 	options.Experimental.FileCacheShards = 4
+	// Each checkpoint deletes the rows of what was open at the last one. That must not start a merge, and scans skip dead rows by themselves.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.SpanPolicyFunc = tableEnd
 	options.TargetFileSizes[0] = 2 << 20
 	for i := range options.Levels {

@@ -101,10 +101,15 @@ func (v View) row(key []byte) (value []byte, written bool) {
 }
 
 func (l *layer) Get(key []byte) ([]byte, bool, error) {
-	if value, written := l.row(key); written {
+	value, written := l.row(key)
+	switch {
+	case !written:
+		return l.below.Get(key)
+	case l.limit == everything:
+		return value, value != nil, nil
+	default:
 		return bytes.Clone(value), value != nil, nil
 	}
-	return l.below.Get(key)
 }
 
 // lastEntry returns the newest of a subject's entries that the view sees, or nil.

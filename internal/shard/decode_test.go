@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+func usualEntries() (encoded [][]byte) {
+	event := &tesselv1.Event{Type: "moved", Version: 2, Data: []byte("data")}
+	open := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Open{Open: &tesselv1.Promise{Action: "act", Data: []byte("x")}}}
+	settle := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{State: 2, Basis: 1, By: "s1"}}}
+	for _, e := range []*tesselv1.Entry{
+		{Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: "lane", Sequence: 300}, Digest: 7, Command: "do"}, Events: []*tesselv1.Event{event}},
+		{Request: &tesselv1.Handled{Command: "do"}, Commitments: []*tesselv1.CommitmentChange{open}},
+		{Commitments: []*tesselv1.CommitmentChange{settle}},
+		{Events: slices.Repeat([]*tesselv1.Event{event}, 6), Commitments: slices.Repeat([]*tesselv1.CommitmentChange{open, settle}, 3), Takes: 4, NewForm: true},
+		{Begin: &tesselv1.Begin{Takeover: "why"}, Events: []*tesselv1.Event{event}},
+	} {
+		e.Position, e.Epoch, e.Run, e.Time = 1000, 2, 3, &timestamppb.Timestamp{Seconds: 1 << 30, Nanos: 5}
+		encoded = append(encoded, pb.Encode(e))
+	}
+	return encoded
+}
+
+func requireDecodesAlike(t *testing.T, d *entryDecoder, encoded []byte) {
+	want := new(tesselv1.Entry)
+	wantErr := want.UnmarshalVTUnsafe(encoded)
+	got, err := d.decode(encoded)
+	require.Equal(t, wantErr, err, "%x", encoded)
+	if err == nil {
+		require.Equal(t, pb.Encode(want), pb.Encode(got), "%x", encoded)
+	}
+}
+
+func TestAnEntryDecodesInPlaceAsItWouldAfresh(t *testing.T) {
+	d, random, entries := new(entryDecoder), rand.New(rand.NewPCG(1, 2)), usualEntries()
+	for range 50_000 {
+		encoded := slices.Clone(entries[random.IntN(len(entries))])
+		if random.IntN(4) == 0 {
+			encoded = append(encoded, entries[random.IntN(len(entries))]...)
+		}
+		for range random.IntN(3) {
+			encoded[random.IntN(len(encoded))] = byte(random.IntN(256))
+		}
+		requireDecodesAlike(t, d, encoded[:len(encoded)-random.IntN(8)/7*random.IntN(len(encoded))])
+	}
+}
+
+func TestAUsualEntryDecodesWithoutAllocating(t *testing.T) {
+	d := new(entryDecoder)
+	for _, encoded := range usualEntries()[:3] {
+		require.Zero(t, testing.AllocsPerRun(10, func() { _, _ = d.decode(encoded) }))
+	}
+}
+
+func FuzzEntryDecoder(f *testing.F) {
+	for _, encoded := range usualEntries() {
+		f.Add(encoded)
+	}
+	d := new(entryDecoder)
+	f.Fuzz(func(t *testing.T, encoded []byte) { requireDecodesAlike(t, d, encoded) })
+}
