@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -199,4 +200,12 @@ func (v *view) receiptAt(h *head, position uint64) *tesselv1.Receipt {
 		return decode[tesselv1.Entry](link.Entry).Receipt()
 	}
 	return refusal.Receipt(refusal.New(refusal.Unknown, "the request was answered at position %d, which cannot be read now", position))
+}
+
+// repeats reports whether a step that is not past the head is in the journal already. One that asks for a lease changes the state if it is.
+func (m *Machine) repeats(h *head, link Link, step *pb.Step) bool {
+	if step.LeaseMs > 0 {
+		defer m.blind(math.MaxUint64)()
+	}
+	return m.hashAt(h, link.Position) == link.Hash
 }

@@ -48,7 +48,7 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	previous := chain.Hash(step.PreviousHash)
 	link := Link{Position: entry.Position, Hash: chain.Next(previous, step.Entry), Entry: step.Entry}
 	h := m.head(step.Subject)
-	if link.Position <= h.position && m.hashAt(h, link.Position) == link.Hash {
+	if link.Position <= h.position && m.repeats(h, link, step) {
 		m.extendLease(entry.Run, step.LeaseMs)
 		return m.accept(h, entry)
 	}
