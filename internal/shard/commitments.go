@@ -201,9 +201,9 @@ func (m *Machine) indexCommitment(h *head, e *edit[pb.CommitmentRow]) {
 		h.Opened = e.after.Ordinal
 		m.put(openedTable.of(h.subject).number(e.after.Ordinal), []byte(e.name))
 	}
-	m.reindex(keyRoom().unsettled(e.before), keyRoom().unsettled(e.after), []byte(e.name))
+	m.moveIndex(keyRoom().unsettled(e.before), keyRoom().unsettled(e.after), []byte(e.name))
 	m.indexForLists(e)
-	m.reindex(keyRoom().release(e.before), keyRoom().release(e.after), nil)
+	m.moveIndex(keyRoom().release(e.before), keyRoom().release(e.after), nil)
 	m.moveAlarm(deadlineKey(e.before), deadlineKey(e.after), 0)
 }
 
@@ -217,6 +217,17 @@ func (m *Machine) reindex(before, after rowKey, value []byte) {
 	}
 	if after != nil {
 		m.put(after, value)
+	}
+}
+
+// moveIndex is reindex for an index that is known to have no row at a new key.
+func (m *Machine) moveIndex(before, after rowKey, value []byte) {
+	if string(before) == string(after) {
+		return
+	}
+	m.reindex(before, nil, nil)
+	if after != nil {
+		m.insert(after, value)
 	}
 }
 

@@ -81,7 +81,9 @@ func (m *Machine) save(h *head) {
 		m.put(heldTable.key().number(h.Run).last(h.subject), nil)
 	}
 	switch {
-	case pending && (moved || !h.indexedPending):
+	case pending && !h.indexedPending:
+		m.insert(pendingTable.key().last(h.subject), encodeNumber(h.Run))
+	case pending && moved:
 		m.put(pendingTable.key().last(h.subject), encodeNumber(h.Run))
 	case !pending && h.indexedPending:
 		m.remove(pendingTable.key().last(h.subject))

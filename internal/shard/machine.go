@@ -212,6 +212,9 @@ func wrongState(format string, args ...any) *tesselv1.Refusal {
 func (m *Machine) put(key rowKey, value []byte) { m.out.Put(m.lend(key), m.lendValue(value)) }
 func (m *Machine) remove(key rowKey)            { m.out.Delete(m.lend(key)) }
 
+// insert is put for a key that has no row.
+func (m *Machine) insert(key rowKey, value []byte) { m.out.Insert(m.lend(key), m.lendValue(value)) }
+
 // lendValue is lend for a short value.
 func (m *Machine) lendValue(value []byte) []byte {
 	m.value = append(m.value[:0], value...)

@@ -74,6 +74,13 @@ func (m *memory) Put(key, value []byte) {
 	m.toggle(string(key))
 }
 
+func (m *memory) Insert(key, value []byte) {
+	if _, found := m.rows[string(key)]; found {
+		panic(fmt.Sprintf("%q was inserted, but has a row", key))
+	}
+	m.Put(key, value)
+}
+
 func (m *memory) Delete(key []byte) {
 	m.writes++
 	if i, found := slices.BinarySearch(m.keys, string(key)); found {

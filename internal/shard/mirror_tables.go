@@ -44,6 +44,8 @@ func (t *mirrorTables) Put(key, value []byte) {
 	}
 }
 
+func (t *mirrorTables) Insert(key, value []byte) { t.Put(key, value) }
+
 func (t *mirrorTables) Delete(key []byte) {
 	if i, found := t.find(key); found {
 		t.rows = slices.Delete(t.rows, i, i+1)

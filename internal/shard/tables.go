@@ -15,6 +15,8 @@ type RowReader interface {
 // RowWriter changes a sorted map of bytes. It copies its arguments.
 type RowWriter interface {
 	Put(key, value []byte)
+	// Insert is Put for a key that has no row. If that row is soon deleted, it need leave no trace.
+	Insert(key, value []byte)
 	Delete(key []byte)
 	// Discard gives up rows that will never be read or written again. They may linger.
 	Discard(from, to []byte)

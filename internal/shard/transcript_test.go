@@ -47,6 +47,13 @@ func (s *summedTables) Put(key, value []byte) {
 	s.memory.Put(key, value)
 }
 
+func (s *summedTables) Insert(key, value []byte) {
+	if _, found, _ := s.Get(key); found {
+		panic("a key was inserted that has a row")
+	}
+	s.Put(key, value)
+}
+
 func (s *summedTables) Delete(key []byte) {
 	s.forget(key)
 	s.memory.Delete(key)

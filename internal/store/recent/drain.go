@@ -73,14 +73,17 @@ type Row struct {
 	Deleted    bool
 }
 
-// Rows yields the rows of one of the shard's tables that were written and not discarded, in order.
+// Rows yields the rows of one of the shard's tables that were written, in order.
+// It leaves out those that were discarded, or inserted and then deleted.
 func (t *Table) Rows(table byte) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		if t.rows[table] == nil {
 			return
 		}
 		h := history{t.rows[table].writes, t.blocks}
-		list := h.byKey(h.latest(0, number(len(h.writes))))
+		list := h.byKey(slices.DeleteFunc(h.latest(0, number(len(h.writes))), func(n number) bool {
+			return h.write(n).deleted() && h.write(h.write(n).first).inserted
+		}))
 		for i, n := range list {
 			prefetch.Value(h.write(list[min(i+2*ahead, len(list)-1)]))
 			h.blocks.expect(h.write(list[min(i+ahead, len(list)-1)]), true)

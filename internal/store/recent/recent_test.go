@@ -56,6 +56,7 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 		random, rows := rand.New(rand.NewPCG(seed, 0)), map[string]string{}
 		var below recent.Reader = nothing{}
 		var moments []moment
+		saved := map[string]string{}
 		for range 3 {
 			table := recent.New(new(recent.Pool))
 			for round := range 30 {
@@ -63,8 +64,12 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 				first, put := random.IntN(keys), random.IntN(2) == 0
 				for n := first; n < first+1<<random.IntN(8); n++ {
 					if put {
+						write := table.Put
+						if rows[key(n)] == "" && round%2 == 0 {
+							write = table.Insert
+						}
 						rows[key(n)] = fmt.Sprint("=", round)
-						table.Put([]byte(key(n)), []byte(rows[key(n)]))
+						write([]byte(key(n)), []byte(rows[key(n)]))
 					} else {
 						delete(rows, key(n))
 						table.Delete([]byte(key(n)))
@@ -78,6 +83,12 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 			}
 			below = table.View().Over(below)
 			moment{table.View().Over(below), rows}.check(t, random)
+			for row := range table.Rows('q') {
+				if saved[string(row.Key)] = string(row.Value); row.Deleted {
+					delete(saved, string(row.Key))
+				}
+			}
+			require.Equal(t, rows, saved, "a checkpoint would write other rows")
 		}
 	}
 }
@@ -105,5 +116,37 @@ func TestAnEntryIsSeenOnceWhetherOrNotItsCheckpointIsWritten(t *testing.T) {
 			}))
 			require.EqualValues(t, total, last)
 		}
+	}
+}
+
+func TestRowsAndJournalsComeInTheOrderOfTheirKeys(t *testing.T) {
+	for seed := range uint64(30) {
+		random, table, positions := rand.New(rand.NewPCG(seed, 0)), recent.New(new(recent.Pool)), map[string]uint64{}
+		// Keys that share long stretches, end within each other, and hold zeros.
+		parts := []string{"site/container/", "\x00", "\x00\x00\x00\x00\x00\x00\x00\x00\x00", "a", "b", "\xff"}
+		for range 1 << (seed % 12) {
+			k := "q"
+			for range random.IntN(7) {
+				k += parts[random.IntN(len(parts))]
+			}
+			positions[k]++
+			table.Put([]byte(k), nil)
+			table.Append(k, shard.Link{Position: positions[k]})
+		}
+		table.View()
+		var rows, subjects []string
+		for row := range table.Rows('q') {
+			rows = append(rows, string(row.Key))
+		}
+		for subject, journal := range table.Journals() {
+			subjects = append(subjects, string(subject))
+			require.Len(t, journal.Links, int(positions[string(subject)]))
+			require.True(t, slices.IsSorted(journal.Ranks))
+			for i, link := range journal.Links {
+				require.EqualValues(t, i+1, link.Position)
+			}
+		}
+		require.Equal(t, slices.Sorted(maps.Keys(positions)), rows)
+		require.Equal(t, rows, subjects)
 	}
 }

@@ -29,6 +29,8 @@ type tip struct{ first, last number }
 type write struct {
 	at                   ref
 	keyBytes, valueBytes uint32
+	// inserted says that the key had no row before.
+	inserted bool
 	// These are writes of the same key.
 	first, previous number
 }

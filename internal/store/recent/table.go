@@ -135,6 +135,13 @@ func (t *Table) Put(key, value []byte) {
 	copy(room, value)
 }
 
+// Insert sets a row that is neither here nor below.
+func (t *Table) Insert(key, value []byte) {
+	w, room := add(t, t.seriesOf(key), key, fingerprint.Of(key), len(value))
+	w.inserted = true
+	copy(room, value)
+}
+
 // Delete removes a row, here and in whatever lies below.
 func (t *Table) Delete(key []byte) {
 	w, _ := add(t, t.seriesOf(key), key, fingerprint.Of(key), 0)
