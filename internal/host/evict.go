@@ -84,6 +84,10 @@ func (h *Host) sweep() {
 				more = t.sweep() || more
 			}
 		}
+		for _, t := range h.tables {
+			t.sweepStandbys()
+		}
+		h.shedStandbys()
 	}
 }
 

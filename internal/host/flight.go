@@ -30,8 +30,10 @@ type flight struct {
 	// These are what it needs of its entry. receipt is nil if that answers no request.
 	position, epoch, run uint64
 	bytes                int32
-	handsOver            bool
-	receipt              *tesselv1.Receipt
+	// leaseMS is as in pb.Step.
+	leaseMS   uint32
+	handsOver bool
+	receipt   *tesselv1.Receipt
 }
 
 // flightList is a subject's flights, in the order of their steps.
@@ -123,8 +125,10 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 	a.inFlight.push(f)
 	if len(f.releases) > 0 {
 		f.asked = a.uptime()
+		f.leaseMS = a.table.longerLease(f.asked)
 	}
-	step.Command.GetStep().Validity = a.validity(f)
+	sent := step.Command.GetStep()
+	sent.Validity, sent.LeaseMs = a.validity(f), f.leaseMS
 	a.table.submitStep(&step.Command, a, f)
 }
 

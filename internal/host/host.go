@@ -48,6 +48,8 @@ type Config struct {
 	Build string
 	// MarkTrial leaves a sign that outlasts the process, until unmark is called. It is nil on a host without a disk.
 	MarkTrial func(boot, trial uint64) (unmark func() error, _ error)
+	// Replicas is nil on a host that has none, and so keeps no standbys.
+	Replicas Replicas
 	// Inquire asks another host whether it is AtWork on a commitment. It returns false if that host is not heard, and may be nil.
 	Inquire func(ctx context.Context, host, subject, commitment string) bool
 	// WithoutBreakers is for rigs in which a test ends each call by hand, and expects the next at once.
@@ -69,6 +71,9 @@ type Stats struct {
 	StepsSaved, FencedWrites, Loads, Snapshots, HandlerFailures uint64
 	// Awake is the number of subjects in memory, and Bytes an estimate of their size.
 	Awake, Bytes int64
+	// Standbys is the number of subjects that run elsewhere and are kept warm. WarmLoads counts the Loads that started from one.
+	Standbys  int64
+	WarmLoads uint64
 	// Actions is the number of outside actions under way.
 	Actions int64
 	// Releases is the number of saved releases whose outcome the cluster does not yet have.
@@ -112,6 +117,11 @@ type Host struct {
 	build     string
 	markTrial func(boot, trial uint64) (unmark func() error, _ error)
 
+	// follower is nil without Replicas.
+	follower     *follower
+	standbyBytes atomic.Int64
+	warmLoads    atomic.Uint64
+
 	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
 	queued atomic.Int64
@@ -145,6 +155,9 @@ func New(config Config) *Host {
 	h.sweptAt.Store(int64(h.clock.Uptime()))
 	h.goroutines.Go(h.sweep)
 	h.goroutines.Go(h.watchHandlers)
+	if config.Replicas != nil {
+		h.startFollowing(config.Replicas)
+	}
 	return h
 }
 
@@ -177,10 +190,11 @@ func (h *Host) Runs() []uint64 {
 func (h *Host) Stats() Stats {
 	stats := Stats{
 		FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(), HandlerFailures: h.failures.total.Load(),
-		Awake: h.awake.Load(), Bytes: h.bytes.Load(), Actions: h.actions.Load(), Releases: h.releases.Load(),
+		Awake: h.awake.Load(), Bytes: h.bytes.Load(), Actions: h.actions.Load(), Releases: h.releases.Load(), WarmLoads: h.warmLoads.Load(),
 	}
 	for _, t := range h.tables {
 		stats.StepsSaved += t.stepsSaved.Load()
+		stats.Standbys += int64(t.standbys.count())
 	}
 	return stats
 }

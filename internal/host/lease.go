@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -12,6 +13,46 @@ import (
 
 // leaseCheckWait bounds how long a performer that asks for its lease waits for the site.
 const leaseCheckWait = 2 * limits.MaxExtendedLease
+
+const (
+	// A step asks for a lease of savesPerLease times the slowest recent save, but for no more than longestUnaskedLease.
+	savesPerLease       = 3
+	longestUnaskedLease = 2 * time.Second
+	// saveMemory is how long a slow save counts.
+	saveMemory = time.Second
+)
+
+// leaseGauge keeps the slowest recent save of a table's releases. Its writers may race, since a lease that
+// comes out too short costs a Confirm, and one that is too long costs a successor's time.
+type leaseGauge struct {
+	run         atomic.Uint64
+	took, until atomic.Int64
+}
+
+func (g *leaseGauge) note(run uint64, asked, took time.Duration) {
+	if now := asked + took; took >= g.slowest(run, now) {
+		g.run.Store(run)
+		g.took.Store(int64(took))
+		g.until.Store(int64(now + max(saveMemory, 4*took)))
+	}
+}
+
+// slowest forgets an earlier run's saves, which may have sat through the freeze that ended it.
+func (g *leaseGauge) slowest(run uint64, now time.Duration) time.Duration {
+	if g.run.Load() != run || int64(now) > g.until.Load() {
+		return 0
+	}
+	return time.Duration(g.took.Load())
+}
+
+// longerLease is the lease that a step should ask for, in milliseconds, or 0 if the host's own will do.
+func (t *table) longerLease(now time.Duration) uint32 {
+	wanted := min(savesPerLease*t.leases.slowest(t.run.Load(), now), longestUnaskedLease)
+	if wanted <= t.host.lease() || t.host.provisional != nil {
+		return 0
+	}
+	return uint32(wanted.Milliseconds())
+}
 
 // lease is an attempt's leave to start. It is counted from when the host asked for it.
 type lease struct {
@@ -40,7 +81,7 @@ func (a *incarnation) awaitLease(ctx context.Context, at *attempt) (holds bool, 
 			await(ctx, time.After(reloadBackoff.After(tries)))
 		}
 		// A lease must outlast its own answer. One slow answer may be a freeze, so it grows by steps.
-		length := max(min(2*at.saveTook, 4*at.length, limits.MaxExtendedLease).Truncate(time.Millisecond), a.table.host.lease())
+		length := max(min(2*at.saveTook, max(4*at.length, longestUnaskedLease), limits.MaxExtendedLease).Truncate(time.Millisecond), a.table.host.lease())
 		confirm := a.confirmation(at)
 		confirm.LeaseMs = uint32(length.Milliseconds())
 		asked, results := a.uptime(), make(chan *pb.Result, 1)

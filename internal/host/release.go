@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/host/decide"
@@ -114,7 +115,9 @@ func (a *incarnation) releasesSaved(f *flight) {
 		a.table.host.releases.Add(int64(change))
 	}
 	for _, at := range f.releases {
-		at.saved, at.asked, at.length, at.saveTook = true, f.asked, a.table.host.lease(), a.uptime()-f.asked
+		at.saved, at.asked, at.saveTook = true, f.asked, a.uptime()-f.asked
+		at.length = max(a.table.host.lease(), time.Duration(f.leaseMS)*time.Millisecond)
+		a.table.leases.note(f.run, at.asked, at.saveTook)
 		if at.claimed.Load() {
 			a.record(at, kind.Result{Ending: kind.NotSent})
 		} else {

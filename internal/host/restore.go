@@ -2,19 +2,26 @@ package host
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
-// fetch reads an image and rebuilds the state from the newest snapshot that restores.
+// fetch reads an image and rebuilds the state from a standby, or else from the newest snapshot that restores.
 func (l *load) fetch() error {
-	a := l.a
-	for before := uint64(0); ; {
+	a, id := l.a, fingerprint.OfString(l.a.id)
+	ask := &pb.Load{Subject: a.id, EventsOnly: a.table.host.provisional == nil}
+	warm, _ := a.table.standbys.claim(id)
+	defer a.table.standbys.release(id, warm)
+	if warm != nil {
+		ask.After, ask.AfterHash = warm.view.End()
+	}
+	for {
 		l.run, l.image, l.view = a.table.run.Load(), nil, nil
 		answer, err := a.table.query(&pb.Query{
-			Relaxed: !l.strict, WantsValidity: a.table.host.provisional == nil, Query: &pb.Query_Load{Load: &pb.Load{Subject: a.id, SnapshotBefore: before}},
+			Relaxed: !l.strict, WantsValidity: a.table.host.provisional == nil, Query: &pb.Query_Load{Load: ask},
 		})
 		if err != nil {
 			return err
@@ -35,10 +42,14 @@ func (l *load) fetch() error {
 		if err := a.checkReadable(l.image.Forms); err != nil {
 			return err
 		}
+		forms := l.start(warm)
 		if a.kind.code != nil {
-			l.view.MarkNewForms(l.image.Forms)
+			l.view.MarkNewForms(forms)
 		}
-		if before == 0 {
+		if l.image.Continues && ask.After == l.image.Position {
+			return nil // None of the kind's code runs, so it needs no trial.
+		}
+		if ask.SnapshotBefore == 0 {
 			endTrial := l.restoreOnTrial()
 			if endTrial == nil {
 				return a.table.host.ctx.Err()
@@ -46,16 +57,36 @@ func (l *load) fetch() error {
 			defer endTrial()
 			defer a.table.host.watchRestore(a.id)()
 		}
+		if l.image.Continues {
+			return l.replay(ask.After)
+		}
 		snapshot := l.image.Snapshot
 		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
-			return l.replay()
+			return l.replay(snapshot.GetPosition())
 		}
 		if snapshot == nil {
 			return a.stop("the state of %s cannot be made: %v", a.id, err)
 		}
 		a.table.host.log.Warn("a snapshot does not restore", "subject", a.id, "position", snapshot.Position, "error", err)
-		before = snapshot.Position
+		ask = &pb.Load{Subject: a.id, EventsOnly: ask.EventsOnly, SnapshotBefore: snapshot.Position}
 	}
+}
+
+// start uses up the subject's standby, which may be nil. It returns the forms that the shard is known to list.
+func (l *load) start(warm *standby) kind.Forms {
+	forms := kind.Forms(l.image.Forms)
+	l.tail = tailAfter(l.image.Snapshot)
+	if l.image.Continues {
+		l.a.table.host.warmLoads.Add(1)
+		l.tail = warm.tail
+		if known := l.view.Continue(warm.view); len(forms) == 0 {
+			forms = known
+		}
+	}
+	if warm != nil {
+		warm.view = nil
+	}
+	return forms
 }
 
 // usable reports whether the image shows the subject as this run's, or free for it.
@@ -67,12 +98,9 @@ func (l *load) usable() bool {
 	return authority.GetPinnedTo() == "" || authority.PinnedTo == l.a.Self().Name
 }
 
-// replay applies the entries from the snapshot up to the image's position.
-func (l *load) replay() error {
-	at, page := l.image.Snapshot.GetPosition(), l.image.Tail
-	size := len(l.image.Snapshot.GetData())
-	l.tail = tail{stateBytes: size, snapshotBytes: size}
-	for ; at < l.image.Position; at, page = at+1, page[1:] {
+// replay applies the entries after a position, up to the image's.
+func (l *load) replay(at uint64) error {
+	for page := l.image.Tail; at < l.image.Position; at, page = at+1, page[1:] {
 		if len(page) == 0 {
 			ask := &tesselv1.ReadJournalRequest{Subject: l.a.id, After: at}
 			answer, err := l.a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Journal{Journal: ask}})

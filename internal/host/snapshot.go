@@ -37,11 +37,18 @@ type tail struct {
 	snapshotBytes int
 }
 
-func (t *tail) add(entry *tesselv1.Entry, bytes int) {
+// tailAfter is the empty tail of a snapshot, which may be nil.
+func tailAfter(snapshot *tesselv1.Snapshot) tail {
+	return tail{stateBytes: len(snapshot.GetData()), snapshotBytes: len(snapshot.GetData())}
+}
+
+// add reports whether the tail's size has passed a power of two.
+func (t *tail) add(entry *tesselv1.Entry, bytes int) (doubled bool) {
 	if t.last = entry.Time.GetSeconds(); t.entries == 0 {
 		t.first = t.last
 	}
 	t.entries, t.bytes = t.entries+1, t.bytes+bytes
+	return bits.Len(uint(t.bytes)) > bits.Len(uint(t.bytes-bytes))
 }
 
 func (t *tail) due() bool {
@@ -61,9 +68,7 @@ func (t *tail) measure(view *decide.View) {
 // grow accounts for a step that was just submitted. A snapshot of unsaved state
 // is safe: it follows its step to the shard, which checks its hash.
 func (a *incarnation) grow(step *decide.Step) {
-	before := a.tail.bytes
-	a.tail.add(&step.Entry, len(step.Raw))
-	doubled := bits.Len(uint(a.tail.bytes)) > bits.Len(uint(before))
+	doubled := a.tail.add(&step.Entry, len(step.Raw))
 	if a.tail.due() {
 		a.snapshot()
 	} else if doubled && a.tail.worthMeasuring() {
@@ -79,7 +84,7 @@ func (a *incarnation) snapshot() {
 		a.tail = tail{stateBytes: a.tail.stateBytes, snapshotBytes: 2 * a.tail.bytes}
 		return
 	}
-	a.tail = tail{stateBytes: len(snapshot.Data), snapshotBytes: len(snapshot.Data)}
+	a.tail = tailAfter(snapshot)
 	save := &pb.SaveSnapshot{Subject: a.id, Snapshot: snapshot}
 	a.table.submit(&pb.Command{Command: &pb.Command_Snapshot{Snapshot: save}}, func(result *pb.Result) {
 		if result.Verdict == pb.Verdict_ACCEPTED {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/subject"
@@ -22,6 +23,10 @@ type table struct {
 	stepsSaved   atomic.Uint64
 	ending       runEnding
 	listeners    listeners
+	leases       leaseGauge
+	standbys     standbys
+	// standbysSweptTo belongs to the sweep.
+	standbysSweptTo fingerprint.Print
 
 	mu          sync.Mutex
 	subjects    roll
@@ -56,7 +61,7 @@ func newTable(h *Host, shard uint32, shards int) *table {
 		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
 		reads: newPool(maxShardReads, &h.goroutines),
 	}
-	t.crew.wake = make(chan struct{}, 1)
+	t.crew.wake, t.standbys.total = make(chan struct{}, 1), &h.standbyBytes
 	t.run.Store(h.self.Boot)
 	return t
 }

@@ -80,7 +80,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
-		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Reachable: n.reachable, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
+		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Follow: n.host.Follow, Reachable: n.reachable, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
 		AskClock: func(to consensus.NodeID, frame []byte) bool {
 			return n.mesh.Send(g.transport().name(to), roster.ShardClockChannel, frame)
 		},
@@ -214,4 +214,14 @@ func (g *groups) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answe
 		return g.node.answerStatus(ctx, asked.SiteStatus, time.Duration(q.WaitMs)*time.Millisecond)
 	}
 	return g.shards.Query(ctx, shard, q)
+}
+
+// ownReplicas is what a server's host needs for its standbys.
+type ownReplicas struct {
+	*folder.Following
+	node *lifetime
+}
+
+func (o ownReplicas) Peek(shard uint32, q *pb.Query) *pb.Answer {
+	return o.node.groups.shards.Peek(shard, q)
 }

@@ -32,7 +32,7 @@ import (
 
 // lease is how long after asking its shard a server or worker may start an
 // action, and so how long a successor holds its own actions back.
-const lease = 500 * time.Millisecond
+const lease = 100 * time.Millisecond
 
 // lastCalls is how long a server that leaves waits for the calls that it has taken.
 const lastCalls = 300 * time.Millisecond
@@ -133,8 +133,14 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
 	var markTrial func(boot, trial uint64) (func() error, error)
+	var replicas host.Replicas
 	if data != nil {
-		markTrial = data.MarkTrial
+		following, err := data.OpenFollowing()
+		if err != nil {
+			return err
+		}
+		n.parts.Add(following.Close)
+		markTrial, replicas = data.MarkTrial, ownReplicas{following, n}
 		presence.DiedOnTrial, err = data.DiedOnTrial()
 		if err != nil {
 			return err
@@ -167,7 +173,7 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 	awake, _ := cfg.cacheShares()
 	inquiries := &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial,
+		Inquire: inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas,
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})

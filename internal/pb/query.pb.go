@@ -853,8 +853,13 @@ type Load struct {
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// If not 0, use only a snapshot before this position.
 	SnapshotBefore uint64 `protobuf:"varint,2,opt,name=snapshot_before,json=snapshotBefore,proto3" json:"snapshot_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the asker has the state as of the entry with this position and hash.
+	After     uint64 `protobuf:"varint,100,opt,name=after,proto3" json:"after,omitempty"`
+	AfterHash []byte `protobuf:"bytes,101,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
+	// The tail's entries need only their positions, seconds, events and new_form.
+	EventsOnly    bool `protobuf:"varint,102,opt,name=events_only,json=eventsOnly,proto3" json:"events_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -901,6 +906,27 @@ func (x *Load) GetSnapshotBefore() uint64 {
 	return 0
 }
 
+func (x *Load) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Load) GetAfterHash() []byte {
+	if x != nil {
+		return x.AfterHash
+	}
+	return nil
+}
+
+func (x *Load) GetEventsOnly() bool {
+	if x != nil {
+		return x.EventsOnly
+	}
+	return false
+}
+
 type Image struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority *Authority             `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -925,7 +951,9 @@ type Image struct {
 	Fallen *tesselv1.Host `protobuf:"bytes,52,opt,name=fallen,proto3" json:"fallen,omitempty"`
 	Trials []*Trial       `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
 	// The newest version of each event that the journal is known to hold.
-	Forms         []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
+	Forms []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
+	// The tail starts where Load.after says, and there is no snapshot. If the tail is empty, forms is left out.
+	Continues     bool `protobuf:"varint,100,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1084,13 @@ func (x *Image) GetForms() []*tesselv1.Form {
 		return x.Forms
 	}
 	return nil
+}
+
+func (x *Image) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
 }
 
 // Authority says who may write a subject's journal.
@@ -2110,10 +2145,15 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"superseded\x12\x1c\n" +
 	"\tcontested\x18( \x01(\bR\tcontested\x12,\n" +
 	"\afailure\x182 \x01(\v2\x12.tessel.v1.RefusalR\afailure\x12\x1c\n" +
-	"\trefusable\x183 \x01(\bR\trefusable\"I\n" +
+	"\trefusable\x183 \x01(\bR\trefusable\"\x9f\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
-	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\"\xb8\x04\n" +
+	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +
+	"\x05after\x18d \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"after_hash\x18e \x01(\fR\tafterHash\x12\x1f\n" +
+	"\vevents_only\x18f \x01(\bR\n" +
+	"eventsOnly\"\xd6\x04\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2130,7 +2170,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"epochFloor\x12'\n" +
 	"\x06fallen\x184 \x01(\v2\x0f.tessel.v1.HostR\x06fallen\x12-\n" +
 	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12%\n" +
-	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x86\x01\n" +
+	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x1c\n" +
+	"\tcontinues\x18d \x01(\bR\tcontinues\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +

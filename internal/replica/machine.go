@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -13,6 +14,9 @@ import (
 
 // usualCommandBytes sizes a list of commands, so that it seldom has to grow.
 const usualCommandBytes = 320
+
+// subjectsFollowIn is how long after an election the last leader may still hold the subjects. Later they are the leader's own, or a worker's.
+const subjectsFollowIn = 10 * time.Second
 
 // machine is the face that a replica shows to its Raft group.
 type machine struct{ *Replica }
@@ -91,7 +95,13 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 			}
 		}
 	}
-	if t := m.tenure.Load(); t != nil {
+	t := m.tenure.Load()
+	if m.Follow != nil && (t == nil || m.Clock.Uptime() < t.uptimeAtStart+subjectsFollowIn) {
+		for i, batch := range batches {
+			m.Follow(m.shard, batch.Commands, applied.Results[i])
+		}
+	}
+	if t != nil {
 		m.react(t, &applied, slices.ContainsFunc(batches, func(b *pb.Batch) bool { return b.GetMostAlarms() > 0 }))
 	}
 	return nil

@@ -70,6 +70,10 @@ type tenure struct {
 	// holds counts the backups for which no parcels may be carried.
 	holds atomic.Int32
 
+	// fences is nil unless some are on their way. unheardSince has the runs that may soon need one.
+	fences       atomic.Pointer[fences]
+	unheardSince map[uint64]time.Duration
+
 	courier *courier
 	stalled atomic.Pointer[tesselv1.Stalled]
 }
@@ -110,6 +114,8 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := wait.NewGroup()
 	defer duties.Stop()
+	// The fence goes out before callers hear of the new leader, so that it lands while their requests are on the way.
+	r.proposeFences(t, r.Roster.View())
 	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.wakeInboxes, r.carryParcels, r.countStalled, r.compareSlices, r.raiseRules} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Wake func(subject string)
 	// Remind tells a subject's holder that it has unsettled commitments. It must not block.
 	Remind func(subject string, holder *tesselv1.Host)
+	// Follow takes the commands that a replica has applied, while others may hold its subjects. It must not block, and may be nil.
+	Follow func(shard uint32, commands [][]byte, results []*pb.Result)
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
 	Digested func(digest *pb.Digest, lap uint64)
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
@@ -118,19 +120,41 @@ func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
 	}
 }
 
-// Authority says who may write a subject's journal, as far as this server has
-// applied. It returns nil if this server does not lead the shard.
-func (s *Set) Authority(shard uint32, subject string) (*pb.Authority, error) {
-	if r := s.Get(shard); r != nil && r.tenure.Load() != nil {
-		return r.state.Authority(subject)
+// Peek answers from what a replica has applied, whether or not it leads. It returns nil if this server has none.
+func (s *Set) Peek(shard uint32, q *pb.Query) *pb.Answer {
+	if r := s.Get(shard); r != nil {
+		return r.state.Query(q)
 	}
-	return nil, nil
+	return nil
 }
 
-// CachedAuthority is Authority, but also returns nil if the answer is not in memory.
+// Authority says who may write a subject's journal, as far as this server has
+// applied. It waits for a fence of the holder that is on its way, and returns nil if this server does not lead the shard.
+func (s *Set) Authority(shard uint32, subject string) (*pb.Authority, error) {
+	r, t := s.led(shard)
+	if t == nil {
+		return nil, nil
+	}
+	fences := t.fences.Load()
+	authority, err := r.state.Authority(subject)
+	if fences.await(authority.GetHolder().GetId()) {
+		return r.state.Authority(subject)
+	}
+	return authority, err
+}
+
+// CachedAuthority is Authority, but also returns nil if the answer is not in memory, or may be about to change.
 func (s *Set) CachedAuthority(shard uint32, subject string) *pb.Authority {
-	if r := s.Get(shard); r != nil && r.tenure.Load() != nil {
+	if r, t := s.led(shard); t != nil && t.fences.Load() == nil {
 		return r.state.CachedAuthority(subject)
 	}
 	return nil
+}
+
+// led returns a nil tenure unless this server leads the shard.
+func (s *Set) led(shard uint32) (*Replica, *tenure) {
+	if r := s.Get(shard); r != nil {
+		return r, r.tenure.Load()
+	}
+	return nil, nil
 }

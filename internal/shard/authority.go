@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -18,16 +17,6 @@ func Authority(tables Reader, subject string) (authority *pb.Authority, err erro
 		authority = v.authority(v.subjectRow(subject))
 	})
 	return authority, err
-}
-
-// CachedAuthority is Authority for a held subject that is in memory, and otherwise nil.
-func (m *Machine) CachedAuthority(subject string) *pb.Authority {
-	var row pb.SubjectRow
-	cached := m.heads.cached.get(fingerprint.OfString(subject))
-	if cached != nil && row.UnmarshalVT(cached.row.bytes[:cached.row.size]) == nil && m.live[row.Run] != nil {
-		return m.authority(&row)
-	}
-	return nil
 }
 
 func (v *view) authority(row *pb.SubjectRow) *pb.Authority {

@@ -261,5 +261,5 @@ func TestTheCacheKeepsTheBusySubjectsWithinItsLimit(t *testing.T) {
 	require.Less(t, cached, r.cacheBytes*3/4/headBytes, "heads get three quarters, and the busy one is among them")
 	require.Equal(t, r.image(idle(999)).Authority.String(), r.machine.CachedAuthority(idle(999)).String())
 	r.ok(st.Fence(runA, false))
-	require.Nil(t, r.machine.CachedAuthority(job))
+	require.Nil(t, r.machine.CachedAuthority(job).Holder)
 }

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -169,14 +172,24 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	image := &pb.Image{
-		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: h.hash[:], QuietMs: v.quiet(h),
-		Snapshot: v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64)),
-		Inbox:    v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
+		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
+		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(), Continues: v.continues(h, q),
 	}
-	image.Forms = v.forms(h.subject)
+	after := q.After
+	if !image.Continues {
+		image.Snapshot = v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64))
+		after = image.Snapshot.GetPosition()
+	}
+	if !image.Continues || after < h.position {
+		image.Forms = v.forms(h.subject)
+	}
 	v.noteRestoration(h, image)
 	v.noteTrials(h, image)
-	image.Tail = v.entries(h, image.Snapshot.GetPosition(), pageOf(0), false)
+	if q.EventsOnly {
+		image.Tail = v.recorded(h, after)
+	} else {
+		image.Tail = v.entries(h, after, pageOf(0), false)
+	}
 	// An image must fit in one message, and no host decides anything by a reason.
 	reasons := page{items: unbounded, bytes: limits.PageBytes}
 	v.unsettled(h, func(row *pb.CommitmentRow) bool {
@@ -192,6 +205,35 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		return true
 	})
 	return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}
+}
+
+// standbyLag is how many entries before the newest snapshot a standby may be, and still be the quicker start.
+const standbyLag = 64
+
+// continues reports whether a load can go on from the state that its asker has.
+func (v *view) continues(h *head, q *pb.Load) bool {
+	behind := len(h.Snapshots) > 0 && q.After+standbyLag < slices.Max(h.Snapshots)
+	return q.After > 0 && !behind && v.hasHash(h, q.After, q.AfterHash)
+}
+
+// recorded is a page of entries, with only what a replay needs.
+func (v *view) recorded(h *head, after uint64) (entries []*tesselv1.JournalEntry) {
+	room := pageOf(0)
+	v.links(h, after, func(link Link) bool {
+		parts := &struct {
+			listed tesselv1.JournalEntry
+			entry  tesselv1.Entry
+			time   timestamppb.Timestamp
+			events [1]*tesselv1.Event
+			hash   chain.Hash
+		}{hash: link.Hash}
+		parts.listed.Entry, parts.listed.Hash, parts.entry.Time, parts.entry.Events = &parts.entry, parts.hash[:], &parts.time, parts.events[:]
+		if err := pb.DecodeRecorded(&parts.entry, link.Entry); err != nil {
+			damaged("entry %d of %q: %v", link.Position, h.subject, err)
+		}
+		return gather(&room, &entries, &parts.listed) && room.items > 0
+	})
+	return entries
 }
 
 // briefBytes is what an image keeps of a reason, once it holds a page of them.

@@ -11,7 +11,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
-func (v *view) restoration() *pb.Restoration { return read[pb.Restoration](v, restoreTable.key()) }
+func (v *view) restoration() *pb.Restoration {
+	if v.memo != nil {
+		return v.memo.restored
+	}
+	return read[pb.Restoration](v, restoreTable.key())
+}
 
 func describeRestoration(r *pb.Restoration) string {
 	return "the site was restored from its backup of " + time.UnixMilli(r.TakenUnixMs).UTC().Format(time.RFC3339)
@@ -20,6 +25,7 @@ func describeRestoration(r *pb.Restoration) string {
 // restore ends every run, and marks all pending work as an echo.
 func (m *Machine) restore(r *pb.Restoration) {
 	m.restored = r.CloneVT()
+	m.memo.restored = m.restored
 	m.write(restoreTable.key(), r)
 	echoMS := uint64(r.UntilUnixMs - r.TakenUnixMs)
 	for _, subject := range m.subjectsIn(pendingTable.key()) {

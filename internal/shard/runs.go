@@ -18,6 +18,7 @@ func (m *Machine) loadRuns() {
 		m.live[decodeNumber(id)] = decode[pb.RunRow](row)
 		return true
 	})
+	m.loadMemo()
 	m.loadYielded()
 	m.listRuns()
 }
@@ -40,7 +41,7 @@ func (v *view) run(id uint64) *pb.RunRow {
 		run = read[pb.RunRow](v, liveRunTable.key().number(id))
 	}
 	if run == nil {
-		run = read[pb.RunRow](v, endedRunTable.key().number(id))
+		run = v.endedRun(id)
 	}
 	return run
 }
@@ -70,7 +71,7 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 		m.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
 	case f.Stopped && !run.Stopped:
 		run.Stopped = true
-		m.write(endedRunTable.key().number(f.Run), run)
+		m.writeEnded(f.Run, run)
 	}
 	m.endYielded(f.Run, f.Reason)
 	return nil
@@ -86,7 +87,7 @@ func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
 // ended reads as vacant, so the cost does not depend on how many it held.
 func (m *Machine) closeRun(id uint64, run *pb.RunRow) bool {
 	run.RenewedMs, run.ExtendedUntilMs = m.live[id].GetRenewedMs(), m.live[id].GetExtendedUntilMs()
-	m.write(endedRunTable.key().number(id), run)
+	m.writeEnded(id, run)
 	if m.live[id] == nil {
 		return false
 	}

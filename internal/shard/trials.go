@@ -25,7 +25,10 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	if refused != nil {
 		return refused
 	}
-	last := read[pb.Trial](m.view, trialKey(t))
+	var last *pb.Trial
+	if m.mayBeOnTrial(t.Subject) {
+		last = read[pb.Trial](m.view, trialKey(t))
+	}
 	h := m.head(t.Subject)
 	h.excuse(last)
 	same := last != nil && last.Id == t.Id
@@ -36,9 +39,13 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		}
 		t.InboxFloor, t.Hosts, t.Marking = h.InboxFloor, latest(last.GetHosts(), t.Hosts), latest(last.GetMarking(), t.Marking)
 		m.write(trialKey(t), t)
+		if last == nil {
+			m.memo.countTrial(t.Subject, 1)
+		}
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
+		m.memo.countTrial(t.Subject, -1)
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
 		last.Marking, last.Alibis = nil, nil
@@ -60,6 +67,9 @@ func (h *head) excuse(t *pb.Trial) {
 }
 
 func (v *view) trials(subject string) (trials []*pb.Trial) {
+	if !v.mayBeOnTrial(subject) {
+		return nil
+	}
 	v.scanUnder(trialTable.of(subject), func(_, value []byte) bool {
 		trials = append(trials, decode[pb.Trial](value))
 		return true

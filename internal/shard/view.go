@@ -48,6 +48,7 @@ type view struct {
 	lanes   *cache[lane]
 	key     []byte
 	history history
+	memo    *memo
 }
 
 func newView(tables Reader) *view {

@@ -59,6 +59,11 @@ func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (none T, _ error) 
 // Query answers from what has been applied, whatever relaxed and wait_ms say.
 // A store that has failed or closed refuses as unavailable, since another replica may answer.
 func (s *Shard) Query(q *pb.Query) *pb.Answer {
+	if q.GetLoad().GetAfter() != 0 || q.GetOutcome().GetSequence() != 0 {
+		if cached := recall(s, func(m *shard.Machine) *pb.Answer { return m.CachedQuery(q) }); cached != nil {
+			return cached
+		}
+	}
 	answer, err := read(s, func(r shard.Reader) (*pb.Answer, error) { return shard.Query(r, q) })
 	if err != nil {
 		return shard.Refused(refusal.New(refusal.Unavailable, "%v", err))
@@ -71,22 +76,38 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 
 // Authority says who may write a subject's journal.
 func (s *Shard) Authority(subject string) (*pb.Authority, error) {
-	if cached := s.CachedAuthority(subject); cached != nil {
+	if cached := recall(s, func(m *shard.Machine) *pb.Authority { return m.CachedAuthority(subject) }); cached != nil {
 		return cached, nil
 	}
 	return read(s, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
 }
 
-// CachedAuthority is Authority for a held subject that is in memory, and otherwise nil. It never waits.
+// CachedAuthority is Authority for a subject that is in memory, and otherwise nil. It never waits.
 func (s *Shard) CachedAuthority(subject string) *pb.Authority {
 	if !s.writing.TryLock() {
 		return nil
 	}
 	defer s.writing.Unlock()
-	if s.dropped || s.store.failed.Load() || s.store.ended.Err() != nil {
+	if !s.usable() {
 		return nil
 	}
 	return s.machine.CachedAuthority(subject)
+}
+
+func (s *Shard) usable() bool {
+	return !s.dropped && !s.store.failed.Load() && s.store.ended.Err() == nil
+}
+
+// recall asks the machine between two calls of Apply. It returns nil if the answer is not in memory.
+func recall[T any](s *Shard, ask func(*shard.Machine) *T) *T {
+	s.recalling.Lock()
+	defer s.recalling.Unlock()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.usable() {
+		return nil
+	}
+	return ask(s.machine)
 }
 
 // Pending lists up to limit subjects that have inbox items or unsettled

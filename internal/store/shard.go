@@ -33,6 +33,8 @@ type Shard struct {
 	writing sync.Mutex
 	machine *shard.Machine
 	unsaved bool
+	// recalling lets one reader at a time wait for writing, so that Apply never queues behind many.
+	recalling sync.Mutex
 
 	// switching keeps the tables and the tape from being replaced while a reader pins them.
 	switching sync.RWMutex

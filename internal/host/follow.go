@@ -1,0 +1,229 @@
+package host
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// followEvery lets commands gather, since a wake-up costs as much as following dozens.
+	followEvery = 10 * time.Millisecond
+	// Past followRate commands a second, after a burst of followBurst, the cores are better spent on callers, and none is followed.
+	followRate, followBurst = 100_000, 300_000
+	// maxFollowBytes bounds the commands that wait.
+	maxFollowBytes = 64 << 20
+	// Loads for standbys take one part in warmingShare of the time of one core, and save up to warmingBurst of it.
+	warmingShare, warmingBurst = 8, 5 * time.Millisecond
+	// fatalFollows is how many processes in a row must end while they follow, before one waits for followRest first.
+	fatalFollows, followRest = 2, time.Hour
+)
+
+// Replicas is a server's own copies of shards, which its standbys follow.
+type Replicas interface {
+	// Peek answers from what a copy has applied, leader or not. It returns nil if there is no copy.
+	Peek(shard uint32, q *pb.Query) *pb.Answer
+	// MarkFollowing leaves a number that outlasts the process, and FollowingMark is what the last process left.
+	MarkFollowing(mark byte)
+	FollowingMark() byte
+}
+
+// follower keeps a host's standbys up to date, on one goroutine.
+type follower struct {
+	host     *Host
+	replicas Replicas
+	due      wait.Bell
+
+	mu         sync.Mutex
+	batches    []appliedBatch
+	bytes      int
+	credit     float64
+	creditedAt time.Duration
+
+	// The rest belongs to the goroutine.
+	command pb.Command
+	asStep  pb.Command_Step
+	step    pb.Step
+	entry   tesselv1.Entry
+	// warming is how long loads may take now.
+	warming, warmedAt time.Duration
+}
+
+type appliedBatch struct {
+	table    *table
+	commands [][]byte
+	results  []*pb.Result
+}
+
+// Follow tells the host of commands that a replica has applied. It keeps them, and never blocks.
+func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
+	f := h.follower
+	if f == nil || len(commands) == 0 {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// What is turned down is charged too, so that a lasting excess stops all following.
+	now := h.clock.Uptime()
+	f.credit = max(min(f.credit+followRate*(now-f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
+	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes {
+		return
+	}
+	for _, command := range commands {
+		f.bytes += len(command)
+	}
+	f.batches = append(f.batches, appliedBatch{h.tables[shard], commands, results})
+	f.due.Ring()
+}
+
+func (h *Host) startFollowing(replicas Replicas) {
+	h.follower = &follower{host: h, replicas: replicas, due: wait.NewBell(), credit: followBurst, creditedAt: h.clock.Uptime()}
+	h.goroutines.Go(func() { h.follower.run(h.ctx) })
+}
+
+// run marks the time that it spends in the kinds' code. That code may end the process, and no trial would say whose it was.
+func (f *follower) run(ctx context.Context) {
+	deaths := min(f.replicas.FollowingMark(), fatalFollows)
+	if deaths == fatalFollows {
+		f.host.log.Warn("earlier processes ended while they kept other hosts' subjects warm, so this one waits before it does", "wait", followRest)
+		f.replicas.MarkFollowing(fatalFollows - 1)
+		wait.Sleep(ctx, followRest)
+	}
+	for await(ctx, f.due); wait.Sleep(ctx, followEvery); await(ctx, f.due) {
+		f.mu.Lock()
+		batches := f.batches
+		f.batches, f.bytes = nil, 0
+		f.mu.Unlock()
+		f.replicas.MarkFollowing(deaths + 1)
+		// The kinds' code may end its goroutine.
+		var pass sync.WaitGroup
+		pass.Go(func() { f.pass(ctx, batches) })
+		pass.Wait()
+		f.replicas.MarkFollowing(0)
+	}
+}
+
+func (f *follower) pass(ctx context.Context, batches []appliedBatch) {
+	now := f.host.clock.Uptime()
+	f.warming, f.warmedAt = min(f.warming+(now-f.warmedAt)/warmingShare, warmingBurst), now
+	for _, batch := range batches {
+		for i, command := range batch.commands {
+			f.asStep.Step, f.command.Command, f.step = &f.step, &f.asStep, pb.Step{}
+			if batch.results[i].Verdict != pb.Verdict_ACCEPTED || f.command.UnmarshalVTUnsafe(command) != nil {
+				continue
+			}
+			if step := f.command.GetStep(); step != nil {
+				f.followStep(batch.table, step, now)
+			} else if save := f.command.GetSnapshot(); save != nil {
+				batch.table.followSnapshot(save)
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+	f.host.shedStandbys()
+}
+
+func (f *follower) followStep(t *table, step *pb.Step, now time.Duration) {
+	h, id := f.host, fingerprint.OfString(step.Subject)
+	s, exists := t.standbys.claim(id)
+	var hosted *hostedKind
+	if s == nil {
+		if hosted = h.kindOf(step.Subject); exists || hosted == nil || h.standbyRoom() < h.memory.Bytes/16 {
+			return
+		}
+		s = t.standbys.add(id)
+	}
+	// It has no view while the kind's code runs, so it is dropped unless that returns well.
+	defer t.standbys.release(id, s)
+	view := s.view
+	s.view = nil
+	if pb.DecodeRecorded(&f.entry, step.Entry) != nil || f.entry.Run == t.run.Load() {
+		return
+	}
+	if view == nil {
+		t.adopt(step.Subject, step.PreviousHash, s)
+		view, s.view = s.view, nil
+	}
+	if view == nil && f.entry.Position == 1 {
+		view = newStandbyView(hosted, step.Subject, new(pb.Image))
+	}
+	switch s.steppedAt = now; {
+	case view != nil && view.EndsAt(step.PreviousHash):
+		if s.apply(view, &f.entry, chain.Next(chain.Hash(step.PreviousHash), step.Entry), len(step.Entry)) {
+			s.view = view
+		}
+	case view != nil && view.Position() >= f.entry.Position, f.warming <= 0:
+		s.view = view
+	default:
+		// The busier a subject is, the sooner one of its steps finds time to spare.
+		began := h.clock.Uptime()
+		s.view = f.warm(t, step.Subject, s, view)
+		f.warming -= h.clock.Uptime() - began
+	}
+}
+
+// warm loads a standby, or what its view lacks. It returns nil if that fails.
+func (f *follower) warm(t *table, id string, s *standby, view *decide.View) *decide.View {
+	ask := &pb.Load{Subject: id, EventsOnly: true}
+	ask.After, ask.AfterHash = view.End()
+	image := f.replicas.Peek(t.shard, &pb.Query{Query: &pb.Query_Load{Load: ask}}).GetImage()
+	if image == nil {
+		return view
+	}
+	if hosted := f.host.kindOf(id); kind.CannotRead(hosted.code, image.Forms) != "" {
+		return nil
+	} else if !image.Continues {
+		view, s.tail = newStandbyView(hosted, id, image), tailAfter(image.Snapshot)
+	}
+	for _, saved := range image.Tail {
+		if view == nil || !s.apply(view, saved.Entry, chain.Hash(saved.Hash), saved.Entry.SizeVT()) {
+			return nil
+		}
+	}
+	return view
+}
+
+// newStandbyView returns nil if the image's snapshot does not restore.
+func newStandbyView(hosted *hostedKind, id string, image *pb.Image) *decide.View {
+	view, _ := decide.NewStandby(id, hosted.Kind, image.Snapshot, image.Forms) // The subject's next host will say what is wrong.
+	return view
+}
+
+func (s *standby) apply(view *decide.View, entry *tesselv1.Entry, hash chain.Hash, bytes int) bool {
+	if view.Follow(entry, hash) != nil {
+		return false
+	}
+	if doubled := s.tail.add(entry, bytes); doubled && s.tail.worthMeasuring() {
+		s.tail.measure(view)
+	}
+	return true
+}
+
+func (t *table) followSnapshot(save *pb.SaveSnapshot) {
+	id := fingerprint.OfString(save.Subject)
+	s, _ := t.standbys.claim(id)
+	if s != nil && s.view.Position() == save.Snapshot.GetPosition() {
+		s.tail = tailAfter(save.Snapshot)
+	}
+	t.standbys.release(id, s)
+}
+
+// kindOf returns nil unless this host runs the subject's kind.
+func (h *Host) kindOf(id string) *hostedKind {
+	parsed, _ := subject.Parse(id)
+	return h.kinds[parsed.Kind]
+}
+
+func randomPrint() fingerprint.Print { return fingerprint.Print{rand.Uint64(), rand.Uint64()} }
