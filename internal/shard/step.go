@@ -48,9 +48,12 @@ func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
 	previous := chain.Hash(step.PreviousHash)
 	link := Link{Position: entry.Position, Hash: chain.Next(previous, step.Entry), Entry: step.Entry}
 	h := m.head(step.Subject)
-	if link.Position <= h.position && m.repeats(h, link, step) {
+	if link.Position <= h.position {
+		// Replicas differ in which old entries they can read, so this must not depend on whether it is a repeat.
 		m.extendLease(entry.Run, step.LeaseMs)
-		return m.accept(h, entry)
+		if m.repeats(h, link, step) {
+			return m.accept(h, entry)
+		}
 	}
 	if denied := m.checkWriter(h, entry); denied != nil {
 		return denied
