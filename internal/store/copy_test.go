@@ -72,7 +72,7 @@ func TestABadCopyChangesNothing(t *testing.T) {
 		bad[i] ^= 0x40
 		return bad
 	}
-	end, title := len(content)-frameHeaderBytes, frameHeaderBytes+len(copyTitle(shardID, mark))
+	end, title := len(content)-frameHeaderBytes, frameHeaderBytes+len(copyTitle(format, shardID, mark))
 	for _, bad := range [][]byte{
 		nil, content[:3], content[:end/2], content[:end], slices.Concat(content[:title], content[end:]),
 		flipped(0), flipped(10), flipped(end / 2), flipped(end + 5),

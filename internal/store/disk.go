@@ -2,14 +2,15 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 	"github.com/tessel-freight/tessel/internal/store/tier"
@@ -24,6 +25,10 @@ type disk struct {
 	slips slip.Stack
 	runs  tier.Set
 	still *still
+	front front
+	// Sealed entries are read only if there is a ctx.
+	history segment.List
+	ctx     context.Context
 	// points serves lookups. Each scan has a clone, since its visitor may read too.
 	points *pebble.Iterator
 	key    []byte
@@ -38,7 +43,7 @@ type disk struct {
 }
 
 func (s *Store) diskOf(now *state) *disk {
-	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, still: now.still}
+	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, still: now.still, front: now.front, history: now.history}
 }
 
 func (d *disk) pin() (err error) {
@@ -171,60 +176,4 @@ func (d *disk) Head(subject string) (uint64, chain.Hash, error) {
 		return 0, chain.Hash{}, err
 	}
 	return h.last, h.hash, nil
-}
-
-func (d *disk) Links(subject string, after uint64, visit func(shard.Link) bool) error {
-	h, err := d.readHead(subject)
-	if err != nil {
-		return err
-	}
-	more := true
-	if id := d.tape.Shard; after < h.after {
-		var full stretch
-		failed := d.scan(stretchKey(nil, id, subject, after+1), stretchKey(nil, id, subject, math.MaxUint64), func(_, value []byte) bool {
-			if err = full.decode(value); err == nil {
-				more, err = d.stretchLinks(subject, &full, after, visit)
-			}
-			return more && err == nil
-		})
-		if err = errors.Join(err, failed); err != nil || !more {
-			return err
-		}
-	}
-	_, err = d.stretchLinks(subject, &h.stretch, after, visit)
-	return err
-}
-
-func (d *disk) stretchLinks(subject string, s *stretch, after uint64, visit func(shard.Link) bool) (more bool, err error) {
-	last, chunks, expected := s.after, s.chunks, false
-	for i, c := range chunks {
-		first := last + 1
-		if last += c.entries; last <= after {
-			continue
-		}
-		// A reader that goes on past its first chunk is likely to want the rest, which the disk can fetch together.
-		if first > after+1 && !expected {
-			d.expect(chunks[i:])
-			expected = true
-		}
-		if d.chunk == nil || d.place != c.Place {
-			d.place = c.Place
-			if d.chunk, err = d.tape.Read(c.Place, d.chunk); err != nil {
-				return false, err
-			}
-		}
-		more, err = d.chunk.Links(subject, first, func(link shard.Link) bool { return link.Position <= after || visit(link) })
-		if err != nil || !more {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-func (d *disk) expect(chunks []chunk) {
-	if len(chunks) > 1 {
-		for _, c := range chunks {
-			d.tape.Expect(c.Place)
-		}
-	}
 }

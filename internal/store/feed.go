@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
@@ -28,15 +29,22 @@ func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) b
 	}
 	// The disk may have the frozen table's entries too, so it is read only up to those.
 	before, more := now.beforeActive-uint64(now.frozen.Count()), true
-	if after < before {
+	if freed := now.front.freed; after < freed {
+		room := int(s.store.shareOf(segment.WindowBytes * 3 / 4))
+		if more, err = s.store.sealed.Feed(s.store.ended, now.history, after, freed, room, visit); err != nil {
+			err = &shard.SealedError{Cause: err}
+		}
+		after = freed
+	}
+	if more && after < before {
 		more, err = d.feed(after, before, visit)
 	}
 	for _, view := range []recent.View{now.frozen, now.active} {
 		more = more && view.InOrder(int(min(max(after, before)-before, math.MaxInt32)), visit)
 		before += uint64(view.Count())
 	}
-	if err = errors.Join(err, s.unpin(now, d)); err != nil {
-		return 0, s.fail(err)
+	if err = s.unpin(now, d, err); err != nil {
+		return 0, err
 	}
 	return now.count(), nil
 }
@@ -82,17 +90,22 @@ func (w *saver) order(before uint64, from int64) {
 	}
 }
 
-// count is how many entries are on the tape.
-func (d *disk) count() (count uint64, err error) {
+// lastOrder returns how many entries have reached the tape, and where it ends.
+func (d *disk) lastOrder() (count uint64, end int64, err error) {
+	if err := d.pin(); err != nil {
+		return 0, 0, err
+	}
 	id := d.tape.Shard
-	iter, err := d.store.db.NewIter(&pebble.IterOptions{LowerBound: orderArea.of(nil, id), UpperBound: (orderArea + 1).of(nil, id)})
+	iter, err := d.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: orderKey(id, d.front.freed+1), UpperBound: (orderArea + 1).of(nil, id)}})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	if iter.Last() {
-		count, _, err = decodeOrderRow(iter.Key(), iter.Value())
+	if count, end = d.front.freed, d.front.Start; iter.Last() {
+		var row orderRow
+		count, row, err = decodeOrderRow(iter.Key(), iter.Value())
+		end = row.At + int64(row.Size)
 	}
-	return count, errors.Join(err, iter.Close())
+	return count, end, errors.Join(err, iter.Close())
 }
 
 // feed visits the entries after one number through another, at which a checkpoint ends.

@@ -64,7 +64,7 @@ func (s *Shard) writeSlip(saved checkpoint, records slip.Records) (end int64, _ 
 }
 
 func (s *Shard) slipTape(saved checkpoint) *tape.Tape {
-	return s.store.slips.Open(tape.ID{Shard: s.id, Edition: saved.slips.edition})
+	return s.store.slips.Open(tape.ID{Shard: s.id, Edition: saved.slips.edition}, tape.Front{})
 }
 
 // rewriteFactor is how many times the size of their slips a shard's heads may take, and still be
@@ -134,10 +134,10 @@ func (w *saver) copyUpTo(iter *pebble.Iterator, key []byte) ([]byte, error) {
 
 // putHead writes a head under w.key, and adds the stretches that it has no room for to filled.
 func (w *saver) putHead(subject []byte, h head, filled slip.Records) slip.Records {
-	for len(h.chunks) > stretchChunks {
+	for h.trim(w.old.front.Start); len(h.chunks) > stretchChunks; {
 		var full stretch
 		full, h.stretch = h.split(stretchChunks)
-		w.value = stretchKey(w.value[:0], w.shard, subject, full.last)
+		w.value = positionKey(w.value[:0], stretchArea, w.shard, subject, full.last)
 		keyBytes := len(w.value)
 		w.value = full.encode(w.value)
 		filled = filled.Add(w.value[:keyBytes], w.value[keyBytes:])

@@ -18,7 +18,7 @@ func FuzzImport(f *testing.F) {
 	f.Add([]byte("s\x02\x01a" + "s\x02\x01v" + "s\x00" + "s\x01x"))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		var framed bytes.Buffer
-		frames := &frameWriter{to: &framed, payload: copyTitle(shardID, markAt(5))}
+		frames := &frameWriter{to: &framed, payload: copyTitle(format, shardID, markAt(5))}
 		frames.emit()
 		frames.payload = slices.Clone(records)
 		require.NoError(t, frames.finish())

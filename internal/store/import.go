@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -17,33 +18,47 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 		return fmt.Errorf("store: shard %d is importing a copy already", s.id)
 	}
 	defer s.importing.Store(false)
-	saved := s.store.newEdition()
-	t := s.store.tapes.Open(tape.ID{Shard: s.id, Edition: saved.tape.edition})
-	slips := s.slipTape(saved)
-	in := &intake{Shard: s, tape: t.Extend(0), slips: slips.Extend(0), draft: s.store.newDraft()}
+	in := &intake{Shard: s, next: s.store.newEdition(), draft: s.store.newDraft()}
+	slips := s.slipTape(in.next)
+	in.slips = slips.Extend(0)
+	in.begin(front{})
 	refused := in.receive(mark, &frameReader{from: from})
 	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
-		saved.mark, saved.tape.end, saved.slips.end = mark, in.tape.End(), in.slips.End()
-		return in.install(saved, t)
+		in.next.mark, in.next.tape.end, in.next.slips.end = mark, in.tape.End(), in.slips.End()
+		return in.install(in.next, in.nextTape)
 	}
 	// A bad copy is the sender's fault, and must not fail the store.
-	if failed = errors.Join(failed, in.abandon(saved, t)); failed != nil {
+	if failed = errors.Join(failed, in.abandon(in.next, in.nextTape)); failed != nil {
 		return s.fail(failed)
 	}
 	return fmt.Errorf("store: import shard %d: %w", s.id, refused)
 }
 
+// Importing says that a copy is on its way in.
+func (s *Shard) Importing() bool { return s.importing.Load() }
+
 // intake writes a copy beside the shard, as new tapes and a draft.
 type intake struct {
 	*Shard
+	next        checkpoint
+	nextTape    *tape.Tape
 	tape, slips *tape.Writer
-	// slip is the part of one that has come so far, after slipCount whole ones.
+	// slip is the part of one that has come so far, after slipCount whole ones. So is file, of a segment.
 	slip      slip.Records
 	slipCount int
+	file      []byte
 	// key is the last that draft was given.
 	draft *draft
 	key   []byte
+}
+
+// begin starts the tape where the sender's does, since the index has offsets on it.
+func (in *intake) begin(sender front) {
+	in.next.front = sender
+	in.next.front.Base = sender.Start
+	in.nextTape = in.store.tapes.Open(tape.ID{Shard: in.id, Edition: in.next.tape.edition}, in.next.front.Front)
+	in.tape = in.nextTape.Extend(sender.Start)
 }
 
 func (in *intake) abandon(saved checkpoint, t *tape.Tape) error {
@@ -56,14 +71,14 @@ func (in *intake) receive(mark Mark, frames *frameReader) error {
 	if err != nil {
 		return err
 	}
-	if want := copyTitle(in.id, mark); !bytes.Equal(title, want) {
+	if want := copyTitle(format, in.id, mark); !bytes.Equal(title, want) && !bytes.Equal(title, copyTitle(unsealedFormat, in.id, mark)) {
 		return fmt.Errorf("the copy is of %.100q, not of %q", title, want)
 	}
 	for {
 		payload, err := frames.next()
 		switch {
-		case err == nil && len(payload) == 0 && len(in.slip) > 0:
-			return fmt.Errorf("%w: a slip has no end", errDamagedCopy)
+		case err == nil && len(payload) == 0 && len(in.slip)+len(in.file) > 0:
+			return fmt.Errorf("%w: a slip or a segment has no end", errDamagedCopy)
 		case err != nil || len(payload) == 0:
 			return err
 		}
@@ -87,6 +102,14 @@ func (in *intake) frame(payload []byte) (err error) {
 func (in *intake) record(payload []byte) (rest []byte, err error) {
 	var f [2][]byte
 	switch payload[0] {
+	case frontRecord:
+		if rest, err = cutFields(payload[1:], f[:1]); err == nil && in.takeFront(f[0]) {
+			return rest, nil
+		}
+	case segmentRecord:
+		if rest, err = cutFields(payload[1:], f[:]); err == nil {
+			return rest, in.takeSegmentPart(string(f[0]), f[1])
+		}
 	case chunkRecord:
 		if rest, err = cutFields(payload[1:], f[:1]); err == nil && tape.Chunk(f[0]).Sound() {
 			in.tape.Copy(f[0])
@@ -106,6 +129,27 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 	return nil, fmt.Errorf("%w: a record is unsound, out of order or of no known kind", errDamagedCopy)
 }
 
+func (in *intake) takeFront(value []byte) bool {
+	sender, err := decodeFront(value)
+	first := err == nil && in.tape.End() == 0
+	if first {
+		in.begin(sender)
+	}
+	return first
+}
+
+func (in *intake) takeSegmentPart(name string, part []byte) error {
+	info, ok := segment.ParseName(name)
+	if in.file = append(in.file, part...); !ok || info.Shard != in.id || int64(len(in.file)) > info.Bytes {
+		return fmt.Errorf("%w: it has no place for the segment %.200q", errDamagedCopy, name)
+	}
+	if len(part) > 0 {
+		return nil
+	}
+	defer func() { in.file = in.file[:0] }()
+	return in.store.Segments().Install(info, in.file)
+}
+
 // takeSlipPart reports whether the slips are sound and within their bounds so far.
 func (in *intake) takeSlipPart(part []byte) bool {
 	if in.slip = append(in.slip, part...); len(part) > 0 {
@@ -118,12 +162,14 @@ func (in *intake) takeSlipPart(part []byte) bool {
 }
 
 func (in *intake) follows(key []byte) bool {
-	return len(key) > 0 && area(key[0]) < markArea && (in.key == nil || bytes.Compare(key, in.key[shardPrefixBytes:]) > 0)
+	return len(key) > 0 && area(key[0]) > frontArea && area(key[0]) < markArea && (in.key == nil || bytes.Compare(key, in.key[shardPrefixBytes:]) > 0)
 }
 
 // install puts the copy in the shard's place, with one change of the database.
 func (in *intake) install(saved checkpoint, t *tape.Tape) error {
 	in.draft.set(markArea.of(nil, in.id), saved.encode())
+	in.draft.endTable()
+	in.draft.set(frontArea.of(nil, in.id), saved.front.encode())
 	in.draft.endTable()
 	var old state
 	err := in.inTurn(func() (err error) {

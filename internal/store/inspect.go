@@ -30,3 +30,8 @@ func (s *Shard) Inspect(look func(shard.Reader) error) error {
 	_, err := read(s, func(tables shard.Reader) (struct{}, error) { return struct{}{}, look(tables) })
 	return err
 }
+
+// InspectLive is Inspect, but sealed entries that have left the tape give look a shard.SealedError.
+func (s *Shard) InspectLive(look func(shard.Reader) error) error {
+	return s.readLive(func(tables shard.Reader, _ *disk) error { return look(tables) })
+}

@@ -109,7 +109,7 @@ func (r *rig) passed() int {
 	tables := now.active.Over(now.frozen.Over(d))
 	_, err = shard.Outgoing(tables, nil, 10)
 	require.NoError(r, err)
-	require.NoError(r, r.unpin(now, d))
+	require.NoError(r, r.unpin(now, d, nil))
 	return tables.Passed()
 }
 

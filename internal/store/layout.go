@@ -2,19 +2,26 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
 // format versions the database and the tapes, the state machine's rows included.
-const format = 5
+const format = 6
+
+// unsealedFormat is the last without segments. Such a store is relabelled when it is opened, and such a copy is taken as it is.
+const unsealedFormat = 5
 
 // The first byte of a key.
 const (
@@ -26,9 +33,11 @@ const (
 type area byte
 
 const (
+	frontArea   area = 'F' // → the front
 	runArea     area = 'a' // a group, a run's id, a part of the run → that part
 	headArea    area = 'h' // subject → the last hash, the subject's row, and the open stretch
 	stretchArea area = 'i' // subject, 0, last position → a full stretch
+	tailArea    area = 'k' // subject, 0, last position → a chunk of a kept tail
 	orderArea   area = 'o' // the number of an order chunk's last entry → where that chunk is
 	rowArea     area = 'r' // the state machine's key → its value
 	markArea    area = 's' // → the checkpoint
@@ -79,6 +88,8 @@ type Mark struct {
 type checkpoint struct {
 	mark        Mark
 	tape, slips extent
+	// front has a row of its own.
+	front front
 }
 
 // extent is the part of a tape that a checkpoint counts on.
@@ -108,7 +119,7 @@ func decodeCheckpoint(value []byte) (checkpoint, error) {
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
 	mark := Mark{Index: number(0), Term: number(1), Members: append([]byte(nil), value[checkpointHeaderBytes:]...)}
-	return checkpoint{mark, extent{number(2), int64(number(3))}, extent{number(4), int64(number(5))}}, nil
+	return checkpoint{mark, extent{number(2), int64(number(3))}, extent{number(4), int64(number(5))}, front{}}, nil
 }
 
 // readCheckpoints finds every shard of the database.
@@ -124,19 +135,27 @@ func readCheckpoints(db *pebble.DB) (_ map[uint32]checkpoint, err error) {
 			return nil, fmt.Errorf("%w: key %q is cut short", shard.ErrDamaged, iter.Key())
 		}
 		id := binary.BigEndian.Uint32(iter.Key()[1:])
+		f, err := readFront(iter, id)
+		if err != nil {
+			return nil, err
+		}
 		if key := markArea.of(nil, id); !iter.SeekGE(key) || !bytes.Equal(iter.Key(), key) {
 			return nil, fmt.Errorf("%w: shard %d has no mark", shard.ErrDamaged, id)
 		}
-		if found[id], err = decodeCheckpoint(iter.Value()); err != nil {
+		saved, err := decodeCheckpoint(iter.Value())
+		if err != nil {
 			return nil, err
 		}
+		saved.front = f
+		found[id] = saved
 	}
 	return found, nil
 }
 
 const (
-	tapesDir = "tapes"
-	slipsDir = "slips"
+	tapesDir    = "tapes"
+	slipsDir    = "slips"
+	segmentsDir = "segments"
 	// draftsDir holds tables until Pebble takes them in.
 	draftsDir = "drafts"
 )
@@ -147,7 +166,8 @@ func (s *Store) recover() (err error) {
 	if err := s.failure(); err != nil {
 		return err
 	}
-	if err := s.checkIdentity(); err != nil {
+	stored, err := s.checkIdentity()
+	if err != nil {
 		return err
 	}
 	if s.found, err = readCheckpoints(s.db); err != nil {
@@ -156,10 +176,18 @@ func (s *Store) recover() (err error) {
 	if err := s.makeFolders(); err != nil {
 		return err
 	}
-	tapeEnds, slipEnds := make(map[tape.ID]int64), make(map[tape.ID]int64)
+	if stored != format {
+		if err := s.label(); err != nil {
+			return err
+		}
+	}
+	if s.sealed.Folder, err = segment.OpenFolder(s.config.FS, cmp.Or(s.config.SegmentDir, s.config.FS.PathJoin(s.config.Dir, segmentsDir)), s.config.Log); err != nil {
+		return err
+	}
+	tapeEnds, slipEnds := make(map[tape.ID]tape.Extent), make(map[tape.ID]tape.Extent)
 	for id, c := range s.found {
-		tapeEnds[tape.ID{Shard: id, Edition: c.tape.edition}] = c.tape.end
-		slipEnds[tape.ID{Shard: id, Edition: c.slips.edition}] = c.slips.end
+		tapeEnds[tape.ID{Shard: id, Edition: c.tape.edition}] = tape.Extent{Front: c.front.Front, End: c.tape.end}
+		slipEnds[tape.ID{Shard: id, Edition: c.slips.edition}] = tape.Extent{End: c.slips.end}
 		s.serial.Store(max(s.serial.Load(), c.tape.edition, c.slips.edition))
 	}
 	return errors.Join(s.tapes.Sweep(tapeEnds), s.slips.Sweep(slipEnds))
@@ -181,37 +209,41 @@ func (s *Store) makeFolders() error {
 	return env.SyncDir(fs, s.config.Dir)
 }
 
-// checkIdentity refuses a database that another version or site wrote, and labels a new one.
-func (s *Store) checkIdentity() error {
+// checkIdentity refuses a database that a later version or another site wrote. It returns the format, or 0 for a new one.
+func (s *Store) checkIdentity() (stored uint32, _ error) {
 	iter, err := s.db.NewIter(nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var first, identity []byte
 	if iter.First() {
 		first, identity = bytes.Clone(iter.Key()), bytes.Clone(iter.Value())
 	}
-	if err := iter.Close(); err != nil {
-		return err
+	if err := iter.Close(); err != nil || first == nil {
+		return 0, err
 	}
-	switch key := []byte{identitySpace}; {
-	case first == nil:
-		return s.label(key)
-	case !bytes.Equal(first, key) || len(identity) < 4:
-		return fmt.Errorf("%w: the database is not a Tessel store", ErrForeign)
-	case binary.BigEndian.Uint32(identity) != format:
-		return fmt.Errorf("%w: the store has format %d, and this version reads only format %d", ErrForeign, binary.BigEndian.Uint32(identity), format)
+	if !bytes.Equal(first, []byte{identitySpace}) || len(identity) < 4 {
+		return 0, fmt.Errorf("%w: the database is not a Tessel store", ErrForeign)
+	}
+	switch stored = binary.BigEndian.Uint32(identity); {
+	case stored != format && stored != unsealedFormat:
+		return 0, fmt.Errorf("%w: the store has format %d, and this version reads only formats %d and %d", ErrForeign, stored, unsealedFormat, format)
 	case string(identity[4:]) != s.config.Site:
-		return fmt.Errorf("%w: the store belongs to site %q, not %q", ErrForeign, identity[4:], s.config.Site)
+		return 0, fmt.Errorf("%w: the store belongs to site %q, not %q", ErrForeign, identity[4:], s.config.Site)
 	}
-	return nil
+	return stored, nil
 }
 
-func (s *Store) label(key []byte) error {
-	if err := s.makeFolders(); err != nil {
-		return err
-	}
+// label gives a new or an earlier database today's format, at once. An earlier one's tapes go on in small files.
+func (s *Store) label() error {
 	d := s.newDraft()
-	d.set(key, append(binary.BigEndian.AppendUint32(nil, format), s.config.Site...))
+	d.set([]byte{identitySpace}, append(binary.BigEndian.AppendUint32(nil, format), s.config.Site...))
+	for _, id := range slices.Sorted(maps.Keys(s.found)) {
+		saved := s.found[id]
+		saved.front.Base = saved.tape.end
+		s.found[id] = saved
+		d.endTable()
+		d.set(frontArea.of(nil, id), saved.front.encode())
+	}
 	return d.ingest(pebble.KeyRange{})
 }

@@ -18,8 +18,8 @@ type bounds struct {
 	// slips is how much they may take together however few heads are cached.
 	slips int64
 	// filters is for those of all shards' sorted runs.
-	filters  int64
-	tapeFile int64
+	filters            int64
+	tapeFile, slipFile int64
 }
 
 // headsPerSlipByte is how many bytes of cached heads earn a shard one for slips.

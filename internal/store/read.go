@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -30,10 +32,18 @@ func (s *Shard) pin() (*state, *disk, error) {
 	return now, d, nil
 }
 
-func (s *Shard) unpin(now *state, d *disk) error {
+// unpin returns how the read ended. If it showed damage the store fails, which no segment can make it do.
+func (s *Shard) unpin(now *state, d *disk, outcome error) error {
 	defer s.store.leave()
 	now.eachTable((*recent.Table).Release)
-	return d.release()
+	failed := d.release()
+	if sealed, ok := errors.AsType[*shard.SealedError](outcome); ok && failed == nil {
+		return refusal.New(refusal.Unavailable, "%v", sealed)
+	}
+	if err := errors.Join(outcome, failed); err != nil {
+		return s.fail(err)
+	}
+	return nil
 }
 
 func (s *state) eachTable(do func(*recent.Table)) {
@@ -43,28 +53,52 @@ func (s *state) eachTable(do func(*recent.Table)) {
 	}
 }
 
-// read runs ask on the shard as it stands. If that shows damage, the store fails.
-func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (none T, _ error) {
+// readLive runs look on the shard as it stands, without its segments. If that shows damage, the store fails.
+func (s *Shard) readLive(look func(shard.Reader, *disk) error) error {
 	now, d, err := s.pin()
 	if err != nil {
-		return none, err
+		return err
 	}
-	answer, err := ask(now.active.Over(now.frozen.Over(d)))
-	if err = errors.Join(err, s.unpin(now, d)); err != nil {
-		return none, s.fail(err)
+	return s.unpin(now, d, look(now.active.Over(now.frozen.Over(d)), d))
+}
+
+// read runs ask on the shard as it stands. Entries in a segment that cannot be reached make it refuse as unavailable.
+func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (T, error) {
+	return readWithin(s.store.ended, s, ask)
+}
+
+func readWithin[T any](ctx context.Context, s *Shard, ask func(shard.Reader) (T, error)) (answer T, _ error) {
+	if err := s.readLive(func(tables shard.Reader, d *disk) (err error) {
+		d.ctx = ctx
+		answer, err = ask(tables)
+		return err
+	}); err != nil {
+		return *new(T), err
 	}
 	return answer, nil
+}
+
+// describeTime is how long a description waits for recent entries that are not on this server. It can do without them.
+const describeTime = 250 * time.Millisecond
+
+// Excerpt reads what a command lacked.
+func (s *Shard) Excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
+	return readWithin(ctx, s, func(r shard.Reader) (*pb.Excerpt, error) { return shard.Excerpt(r, lack) })
 }
 
 // Query answers from what has been applied, whatever relaxed and wait_ms say.
 // A store that has failed or closed refuses as unavailable, since another replica may answer.
 func (s *Shard) Query(q *pb.Query) *pb.Answer {
-	if q.GetLoad().GetAfter() != 0 || q.GetOutcome().GetSequence() != 0 {
-		if cached := recall(s, func(m *shard.Machine) *pb.Answer { return m.CachedQuery(q) }); cached != nil {
-			return cached
-		}
+	ctx := s.store.ended
+	if q.GetDescribe() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, describeTime)
+		defer cancel()
 	}
-	answer, err := read(s, func(r shard.Reader) (*pb.Answer, error) { return shard.Query(r, q) })
+	answer, err := readWithin(ctx, s, func(r shard.Reader) (*pb.Answer, error) { return shard.Query(r, q) })
+	if refusal.Is(err, refusal.Unavailable) {
+		return shard.Refused(refusal.From(err))
+	}
 	if err != nil {
 		return shard.Refused(refusal.New(refusal.Unavailable, "%v", err))
 	}

@@ -35,8 +35,8 @@ type rig struct {
 
 // With roomy bounds a test's shard writes only when it is told to, and with tight ones all the time.
 var (
-	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, filters: leastFilterBytes, tapeFile: 1 << 20}
-	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, filters: 1000, tapeFile: 10_000}
+	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, filters: leastFilterBytes, tapeFile: 1 << 20, slipFile: 1 << 20}
+	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, filters: 1000, tapeFile: 10_000, slipFile: 10_000}
 )
 
 func open(t testing.TB, fs vfs.FS) *rig { return openRig(t, fs, roomy) }
@@ -113,7 +113,7 @@ func (r *rig) rowKeys() (keys []string) {
 	require.NoError(r, errors.Join(d.Scan(nil, []byte{0xff}, func(key, _ []byte) bool {
 		keys = append(keys, string(key))
 		return true
-	}), r.unpin(now, d)))
+	}), r.unpin(now, d, nil)))
 	r.scanKeys(headArea.of(nil, r.id), (headArea+1).of(nil, r.id), func(key []byte) { keys = append(keys, "s"+string(key[areaPrefixBytes:])) })
 	slices.Sort(keys)
 	return slices.Compact(keys)

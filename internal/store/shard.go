@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 	"github.com/tessel-freight/tessel/internal/store/tier"
@@ -66,6 +67,8 @@ type state struct {
 	active, frozen recent.View
 	tape           *tape.Tape
 	slips          slip.Stack
+	front          front
+	history        segment.List
 	runs           tier.Set
 	// still, if set, is read in place of the database.
 	still *still
@@ -75,7 +78,7 @@ type state struct {
 
 func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1)}
-	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.tape.edition}), new(state)
+	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.tape.edition}, saved.front.Front), new(state)
 	if err := s.start(first, saved, t); err != nil {
 		return nil, errors.Join(err, t.Release())
 	}
@@ -89,19 +92,21 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	if err != nil {
 		return err
 	}
-	d := &disk{store: s.store, tape: t, slips: slips}
+	d := &disk{store: s.store, tape: t, slips: slips, front: saved.front}
 	if d.runs, err = tier.Load(d, runArea.of(nil, s.id), rowArea.of(nil, s.id)); err != nil {
 		return errors.Join(err, d.close())
 	}
 	machine, err := shard.Open(d)
-	count, failed := d.count()
-	if err = errors.Join(err, failed, d.close()); err != nil {
+	count, _, failed := d.lastOrder()
+	segments, unlisted := shard.Segments(d)
+	if err = errors.Join(err, failed, unlisted, d.close()); err != nil {
 		return err
 	}
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
 	next.active, next.tape, next.slips, next.beforeActive = recent.New(&s.store.pool).View(), t, slips, count
 	next.runs = d.runs
+	next.front, next.history = saved.front, withSegments(segment.List{}, s.id, segments)
 	s.summarize(next, saved.mark)
 	return nil
 }
@@ -172,6 +177,7 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 			return err
 		}
 		next.active = active.View()
+		next.history = withSegments(next.history, s.id, result.Sealed)
 		s.summarize(&next, through)
 		s.state.Store(&next)
 		size := int64(active.Bytes())

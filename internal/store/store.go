@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/store/recent"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -53,7 +54,11 @@ type Config struct {
 	// CacheBytes bounds the heads, lanes and slips that are kept in memory. Zero means 120 MiB.
 	// The filters of sorted runs may take half as much again, or 64 MiB if that is more.
 	CacheBytes int64
-	Log        *slog.Logger
+	// SegmentDir holds the sealed history. It is in Dir unless this is set.
+	SegmentDir string
+	// SegmentBytes is how many bytes of entries make a segment. Zero means 24 MiB.
+	SegmentBytes int64
+	Log          *slog.Logger
 	// Fatal is called once if the disk fails or is damaged, after which every
 	// call fails. It must not block or call the store.
 	Fatal func(error)
@@ -69,6 +74,7 @@ type Store struct {
 	// small says that the database is within smallBytes.
 	small        atomic.Bool
 	tapes, slips tape.Folder
+	sealed       segment.Reader
 	// serial numbers drafts and the editions of tapes.
 	serial atomic.Uint64
 
@@ -100,7 +106,10 @@ type Store struct {
 // Open opens the store in a folder, or makes one there.
 func Open(config Config) (*Store, error) {
 	cache := cmp.Or(config.CacheBytes, cacheBytes)
-	return openWithin(config, bounds{recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2), tapeFile: tape.FileBytes})
+	return openWithin(config, bounds{
+		recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2),
+		tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes,
+	})
 }
 
 func openWithin(config Config, b bounds) (*Store, error) {
@@ -110,7 +119,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	s := &Store{
 		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
 		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile},
-		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.tapeFile},
+		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.slipFile},
 		memory: memory{bound: b.recent, crowded: wait.NewBell()},
 
 		mergeDue: wait.NewBell(),
@@ -176,7 +185,7 @@ func (s *Store) list(change func()) {
 	s.count.Store(int64(len(s.shards)))
 }
 
-// Drop deletes a shard for good. Its *Shard fails from then on.
+// Drop deletes a shard for good, but for its segments. Its *Shard fails from then on.
 func (s *Store) Drop(id uint32) error {
 	return s.withShard(id, func(doomed *Shard) error {
 		return doomed.inTurn(func() error {

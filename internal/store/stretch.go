@@ -38,6 +38,15 @@ func (s *stretch) split(count int) (front, rest stretch) {
 	return stretch{s.after, last, s.chunks[:count]}, stretch{last, s.last, s.chunks[count:]}
 }
 
+// trim drops the chunks before a tape's start.
+func (s *stretch) trim(start int64) {
+	freed := 0
+	for freed < len(s.chunks) && s.chunks[freed].At < start {
+		freed++
+	}
+	_, *s = s.split(freed)
+}
+
 func (s *stretch) encode(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, s.after)
 	end := int64(0)
@@ -71,6 +80,6 @@ func (s *stretch) decode(value []byte) error {
 	return nil
 }
 
-func stretchKey[S string | []byte](dst []byte, id uint32, subject S, last uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append(stretchArea.of(dst, id), subject...), 0), last)
+func positionKey[S string | []byte](dst []byte, in area, id uint32, subject S, last uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(in.of(dst, id), subject...), 0), last)
 }

@@ -1,9 +1,11 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // scan reads all of a file's records, in order of subject.
@@ -52,7 +54,7 @@ func (s *scan) next() bool {
 		case len(s.fences) == 0:
 			s.ended = true
 		default:
-			s.fields, s.err = checked(s.file.Data[s.fences[0].at:][:s.fences[0].size])
+			s.fields, s.err = checked(s.file.Data[s.fences[0].at-s.file.cut:][:s.fences[0].size])
 			s.fences = s.fences[1:]
 		}
 	}
@@ -93,11 +95,27 @@ func (f File) Entries(wanted func(subject []byte, last uint64) bool, visit func(
 
 func (i Info) holds(p part) bool { return p.at <= uint64(i.Bytes) && p.size <= uint64(i.Bytes)-p.at }
 
+// PauseBytes is about half a millisecond of work on entries.
+const PauseBytes = 128 << 10
+
 // Sum reads the entries back. It matches their Writer's only if each run of them was a sound chain.
-func (f File) Sum() (sum Sum, _ error) {
-	err := f.Entries(nil, func(subject []byte, entry Entry) bool {
+// After each PauseBytes it calls pause, whose error ends it.
+func (f File) Sum(pause func(bytes int) error) (sum Sum, stopped error) {
+	size := 0
+	err := f.Entries(func([]byte, uint64) bool { return stopped == nil }, func(subject []byte, entry Entry) bool {
 		sum.add(subject, entry)
-		return true
+		if size += len(entry.Hash) + len(entry.Entry); size >= PauseBytes {
+			size, stopped = 0, pause(size)
+		}
+		return stopped == nil
 	})
-	return sum, err
+	return sum, cmp.Or(err, stopped)
+}
+
+// WithoutEntries returns the small part of a file that Merge reads, so that the rest can be freed.
+func (f File) WithoutEntries() File {
+	if fences := f.scan().fences; len(fences) > 0 {
+		f.Data, f.cut = slices.Clone(f.Data[fences[0].at:]), fences[0].at
+	}
+	return f
 }

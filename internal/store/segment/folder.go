@@ -111,6 +111,20 @@ func (f *Folder) Of(shard uint32) []Info {
 	return slices.Collect(maps.Keys(f.sound[shard]))
 }
 
+// Matching lists the sound copies that match.
+func (f *Folder) Matching(match func(Info) bool) (found []Info) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for _, files := range f.sound {
+		for segment := range files {
+			if match(segment) {
+				found = append(found, segment)
+			}
+		}
+	}
+	return found
+}
+
 // Count is how many sound copies a shard has here.
 func (f *Folder) Count(shard uint32) int {
 	f.mu.RLock()

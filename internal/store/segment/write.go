@@ -12,6 +12,8 @@ import (
 type File struct {
 	Info
 	Data []byte
+	// cut is how many bytes Data lacks at its start.
+	cut int64
 }
 
 // index writes the pages and the footer.
@@ -50,7 +52,7 @@ func (x *index) finish(blocks []byte) File {
 	footer := append(appendNumbers(appendNumbers(nil, x.heading()...), uint64(len(blocks))), x.fences...)
 	data := binary.BigEndian.AppendUint32(appendChecked(append(blocks, x.pages...), footer), uint32(len(footer)+checksumBytes))
 	x.Bytes, x.Hash = int64(len(data)), sha256.Sum256(data)
-	return File{x.Info, data}
+	return File{Info: x.Info, Data: data}
 }
 
 // Writer makes a segment of entries. With one version of the compressor, the same entries give the same file.

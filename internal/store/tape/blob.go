@@ -20,7 +20,7 @@ func (w *Writer) addPart(part []byte) {
 // Blobs reads a tape that holds only blobs, up to its end.
 func (t *Tape) Blobs(end int64) (blobs [][]byte, _ error) {
 	var blob []byte
-	err := t.Walk(end, func(c Chunk) bool {
+	err := t.Walk(0, end, func(c Chunk) bool {
 		if blob = append(blob, c[headerBytes:]...); len(c) == headerBytes {
 			blobs, blob = append(blobs, slices.Clone(blob)), blob[:0]
 		}

@@ -27,8 +27,8 @@ const (
 // and for each entry its hash, length and bytes. Lengths and the position are varints.
 type Chunk []byte
 
-// appendChunk encodes as many links as fit in one chunk, and says how many.
-func appendChunk(dst, subject []byte, links []shard.Link) (_ []byte, count int) {
+// AppendChunk encodes as many links as fit in one chunk, and says how many.
+func AppendChunk(dst, subject []byte, links []shard.Link) (_ []byte, count int) {
 	start := len(dst)
 	dst = append(dst, make([]byte, headerBytes)...)
 	dst = appendName(dst, subject, links[0].Position)
@@ -79,6 +79,9 @@ func (c Chunk) Entries() Entries {
 	}
 	return Entries{Subject: subject, first: first, next: first, rest: rest[n:]}
 }
+
+// First is the position of the chunk's first entry.
+func (e *Entries) First() uint64 { return e.first }
 
 // More reports whether an entry is left.
 func (e *Entries) More() bool { return len(e.rest) > 0 }
@@ -140,18 +143,18 @@ func (t *Tape) Read(place Place, buffer Chunk) (Chunk, error) {
 }
 
 func (t *Tape) damaged(at int64) error {
-	size := t.folder.FileBytes
-	return fmt.Errorf("%w: the checksum at byte %d of %s is wrong", shard.ErrDamaged, at%size, t.folder.path(t.ID, at/size))
+	number, offset, _ := t.locate(at)
+	return fmt.Errorf("%w: the checksum at byte %d of %s is wrong", shard.ErrDamaged, offset, t.folder.path(t.ID, number))
 }
 
 // piecesAhead is how far a walk has the disk read ahead.
 const piecesAhead = 4
 
-// Walk visits each chunk up to the tape's end, checked, until visit returns false.
-func (t *Tape) Walk(end int64, visit func(Chunk) bool) error {
-	from := bufio.NewReaderSize(io.NewSectionReader(t, 0, end), int(min(end, pieceBytes)))
+// Walk visits each chunk from one offset up to another, checked, until visit returns false.
+func (t *Tape) Walk(start, end int64, visit func(Chunk) bool) error {
+	from := bufio.NewReaderSize(io.NewSectionReader(t, start, end-start), int(min(end-start, pieceBytes)))
 	var c Chunk
-	for at, expected := int64(0), int64(0); at < end; at += int64(len(c)) {
+	for at, expected := start, start; at < end; at += int64(len(c)) {
 		for ; expected < min(end, at+piecesAhead*pieceBytes); expected += pieceBytes {
 			t.Expect(Place{expected, pieceBytes})
 		}

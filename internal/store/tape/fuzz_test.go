@@ -10,7 +10,7 @@ import (
 
 // The entries of any chunk are in order and within it, or else it is called damaged.
 func FuzzChunk(f *testing.F) {
-	chunk, _ := appendChunk(nil, []byte("a/b/c"), []shard.Link{{Position: 1, Entry: []byte("one")}, {Position: 2}})
+	chunk, _ := AppendChunk(nil, []byte("a/b/c"), []shard.Link{{Position: 1, Entry: []byte("one")}, {Position: 2}})
 	f.Add(chunk[headerBytes:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = Chunk(body).Sound()

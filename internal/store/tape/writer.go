@@ -35,7 +35,7 @@ func (w *Writer) Add(subject []byte, links []shard.Link) (place Place, count int
 	if w.pending == nil {
 		w.pending = make([]byte, 0, pieceBytes+2*chunkBytes)
 	}
-	w.pending, count = appendChunk(w.pending, subject, links)
+	w.pending, count = AppendChunk(w.pending, subject, links)
 	place.Size = int(w.End() - place.At)
 	w.writeIfFull()
 	return place, count
@@ -57,11 +57,11 @@ func (w *Writer) writeIfFull() {
 }
 
 func (w *Writer) writePending() {
-	size := w.tape.folder.FileBytes
 	for rest := w.pending; len(rest) > 0; {
-		n := min(int64(len(rest)), size-w.written%size)
+		number, offset, room := w.tape.locate(w.written)
+		n := min(int64(len(rest)), room)
 		if w.err == nil {
-			w.err = w.write(rest[:n], w.written/size, w.written%size)
+			w.err = w.write(rest[:n], number, offset)
 		}
 		rest, w.written = rest[n:], w.written+n
 	}
