@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/prefetch"
-	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -24,63 +22,77 @@ const (
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 	pauser := wait.NewPauser()
 	defer pauser.Close()
+	var w batcher
 	for {
 		select {
 		case <-l.ready:
 		case <-l.ctx.Done():
 			return
 		}
-		batch, pause := c.nextBatch(l)
+		pause := c.nextBatch(l, &w)
 		// If sending fails, the reader learns why.
-		if len(batch.Requests) > 0 && stream.Send(batch) != nil {
+		if len(w.taken) > 0 && stream.SendMsg(w.sorted()) != nil {
 			return
 		}
+		w.reset()
 		if pause {
 			pauser.Pause(sendGap)
 		}
 	}
 }
 
-func (c *Client) nextBatch(l *link) (_ *tesselv1.SendBatch, pause bool) {
+// batcher is the room in which a link's writer builds each batch.
+type batcher struct {
+	taken []apiwire.OutgoingRequest
+	// keys has the high bits of each one's subject's hash, and its place in taken.
+	keys  []uint64
+	batch apiwire.OutgoingBatch
+}
+
+// placeMask needs BatchItems to be a power of two.
+const placeMask = apiwire.BatchItems - 1
+
+func (w *batcher) add(k *call) {
+	w.keys = append(w.keys, uint64(k.to.hash)&^placeMask|uint64(len(w.taken)))
+	w.taken = append(w.taken, apiwire.OutgoingRequest{
+		Tag: k.tag, Body: k.body, RequestID: k.lane.Name, Sequence: k.lane.Sequence, Retry: k.attempts > 1, AwaitSettlementMs: k.awaitMs,
+	})
+}
+
+// sorted puts the requests for one shard, and for one subject, together. A server is then quicker.
+func (w *batcher) sorted() *apiwire.OutgoingBatch {
+	slices.Sort(w.keys)
+	for _, key := range w.keys {
+		w.batch.Requests = append(w.batch.Requests, w.taken[key&placeMask])
+	}
+	return &w.batch
+}
+
+func (w *batcher) reset() {
+	clear(w.taken)
+	clear(w.batch.Requests)
+	w.taken, w.keys, w.batch.Requests = w.taken[:0], w.keys[:0], w.batch.Requests[:0]
+}
+
+func (c *Client) nextBatch(l *link, w *batcher) (pause bool) {
 	c.mu.Lock()
 	defer c.unlock()
-	busy, calls := l.sent.Len() >= busyLink, c.takeQueued(l)
-	// A server is quicker if the requests for one shard, and for one subject, come together.
-	slices.SortFunc(calls, func(a, b placed) int { return cmp.Or(cmp.Compare(a.hash, b.hash), a.place-b.place) })
-	batch := &tesselv1.SendBatch{Requests: make([]*tesselv1.SendRequest, len(calls)), Tags: make([]uint64, len(calls)), HeardMs: l.uptimeMS}
-	for i, k := range calls {
-		prefetch.Bytes(k.req.Data)
-		prefetch.Text(k.req.Subject)
-		if k.req.RequestId == "" && k.req.Sequence == 0 {
-			k.lane = c.lanes.TakeIn(k.era, k.hash)
-			k.req.RequestId, k.req.Sequence = k.lane.Name, k.lane.Sequence
-		}
-		prefetch.Text(k.req.RequestId)
-		k.attempts++
-		k.tag, k.sentAt, k.waitsFrom = l.sent.Add(k.call), c.ticks, c.ticks
-		batch.Requests[i], batch.Tags[i] = k.req, k.tag
-	}
+	busy := l.sent.Len() >= busyLink
+	c.takeQueued(l, w)
+	w.batch.HeardMs = l.uptimeMS
 	if l.queue.Len() > 0 {
 		l.ready.Ring()
 	}
-	return batch, busy && l.queue.Len() == 0
-}
-
-// placed is a call with what orders it in its batch.
-type placed struct {
-	*call
-	hash  subject.Hash
-	place int
+	return busy && l.queue.Len() == 0
 }
 
 // takeQueued takes a batch of calls that still have time, the oldest first. If the oldest has
 // none the next has little, so it takes the newest instead, and leaves the rest to the sweep.
-func (c *Client) takeQueued(l *link) []placed {
+func (c *Client) takeQueued(l *link, w *batcher) {
 	most, now := min(l.queue.Len(), apiwire.BatchItems), time.Now()
 	hasTime := func(k *call) bool { return k.deadline.Sub(now) > l.timeNeeded(c.ticks-k.queuedAt) }
-	calls := make([]placed, 0, most)
 	for size := 0; most > 0 && size < apiwire.BatchBytes; most-- {
-		prefetch.Ahead(l.queue.Items(), 2)
+		prefetch.Ahead(l.queue.Items(), 1)
 		var k *call
 		if oldest := l.queue.First(); oldest.over || hasTime(oldest) {
 			k = l.queue.Pop()
@@ -88,11 +100,17 @@ func (c *Client) takeQueued(l *link) []placed {
 			c.giveUp(k)
 		}
 		c.followEra(k, l)
-		if !k.over {
-			calls, size = append(calls, placed{k, k.to.hash, len(calls)}), size+k.size
+		if k.over {
+			continue
 		}
+		if !k.named && k.lane.Sequence == 0 {
+			k.lane = c.lanes.TakeIn(k.era, k.to.hash)
+		}
+		k.attempts++
+		k.tag, k.sentAt, k.waitsFrom = l.sent.Add(k), c.ticks, c.ticks
+		w.add(k)
+		size += len(k.body)
 	}
-	return calls
 }
 
 func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
@@ -109,7 +127,7 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	}
 	c.ended = slices.Grow(c.ended, len(batch.Tags))
 	for i, tag := range batch.Tags {
-		prefetch.Ahead(l.sent.From(tag), 2)
+		l.prefetchAnswered(batch.Tags[i:])
 		l.newestAnswered, l.answeredAt = max(l.newestAnswered, tag), c.ticks
 		if k := l.sent.Find(tag); k != nil {
 			l.answerTicks = c.ticks - k.sentAt
@@ -121,6 +139,16 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 		}
 	}
 	return nil
+}
+
+// prefetchAnswered fetches the calls that the next receipts are for, and then their callbacks.
+func (l *link) prefetchAnswered(tags []uint64) {
+	const spacing = 4
+	for depth := range 2 {
+		if place := (2 - depth) * spacing; place < len(tags) {
+			l.sent.Find(tags[place]).Prefetch(depth)
+		}
+	}
 }
 
 func malformed(receipt *tesselv1.Receipt) bool {

@@ -28,8 +28,7 @@ func (c *Client) followEra(k *call, l *link) {
 	switch {
 	case k.era == 0:
 	case hasLane && !k.mayHaveRun:
-		k.req, k.lane = k.req.CloneVT(), lane.ID{}
-		k.req.RequestId, k.req.Sequence = "", 0
+		k.lane = lane.ID{}
 	case !hasLane && k.mayHaveRun: // A lane's name tells the server, but the caller's own id does not.
 		k.last = refusal.Receipt(refusal.New(refusal.Unknown, "the request may have run, and its site has been restored from a backup since"))
 		c.giveUp(k)

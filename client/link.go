@@ -128,6 +128,9 @@ func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.open(ctx, l) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithIdleTimeout(0),
+		// A whole batch then takes one system call. Only links that are writing hold a buffer.
+		grpc.WithWriteBufferSize(apiwire.BatchBytes),
+		grpc.WithSharedWriteBuffer(true),
 		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes),
 		grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiwire.Codec{}), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -19,19 +18,21 @@ const maxRequestBytes = limits.RequestBytes + 4<<10
 // call is one request, through all of its attempts.
 type call struct {
 	original *tesselv1.SendRequest
-	// req is the client's copy, which gets its id when it is first sent. A link may then be encoding it, so it is replaced and never changed.
-	req      *tesselv1.SendRequest
-	size     int
+	// body is the request, encoded, without what an attempt adds. A link's writer reads it without the lock.
+	body []byte
+	// named says that the caller gave it an id. Otherwise it gets a lane when it is first sent.
+	named    bool
 	to       destination
 	lane     lane.ID
 	deadline time.Time
 	done     func(*tesselv1.Receipt)
 	// awaitUntil ends the wait for settlements, whichever attempt is under way.
 	awaitUntil time.Time
+	// awaitMs is how long the attempt under way asks to wait for them.
+	awaitMs uint32
 
 	// next is the neighbour among the arrivals.
-	next  *call
-	first tesselv1.SendRequest
+	next *call
 
 	attempts int
 	// era is the site's at the latest attempt that knew it.
@@ -100,12 +101,8 @@ func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped er
 		deadline = time.Now().Add(defaultTimeout + settle.Bound(req))
 	}
 	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
-	k.first = tesselv1.SendRequest{
-		Subject: req.GetSubject(), Command: req.GetCommand(), Data: bytes.Clone(req.GetData()),
-		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
-	}
+	k.body, k.to, k.named = encode(req), destinationOf(req.GetSubject()), req.GetRequestId() != "" || req.GetSequence() != 0
 	k.beginAwaiting()
-	k.req, k.size, k.to = &k.first, k.first.SizeVT(), destinationOf(req.GetSubject())
 	if refused := c.admit(k, stopped); refused != nil {
 		c.mu.Lock()
 		c.end(k, refusal.Receipt(refused))
@@ -121,14 +118,24 @@ func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped er
 	return k
 }
 
+// encode copies the fields that are the same in every attempt.
+func encode(req *tesselv1.SendRequest) []byte {
+	fixed := tesselv1.SendRequest{
+		Subject: req.GetSubject(), Command: req.GetCommand(), Data: req.GetData(),
+		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
+	}
+	body, _ := fixed.MarshalVT() // It cannot fail.
+	return body
+}
+
 // admit counts a call, even one that it refuses.
 func (c *Client) admit(k *call, stopped error) *tesselv1.Refusal {
-	calls, size := c.inFlight.Add(1), c.bytesInFlight.Add(int64(k.size))
+	calls, size := c.inFlight.Add(1), c.bytesInFlight.Add(int64(len(k.body)))
 	switch {
 	case stopped != nil:
 		return refusal.From(stopped)
-	case k.size > maxRequestBytes:
-		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit for its data is %d", k.size, limits.RequestBytes)
+	case len(k.body) > maxRequestBytes:
+		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit for its data is %d", len(k.body), limits.RequestBytes)
 	case calls > int64(c.maxInFlight) || size > maxBytesInFlight:
 		return refusal.New(refusal.Overloaded, "the client has too many requests in flight: the limit is %d, or %d bytes", c.maxInFlight, maxBytesInFlight)
 	case c.ctx.Err() != nil:
@@ -168,9 +175,8 @@ func (c *Client) dispatch(k *call) {
 		}
 		return
 	}
-	if k.attempts > 0 && (!k.req.Retry || k.req.AwaitSettlementMs > 0) {
-		k.req = k.req.CloneVT()
-		k.req.Retry, k.req.AwaitSettlementMs = true, k.awaitLeftMs()
+	if k.attempts > 0 {
+		k.awaitMs = k.awaitLeftMs()
 	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	c.timeIfUnswept(k)
@@ -194,7 +200,7 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 		c.end(k, receipt)
 		return
 	}
-	if refused = c.rephrase(refused, siteOf(k.req.Subject)); refused != receipt.Refusal {
+	if refused = c.rephrase(refused, k.to.site); refused != receipt.Refusal {
 		k.last = refusal.Receipt(refused)
 	}
 	if receipt.Status != tesselv1.Status_UNKNOWN && !worthRetrying(refused) {
@@ -274,7 +280,7 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	}
 	k.last, k.over = receipt, true
 	c.inFlight.Add(-1)
-	c.bytesInFlight.Add(-int64(k.size))
+	c.bytesInFlight.Add(-int64(len(k.body)))
 	c.ended = append(c.ended, k)
 }
 

@@ -8,10 +8,12 @@ import (
 
 // beginAwaiting fits the wait for settlements within the call's deadline.
 func (k *call) beginAwaiting() {
-	if k.first.AwaitSettlementMs = settle.Within(k.original, k.deadline); k.first.AwaitSettlementMs > 0 {
-		k.awaitUntil = time.Now().Add(settle.Bound(&k.first))
+	if k.awaitMs = settle.Within(k.original, k.deadline); k.awaitMs > 0 {
+		k.awaitUntil = time.Now().Add(k.await())
 	}
 }
+
+func (k *call) await() time.Duration { return time.Duration(k.awaitMs) * time.Millisecond }
 
 // awaitLeftMs is what a retry asks for. It is at least 1, so that the receipt still says how the commitments stand.
 func (k *call) awaitLeftMs() uint32 {

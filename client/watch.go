@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/fifo"
-	"github.com/tessel-freight/tessel/internal/settle"
 )
 
 // Silence is counted in the watcher's own ticks, so a client that was itself paused blames no server.
@@ -128,7 +127,7 @@ func (c *Client) reasonToLeave(k *call, now time.Time) string {
 		k.waitsFrom = max(k.waitsFrom, k.link.answeredAt)
 	}
 	switch {
-	case !now.Before(k.deadline) || c.ticks-k.waitsFrom >= resendTicks<<min(max(k.attempts-1, 0), 2)+int(settle.Bound(k.req)/tick):
+	case !now.Before(k.deadline) || c.ticks-k.waitsFrom >= resendTicks<<min(max(k.attempts-1, 0), 2)+int(k.await()/tick):
 		return "did not answer in time"
 	case !k.link.usable() && c.pick(k.destination()) != nil:
 		return "fell silent"

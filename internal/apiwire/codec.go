@@ -38,11 +38,12 @@ var buffers, _ = mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 1
 // each server and connection, so that the rest of the program keeps its own.
 type Codec struct{}
 
-type fastMessage interface {
+type fastEncoder interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
-	UnmarshalVT([]byte) error
 }
+
+type fastDecoder interface{ UnmarshalVT([]byte) error }
 
 // Name is the content subtype.
 func (Codec) Name() string { return "proto" }
@@ -50,7 +51,7 @@ func (Codec) Name() string { return "proto" }
 // Marshal encodes a message.
 func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
-	case fastMessage:
+	case fastEncoder:
 		size := m.SizeVT()
 		if mem.IsBelowBufferPoolingThreshold(size) {
 			buffer := make(mem.SliceBuffer, size)
@@ -74,7 +75,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	switch m := v.(type) {
 	case *tesselv1.SendBatch:
 		return decodeBatch(buffer.ReadOnlyData(), m)
-	case fastMessage:
+	case fastDecoder:
 		return m.UnmarshalVT(buffer.ReadOnlyData())
 	case proto.Message:
 		return proto.Unmarshal(buffer.ReadOnlyData(), m)
