@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // An open loop wakes no more often than this, and sends all that has come due.
@@ -28,16 +30,23 @@ type generator struct {
 	payload []byte
 	// commits means that each request opens a commitment.
 	commits bool
-	// slots holds one item for each request in flight.
-	slots  chan struct{}
-	failed atomic.Bool
-	tally  tally
+	// inFlight counts the requests that are not yet checked, which may be up to slots. Those in spare can be used again.
+	inFlight, slots int
+	spare           []*request
+	checking        []arrived
+	failed          atomic.Bool
+	tally           tally
 	// lag is the most by which a measured request was sent late.
 	lag time.Duration
+
+	// Other goroutines only leave answers here. The generator checks them a batch at a time, which lets it fetch their accounts ahead.
+	mu       sync.Mutex
+	answered []arrived
+	rung     wait.Bell
 }
 
 func (l *Load) newGenerator(stream, slots int) *generator {
-	g := &generator{load: l, random: rand.NewPCG(l.Seed, uint64(stream)), slots: make(chan struct{}, slots)}
+	g := &generator{load: l, random: rand.NewPCG(l.Seed, uint64(stream)), slots: slots, rung: wait.NewBell()}
 	for range 2 * ahead {
 		g.nextSubject()
 	}
@@ -52,12 +61,15 @@ func (g *generator) openLoop(ctx context.Context, begin time.Duration, first, st
 		if due >= g.load.end || !g.acquire(ctx) {
 			return
 		}
-		if most := g.load.MaxBacklog; most > 0 && len(g.slots)*stride > most {
+		if most := g.load.MaxBacklog; most > 0 && (g.inFlight+1)*stride > most {
 			g.load.giveUp(ErrOverloaded)
 		}
 		now := g.load.now()
 		for ; now < due && ctx.Err() == nil; now = g.load.now() {
 			nap(max(tick, due-now))
+		}
+		if len(g.rung) > 0 {
+			g.checkAnswers(ctx)
 		}
 		if due >= g.load.start {
 			g.lag = max(g.lag, now-due)
@@ -71,39 +83,42 @@ func (g *generator) closedLoop(ctx context.Context) {
 	for g.acquire(ctx) {
 		now := g.load.now()
 		if now >= g.load.end {
-			<-g.slots
 			return
 		}
 		g.send(g.nextSubject(), now)
 	}
 }
 
-// acquire takes a slot, and reports false if ctx ended first.
-func (g *generator) acquire(ctx context.Context) bool {
-	if ctx.Err() != nil {
-		return false
+// acquire waits for a free slot, and reports false if ctx ended first.
+func (g *generator) acquire(ctx context.Context) bool { return g.awaitInFlight(ctx, g.slots-1) }
+
+// drain waits for every answer.
+func (g *generator) drain(ctx context.Context) bool { return g.awaitInFlight(ctx, 0) }
+
+func (g *generator) awaitInFlight(ctx context.Context, most int) bool {
+	for g.inFlight > most && ctx.Err() == nil {
+		g.checkAnswers(ctx)
 	}
-	select {
-	case g.slots <- struct{}{}: // The usual case, without the cost of a full select.
-		return true
-	default:
-	}
-	select {
-	case g.slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return ctx.Err() == nil
 }
 
-// drain waits for every answer, by taking every slot.
-func (g *generator) drain(ctx context.Context) bool {
-	for range cap(g.slots) {
-		if !g.acquire(ctx) {
-			return false
-		}
+// checkAnswers waits for answers, and checks all that have come.
+func (g *generator) checkAnswers(ctx context.Context) {
+	select {
+	case <-g.rung:
+	case <-ctx.Done():
+		return
 	}
-	return true
+	g.mu.Lock()
+	g.checking, g.answered = g.answered, g.checking[:0]
+	g.mu.Unlock()
+	prefetch.Front(g.checking, 2)
+	for i, a := range g.checking {
+		prefetch.Ahead(g.checking[i:], 2)
+		a.request.check(a.answer, a.at)
+		g.spare = append(g.spare, a.request)
+	}
+	g.inFlight -= len(g.checking)
 }
 
 // request is one event on its way.
@@ -114,6 +129,34 @@ type request struct {
 	source   rand.PCG
 	intended time.Duration
 	order    order
+	// done takes its answer, and is made only once.
+	done func(Answer)
+}
+
+// arrived is an answer that is not yet checked.
+type arrived struct {
+	request *request
+	answer  Answer
+	at      time.Duration
+}
+
+// Prefetch implements prefetch.Chain, for an answer that is about to be checked.
+func (a arrived) Prefetch(depth int) {
+	if r := a.request; depth == 0 {
+		prefetch.Value(r)
+	} else {
+		prefetch.Value(&r.generator.load.ledger.accounts[r.claim.subject])
+	}
+}
+
+func (g *generator) newRequest() (r *request) {
+	if last := len(g.spare) - 1; last >= 0 {
+		r, g.spare = g.spare[last], g.spare[:last]
+		return r
+	}
+	made := &request{generator: g}
+	made.done = func(answer Answer) { g.leave(made, answer) }
+	return made
 }
 
 // nextSubject draws a subject some requests before it is used, so that what the ledger knows of it is at hand.
@@ -130,7 +173,9 @@ func (g *generator) nextSubject() int {
 
 // send needs a slot, which the answer gives back.
 func (g *generator) send(subject int, intended time.Duration) {
-	r := &request{generator: g, source: *g.random, intended: intended}
+	r := g.newRequest()
+	r.source, r.intended = *g.random, intended
+	g.inFlight++
 	g.payload = fill(g.payload[:0], g.load.Size, g.random)
 	r.claim = g.load.ledger.open(subject, g.payload)
 	if g.commits {
@@ -154,11 +199,10 @@ func (r *request) send(payload []byte) {
 			a.Key = r.order.key()
 		}
 	}
-	l.Store.Append(a, r.answered)
+	l.Store.Append(a, r.done)
 }
 
-func (r *request) answered(answer Answer) {
-	g := r.generator
+func (g *generator) leave(r *request, answer Answer) {
 	if answer.Conflict && g.load.ledger.overtaken(r.claim) {
 		// Requests in flight together have no order. This one goes again, and its wait goes on.
 		r.claim.conditional = false
@@ -166,6 +210,16 @@ func (r *request) answered(answer Answer) {
 		go r.send(fill(nil, g.load.Size, &source))
 		return
 	}
+	at := g.load.now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.answered = append(g.answered, arrived{r, answer, at}); len(g.answered) == 1 {
+		g.rung.Ring()
+	}
+}
+
+func (r *request) check(answer Answer, at time.Duration) {
+	g := r.generator
 	saved := g.load.ledger.close(r.claim, answer)
 	if !saved {
 		g.failed.Store(true)
@@ -174,9 +228,8 @@ func (r *request) answered(answer Answer) {
 		r.checkAction(answer)
 	}
 	if !answer.InDoubt {
-		g.tally.add(g.load, r.intended, g.load.now(), saved)
+		g.tally.add(g.load, r.intended, at, saved)
 	}
-	<-g.slots
 }
 
 func (r *request) checkAction(answer Answer) {

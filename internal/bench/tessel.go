@@ -106,7 +106,7 @@ func (s *tesselStore) Append(a Append, done func(Answer)) {
 		done(Answer{Err: err})
 		return
 	}
-	s.client.SendAsync(request, time.Now().Add(patience), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
+	s.client.SendAsync(request, a.Due.Add(patience), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
 }
 
 func answerOf(receipt *tesselv1.Receipt) Answer {
