@@ -1,9 +1,3 @@
-// Package host runs incarnations: it loads subjects, lets them decide, has their
-// steps saved and carries out their commitments. Servers, workers and tractors
-// differ only in the Cluster that they give it.
-//
-// The shard checks every step, so nothing that a host reads needs to be fresh.
-// A host believes that something is saved only when a Result says so.
 package host
 
 import (
