@@ -183,18 +183,23 @@ func TestTheJournalRecordsTheRestoreAndLaterCursorsAreRefused(t *testing.T) {
 	})
 }
 
+func (y *yard) foundWithQuay() *yard {
+	quay := newYard(nodetest.NewSite(y.T, y.Net, "quay", 3))
+	for _, site := range []*yard{y, quay} {
+		adjust := site.Adjust
+		site.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.Others = map[string]node.OtherSite{"yard": {Servers: y.Founders, Shards: nodetest.Shards}, "quay": {Servers: quay.Founders, Shards: nodetest.Shards}}
+		}
+		site.found()
+	}
+	return quay
+}
+
 func TestMessagesBetweenARestoredSiteAndAnother(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		const here, there = "yard/clerk/a", "quay/clerk/a"
-		quay := newYard(nodetest.NewSite(t, y.Net, "quay", 3))
-		for _, site := range []*yard{y, quay} {
-			adjust := site.Adjust
-			site.Adjust = func(cfg *node.Config) {
-				adjust(cfg)
-				cfg.Others = map[string]node.OtherSite{"yard": {Servers: y.Founders, Shards: nodetest.Shards}, "quay": {Servers: quay.Founders, Shards: nodetest.Shards}}
-			}
-			site.found()
-		}
+		quay := y.foundWithQuay()
 		tell := func(from *yard, to *yard, note string) {
 			from.send(from.Name+"/clerk/voice", order{To: to.Name + "/clerk/a", Then: &order{Note: note}})
 		}
@@ -215,9 +220,9 @@ func TestMessagesBetweenARestoredSiteAndAnother(t *testing.T) {
 		for n := range 3 {
 			tell(y, quay, fmt.Sprint("since ", n))
 		}
-		tell(quay, y, "lost")
+		tell(quay, y, "after the backup")
 		arrives(quay, "since 2")
-		arrives(y, "lost")
+		arrives(y, "after the backup")
 		quay.awaitStart("abroad")
 
 		y.Kill(y.Servers()...)
@@ -227,11 +232,51 @@ func TestMessagesBetweenARestoredSiteAndAnother(t *testing.T) {
 		arrives(quay, "at a used position")
 		arrives(y, "during the outage")
 		require.Equal(t, []string{"born", "in the outbox", "since 0", "since 1", "since 2", "at a used position"}, quay.notes(there))
-		require.Equal(t, []string{"born", "in the backup", "during the outage"}, y.notes(here))
+		require.Equal(t, []string{"born", "in the backup", "after the backup", "during the outage"}, y.notes(here))
 		quay.await("the timer's message comes again, as an echo", func() bool {
 			return slices.ContainsFunc(quay.commitments()["abroad"], func(c *tesselv1.Commitment) bool { return c.State == inDoubt })
 		})
 		quay.requireNoRepeat()
+	})
+}
+
+func TestARestoredSiteIsSentWhatItForgotAndStartsNoneOfItTwice(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		tell := func(to, job string) {
+			quay.send("quay/clerk/voice", order{To: named(to), Then: &order{Note: job, Job: job}})
+		}
+		tell("a", "before")
+		y.awaitState("before", fulfilled)
+		file := y.Backup()
+		tell("a", "acknowledged")
+		tell("idle", "to a queue that stays empty")
+		y.awaitStart("acknowledged")
+		y.awaitStart("to a queue that stays empty")
+		time.Sleep(time.Second)
+		for _, from := range y.Servers() {
+			for _, to := range quay.Servers() {
+				y.Net.Cut(from, to)
+			}
+		}
+		tell("a", "unacknowledged")
+		y.awaitStart("unacknowledged")
+		y.Kill(y.Servers()...)
+		y.Net.HealAll()
+		quay.restart()
+		tell("a", "never sent")
+
+		for range 2 {
+			y.Restore(file)
+			y.await("all have come", func() bool { return len(y.notes(named("a"))) >= 4 && len(y.notes(named("idle"))) > 0 })
+			y.awaitStart("never sent")
+			time.Sleep(5 * time.Second)
+			require.Equal(t, []string{"before", "acknowledged", "unacknowledged", "never sent"}, y.notes(named("a")))
+			for _, job := range []string{"acknowledged", "unacknowledged", "to a queue that stays empty"} {
+				require.True(t, y.awaitState(job, inDoubt).Reopened, job)
+			}
+			y.requireNoRepeat()
+		}
 	})
 }
 

@@ -75,6 +75,14 @@ func (n *lifetime) wayTo(receiver, key string) (via *lifetime, shard uint32, _ *
 	return via, shard, nil
 }
 
+// eraOf returns another site's era, or 0 if that is not known.
+func (n *lifetime) eraOf(site string) uint64 {
+	if guest := n.visits.to(site); guest != nil {
+		return guest.roster.View().Routes.GetEra()
+	}
+	return 0
+}
+
 func (n *lifetime) reachable(q shard.Queue) *tesselv1.Refusal {
 	_, _, why := n.wayTo(q.To, q.Key)
 	return why

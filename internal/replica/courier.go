@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +36,8 @@ type courier struct {
 	queues  map[shard.Queue]*outgoing
 	routes  map[string]*route
 	resting []*outgoing
+	// eras has what the log says of each other site.
+	eras map[string]uint64
 }
 
 // route is the way to one site. Claims of keys have one of their own.
@@ -58,12 +59,15 @@ type outgoing struct {
 }
 
 func newCourier(r *Replica, t *tenure) *courier {
-	return &courier{Replica: r, tenure: t, queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}}
+	return &courier{Replica: r, tenure: t, queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
 }
 
 func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 	c := t.courier
 	queues, err := r.state.Queues()
+	if err == nil {
+		c.eras, err = r.state.OtherSites()
+	}
 	if err != nil {
 		r.Log.Error("reading the outboxes", "shard", r.shard, "error", err)
 	}
@@ -77,6 +81,7 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 		case <-t.outgoing:
 		case <-retry.C:
 			c.endRests()
+			c.watchEras()
 		}
 		for _, q := range c.takeReady() {
 			c.carry(q)
@@ -100,7 +105,7 @@ func (c *courier) add(queues []shard.Queue) {
 }
 
 func (c *courier) routeOf(q *outgoing) *route {
-	site, _, _ := strings.Cut(q.To, "/")
+	site := shard.SiteOf(q.To)
 	if c.routes[site] == nil {
 		c.routes[site] = new(route)
 	}
@@ -164,6 +169,8 @@ func (c *courier) carry(q *outgoing) {
 		c.end(q, trip{why: refusal.From(err)})
 	case parcels == nil || c.held():
 		c.end(q, trip{empty: parcels == nil})
+	case q.To != "" && shard.SiteOf(q.To) != shard.SiteOf(q.From):
+		c.sendAbroad(q, parcels)
 	default:
 		c.send(q, parcels)
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Paused func(shard uint32) bool
 	// Reachable says why a queue's parcels cannot be sent now, or returns nil. It must be quick.
 	Reachable func(shard.Queue) *tesselv1.Refusal
+	// EraOf returns the era of another site, or 0 if that is not known. It must be quick.
+	EraOf func(site string) uint64
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
 }

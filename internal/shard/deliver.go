@@ -14,7 +14,10 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	if refused := cmp.Or(q.check(), checkParcels(q, front.Parcels)); refused != nil {
 		return refuse(refused)
 	}
-	receipt := &pb.Delivered{From: strings.Clone(q.from)}
+	if front.ToEra != 0 && front.ToEra != m.era() {
+		return refuse(wrongState("the site has been restored, and the sender has yet to hear of that"))
+	}
+	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra}
 	taken := front.Parcels
 	if q.kind == toKey {
 		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
@@ -62,7 +65,7 @@ func (m *Machine) takeMessages(q queue, parcels []*pb.Parcel) (count int, full *
 	before, in := h.LastSequence, intake{m: m, h: h}
 	for _, parcel := range parcels {
 		if at := markOf(parcel); laterMark(at, mark) {
-			item := &tesselv1.InboxItem{EchoMs: parcel.EchoMs, Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
+			item := &tesselv1.InboxItem{EchoMs: m.echoOfParcel(parcel), Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}

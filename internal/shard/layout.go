@@ -55,6 +55,11 @@ const (
 	queueTable  table = 'q' // subject, destination → the first parcel
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
 
+	siteTable table = 'U' // another site → SiteRow
+	keptTable table = 'X' // another site, number → Parcels that it has taken
+
+	archivedTable table = 'Z' // → how many of the first segments are in the archive
+
 	ownerTable  table = 'k' // key → KeyVerdict that names its holder
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict
 

@@ -186,6 +186,11 @@ func (m *Machine) applyCommand(encoded []byte) *pb.Result {
 		return m.unpark(c.Unpark)
 	case *pb.Command_Trial:
 		return refuse(m.trial(c.Trial))
+	case *pb.Command_Sending:
+		return refuse(m.sending(c.Sending))
+	case *pb.Command_Archived:
+		m.markArchived(c.Archived)
+		return nil
 	case *pb.Command_Delivered:
 		return refuse(m.delivered(c.Delivered))
 	default:

@@ -57,6 +57,8 @@ func (q queue) check() *tesselv1.Refusal {
 	return cmp.Or(checkSubject(q.from), checkSubject(q.to))
 }
 
+func (q queue) abroad() bool { return q.kind == toSubject && SiteOf(q.to) != SiteOf(q.from) }
+
 func (q queue) key(t table) rowKey { return t.of(q.from).tag(q.kind).text(q.to) }
 
 func (q queue) parcelKey(at place) rowKey { return append(q.key(parcelTable), at...) }
@@ -149,6 +151,8 @@ func (v *view) front(q queue, first place) *pb.Parcels {
 	front := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}}
 	if q.kind == toKey {
 		front.Destination = &pb.Parcels_Key{Key: q.to}
+	} else if q.abroad() {
+		front.ToEra = v.site(SiteOf(q.to)).GetEra()
 	}
 	room := page{items: frontItems, bytes: frontBytes}
 	v.parcels(q, first, func(parcel *pb.Parcel) bool {
@@ -164,7 +168,7 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	if refused := q.check(); refused != nil {
 		return refused
 	}
-	if _, found := m.get(q.parcelKey(last)); !found {
+	if _, found := m.get(q.parcelKey(last)); !found || m.isStale(d) {
 		return nil
 	}
 	first, _ := m.get(q.key(queueTable))
@@ -184,6 +188,9 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	}
 	h := m.head(q.from)
 	m.dropParcels(h, q, taken, next)
+	if d.ToEra != 0 {
+		m.keepDelivery(q, taken)
+	}
 	for _, verdict := range verdicts {
 		if isUnsettled(m.commitment(q.from, verdict.Commitment)) {
 			m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Verdict{Verdict: verdict}})

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pb"
+)
+
+// A site that is restored forgets the messages that it took after its backup. So a shard keeps its latest deliveries
+// to each other site, and puts them back on their queues when that site's era changes. The receiver drops those that
+// its backup has. It handles the rest as echoes, since each says in which era it first set out.
+
+// keptBytes bounds those deliveries, for each shard and other site.
+const keptBytes = 4 << 20
+
+// SiteOf returns the site that a subject is in.
+func SiteOf(subject string) string {
+	site, _, _ := strings.Cut(subject, "/")
+	return site
+}
+
+func siteKey(site string) rowKey                { return siteTable.key().last(site) }
+func keptKey(site string, number uint64) rowKey { return keptTable.of(site).number(number) }
+
+func (v *view) site(name string) *pb.SiteRow { return read[pb.SiteRow](v, siteKey(name)) }
+
+// OtherSites gives the era of each site that the shard has sent to, as it last heard.
+func OtherSites(tables Reader) (eras map[string]uint64, err error) {
+	eras = map[string]uint64{}
+	err = guard(func() {
+		(&view{tables: tables}).scanUnder(siteTable.key(), func(site, row []byte) bool {
+			eras[string(site)] = decode[pb.SiteRow](row).Era
+			return true
+		})
+	})
+	return eras, err
+}
+
+func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
+	q := queue{s.From, toSubject, s.To}
+	if refused := checkName("the site", s.Site); refused != nil || s.Era == 0 || s.Site == "" {
+		return cmp.Or(refused, invalid("a site needs a name and an era"))
+	}
+	if s.To != "" && (q.check() != nil || SiteOf(s.To) != s.Site) {
+		return cmp.Or(q.check(), invalid("%s is not in the site %s", s.To, s.Site))
+	}
+	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
+	if row := cmp.Or(m.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
+		for ; row.First < row.Next; row.First++ {
+			m.requeue(read[pb.Parcels](m.view, keptKey(s.Site, row.First)))
+			m.remove(keptKey(s.Site, row.First))
+		}
+		row.Era, row.Bytes = s.Era, 0
+		m.write(siteKey(s.Site), row)
+	}
+	if first, found := m.get(q.key(queueTable)); found {
+		m.markSent(q, first, placeOf(s.Position, s.Index), s.Era)
+	}
+	return nil
+}
+
+func (m *Machine) markSent(q queue, first, last place, era uint64) {
+	var unsent []*pb.Parcel
+	m.parcels(q, first, func(parcel *pb.Parcel) bool {
+		within := bytes.Compare(placeOf(parcel.Position, parcel.Index), last) <= 0
+		if within && parcel.FirstSentIn == 0 {
+			unsent = append(unsent, parcel)
+		}
+		return within
+	})
+	h := m.head(q.from)
+	for _, parcel := range unsent {
+		h.OutboxBytes -= int64(parcel.SizeVT())
+		parcel.FirstSentIn = era
+		h.OutboxBytes += int64(parcel.SizeVT())
+		m.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
+	}
+	m.save(h)
+}
+
+// requeue puts a delivery back, ahead of all that its queue has had since.
+func (m *Machine) requeue(kept *pb.Parcels) {
+	q, h := queueOf(kept), m.head(kept.From)
+	for _, parcel := range kept.Parcels {
+		m.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
+		h.OutboxItems++
+		h.OutboxBytes += int64(parcel.SizeVT())
+	}
+	m.save(h)
+	m.heads.endCommand()
+	at := placeOf(kept.Parcels[0].Position, kept.Parcels[0].Index)
+	first, found := m.get(q.key(queueTable))
+	if !found {
+		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
+	}
+	if !found || bytes.Compare(at, first) < 0 {
+		m.put(q.key(queueTable), at)
+	}
+}
+
+// isStale holds for the receipt of a site that has been restored since.
+func (v *view) isStale(d *pb.Delivered) bool {
+	return d.ToEra != 0 && d.ToEra != v.site(SiteOf(d.GetTo())).GetEra()
+}
+
+// keepDelivery keeps parcels that another site has taken, in place of the oldest.
+func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
+	site, kept := SiteOf(q.to), &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, Parcels: parcels}
+	row := m.site(site)
+	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; row.First++ {
+		oldest, _ := m.get(keptKey(site, row.First))
+		row.Bytes -= uint64(len(oldest))
+		m.remove(keptKey(site, row.First))
+	}
+	m.write(keptKey(site, row.Next), kept)
+	row.Next++
+	m.write(siteKey(site), row)
+}
+
+// era is as in tesselv1.Routes.
+func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + 1 }
+
+// echoOfParcel makes an echo of a message that the site may have handled before its restore.
+func (m *Machine) echoOfParcel(parcel *pb.Parcel) uint64 {
+	if parcel.FirstSentIn == 0 || parcel.FirstSentIn == m.era() {
+		return parcel.EchoMs
+	}
+	return max(parcel.EchoMs, uint64(m.restored.GetUntilUnixMs()-m.restored.GetTakenUnixMs()), 1)
+}

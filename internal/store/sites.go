@@ -1,0 +1,6 @@
+package store
+
+import "github.com/tessel-freight/tessel/internal/shard"
+
+// OtherSites is shard.OtherSites.
+func (s *Shard) OtherSites() (map[string]uint64, error) { return read(s, shard.OtherSites) }
