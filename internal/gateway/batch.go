@@ -63,7 +63,7 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 			from.answer(sent.Tags, refusals)
 			continue
 		}
-		forgotten := checkEra(to, req.RequestId)
+		forgotten := checkEra(to, req.RequestId, req.FirstSentUnixMs)
 		if to != site || forgotten != nil {
 			startUpTo(i)
 			site = to

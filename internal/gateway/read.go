@@ -30,7 +30,7 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
 			req.RequestId, outcome.Receipt.GetPosition())
 	case outcome.GetReceipt() == nil:
-		return nil, cmp.Or(checkEra(site, req.RequestId), refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId))
+		return nil, cmp.Or(checkEra(site, req.RequestId, 0), refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId))
 	default:
 		return outcome.Receipt, nil
 	}
