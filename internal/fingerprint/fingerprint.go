@@ -4,12 +4,17 @@ package fingerprint
 
 import (
 	"hash/maphash"
+	"math/rand/v2"
 	"unsafe"
 )
 
 // Print stands for a key within one process. Its seeds are random and secret,
 // so that two keys sharing one is far less likely than a fault of the memory.
-type Print [2]uint64
+// It is not an array, which Go would pass through memory.
+type Print struct{ home, part uint64 }
+
+// Random returns the print of no key in particular.
+func Random() Print { return Print{rand.Uint64(), rand.Uint64()} }
 
 var first, second = maphash.MakeSeed(), maphash.MakeSeed()
 

@@ -33,10 +33,10 @@ type slot[V any] struct {
 	value V
 }
 
-func (m *Map[V]) partOf(key Print) *part[V] { return &m.parts[key[1]%parts] }
+func (m *Map[V]) partOf(key Print) *part[V] { return &m.parts[key.part%parts] }
 
 func (p *part[V]) home(key Print) int {
-	i, _ := bits.Mul64(key[0], uint64(len(p.slots)))
+	i, _ := bits.Mul64(key.home, uint64(len(p.slots)))
 	return int(i)
 }
 
@@ -82,16 +82,16 @@ func (m *Map[V]) Get(key Print) *V {
 
 // Add is Get, but adds the key with the zero value if it is new.
 func (m *Map[V]) Add(key Print) *V {
-	if value := m.Get(key); value != nil {
-		return value
-	}
 	p := m.partOf(key)
-	if p.used++; p.used > len(p.slots)*3/4 {
+	if p.used >= len(p.slots)*3/4 && m.Get(key) == nil {
 		p.resize(len(p.slots) * 3 / 2)
 	}
 	s := &p.slots[p.find(key)]
-	s.key = key
-	m.count++
+	if s.key != key {
+		s.key = key
+		p.used++
+		m.count++
+	}
 	return &s.value
 }
 
@@ -138,7 +138,7 @@ func (m *Map[V]) Delete(key Print) {
 func (m *Map[V]) From(start Print) iter.Seq2[Print, *V] {
 	return func(yield func(Print, *V) bool) {
 		for n := range uint64(parts) {
-			p := m.partOf(Print{0, start[1] + n})
+			p := m.partOf(Print{0, start.part + n})
 			for i, left := p.home(start), p.used; left > 0; i = p.after(i) {
 				if s := &p.slots[i]; s.key != (Print{}) {
 					if left--; !yield(s.key, &s.value) {

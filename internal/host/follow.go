@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -225,5 +224,3 @@ func (h *Host) kindOf(id string) *hostedKind {
 	parsed, _ := subject.Parse(id)
 	return h.kinds[parsed.Kind]
 }
-
-func randomPrint() fingerprint.Print { return fingerprint.Print{rand.Uint64(), rand.Uint64()} }

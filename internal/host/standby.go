@@ -124,7 +124,7 @@ func (h *Host) shedStandbys() {
 		left = false
 		for _, t := range h.tables {
 			before := t.standbys.count()
-			t.standbys.trim(randomPrint(), before/64+1, func(*standby) bool { return h.standbyRoom() < 0 })
+			t.standbys.trim(fingerprint.Random(), before/64+1, func(*standby) bool { return h.standbyRoom() < 0 })
 			left = left || t.standbys.count() < before
 		}
 	}

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"math/rand/v2"
-
 	"github.com/tessel-freight/tessel/internal/fingerprint"
 )
 
@@ -46,7 +44,7 @@ func (c *cache[V]) trim(bytes int) {
 	for c.rows.Len() > bytes/c.rows.BytesPerKey() {
 		var stalest fingerprint.Print
 		age, seen := uint32(0), 0
-		for key, kept := range c.rows.From(fingerprint.Print{rand.Uint64(), rand.Uint64()}) {
+		for key, kept := range c.rows.From(fingerprint.Random()) {
 			if c.now-kept.set >= age {
 				stalest, age = key, c.now-kept.set
 			}

@@ -19,8 +19,10 @@ type head struct {
 
 // head returns a subject's head, which is at position 0 if it does not exist.
 // A machine's is good until the end of the command.
-func (v *view) head(subject string) *head {
-	h, fresh := v.heads.take(subject)
+func (v *view) head(subject string) *head { return v.headOf(subject, fingerprint.OfString(subject)) }
+
+func (v *view) headOf(subject string, print fingerprint.Print) *head {
+	h, fresh := v.heads.take(subject, print)
 	if !fresh {
 		return h
 	}

@@ -54,14 +54,16 @@ func (hs *heads) clone(subject string) string {
 }
 
 // take returns the present command's copy of a head, which is empty if it is fresh.
-func (hs *heads) take(subject string) (h *head, fresh bool) {
+func (hs *heads) take(subject string, print fingerprint.Print) (h *head, fresh bool) {
 	switch {
 	case hs == nil:
 		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
 	case hs.first.SubjectRow == nil:
-		hs.firstRow = pb.SubjectRow{Snapshots: hs.snapshots[:0]}
+		hs.firstRow = pb.SubjectRow{}
+		hs.firstRow.Snapshots = hs.snapshots[:0]
 		h = &hs.first
-		*h = head{SubjectRow: &hs.firstRow, subject: hs.clone(subject)}
+		*h = head{}
+		h.SubjectRow, h.subject = &hs.firstRow, hs.clone(subject)
 	case hs.first.subject == subject:
 		return &hs.first, false
 	case hs.others[subject] != nil:
@@ -73,11 +75,17 @@ func (hs *heads) take(subject string) (h *head, fresh bool) {
 		h = &head{SubjectRow: new(pb.SubjectRow), subject: hs.clone(subject)}
 		hs.others[h.subject] = h
 	}
-	h.print = fingerprint.OfString(subject)
+	h.print = print
 	return h, true
 }
 
 func (hs *heads) endCommand() { hs.first.SubjectRow, hs.others = nil, nil }
+
+// exists reports whether a subject is known to have a journal.
+func (hs *heads) exists(print fingerprint.Print) bool {
+	cached := hs.cached.get(print)
+	return cached != nil && cached.position > 0
+}
 
 // recall fills in a fresh head, if it is cached.
 func (hs *heads) recall(h *head) bool {

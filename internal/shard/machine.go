@@ -11,9 +11,9 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/prefetch"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
@@ -63,6 +63,7 @@ type Machine struct {
 	firstRules     bool
 	rules          uint32
 	scratch, value []byte
+	pair           chain.Pair
 	spare          spares
 	// restored is nil unless the shard comes from a backup.
 	restored *pb.Restoration
@@ -130,14 +131,15 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	results := make([]*pb.Result, len(batch.GetCommands()))
 	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
-	commands := batch.GetCommands()
-	for i, command := range commands {
-		prefetch.Bytes(commands[min(i+2, len(commands)-1)])
-		results[i] = cmp.Or(m.applyCommand(command), pb.Accepted)
-		if m.history.lacks != nil {
-			results[i] = m.withLacks(results[i])
+	for done := 0; done < len(results); {
+		for _, next := range m.decodeAhead(batch.Commands[done:]) {
+			results[done] = cmp.Or(m.applyCommand(next), pb.Accepted)
+			if m.history.lacks != nil {
+				results[done] = m.withLacks(results[done])
+			}
+			m.heads.endCommand()
+			done++
 		}
-		m.heads.endCommand()
 	}
 	if most := mostAlarms(batch); most > 0 {
 		m.fireDue(m.wallUnixMS, most)
@@ -151,19 +153,13 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 }
 
 // applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.
-func (m *Machine) applyCommand(encoded []byte) *pb.Result {
-	if refused := checkSize("the command", len(encoded), maxCommandBytes); refused != nil {
-		return refuse(refused)
+func (m *Machine) applyCommand(next *decoded) *pb.Result {
+	if next.refused != nil {
+		return refuse(next.refused)
 	}
-	m.haltIfUnknown(encoded)
-	// The command points into the batch, so whatever is kept of it is copied.
-	command := m.spare.commandFor(encoded)
-	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
-		return refuse(invalid("the command cannot be decoded: %v", err))
-	}
-	switch c := command.Command.(type) {
+	switch c := next.command.Command.(type) {
 	case *pb.Command_Step:
-		return m.step(c.Step)
+		return m.judge(&next.hashed, false)
 	case *pb.Command_Upload:
 		return m.upload(c.Upload)
 	case *pb.Command_Snapshot:

@@ -81,7 +81,7 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 		// Only the real shard ends the earlier run, and numbers the notice of that.
 		r.h.Run, r.h.PinnedTo = 0, ""
 	}
-	result := r.m.step(step)
+	result := r.m.step(step, false)
 	r.m.applied = Applied{}
 	r.m.lanes.trim(0)
 	return result

@@ -8,29 +8,14 @@ import (
 // spares is memory that one step after another is decoded into, checked in and written from.
 // Fresh memory would cost a step more than its hash, in misses of the processor's cache.
 type spares struct {
-	command pb.Command
-	asStep  pb.Command_Step
-	step    pb.Step
-
-	entry entryDecoder
-	draft draft
+	window window
+	entry  entryDecoder
+	draft  draft
 
 	rows     stock[commitmentParts]
 	releases stock[tesselv1.Release]
 
 	request pb.RequestRow
-}
-
-// stepTag is the first byte of an encoded Command that holds a Step.
-const stepTag = 1<<3 | 2
-
-// commandFor returns an empty command to decode into.
-func (s *spares) commandFor(encoded []byte) *pb.Command {
-	s.command = pb.Command{}
-	if len(encoded) > 0 && encoded[0] == stepTag {
-		s.step, s.asStep.Step, s.command.Command = pb.Step{}, &s.step, &s.asStep
-	}
-	return &s.command
 }
 
 // newDraft returns a draft that is good until the next, as are the rows in it.

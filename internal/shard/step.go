@@ -35,30 +35,33 @@ type draft struct {
 	parcels     []outgoing
 }
 
-func (m *Machine) step(step *pb.Step) *pb.Result { return m.judge(step, false) }
+// step judges a step that is not in a batch by itself.
+func (m *Machine) step(step *pb.Step, mayWait bool) *pb.Result {
+	s := hashedStep{Step: step, print: fingerprint.OfString(step.Subject)}
+	if s.hashable() {
+		s.hash = chain.Next(*s.previous(), step.Entry)
+	}
+	return m.judge(&s, mayWait)
+}
 
-func (m *Machine) judge(step *pb.Step, mayWait bool) *pb.Result {
+func (m *Machine) judge(step *hashedStep, mayWait bool) *pb.Result {
 	entry, refused := m.decodeStep(step)
 	if refused != nil {
 		return refuse(refused)
 	}
-	// The cached rows arrive while the entry is hashed.
-	m.heads.cached.rows.Expect(fingerprint.OfString(step.Subject))
-	m.lanes.rows.Expect(fingerprint.OfString(entry.Request.GetId().GetName()))
-	previous := chain.Hash(step.PreviousHash)
-	link := Link{Position: entry.Position, Hash: chain.Next(previous, step.Entry), Entry: step.Entry}
-	h := m.head(step.Subject)
+	link := Link{Position: entry.Position, Hash: step.hash, Entry: step.Entry}
+	h := m.headOf(step.Subject, step.print)
 	if link.Position <= h.position {
 		// Replicas differ in which old entries they can read, so this must not depend on whether it is a repeat.
 		m.extendLease(entry.Run, step.LeaseMs)
-		if m.repeats(h, link, step) {
+		if m.repeats(h, link, step.Step) {
 			return m.accept(h, entry)
 		}
 	}
 	if denied := m.checkWriter(h, entry); denied != nil {
 		return denied
 	}
-	if link.Position != h.position+1 || previous != h.hash {
+	if link.Position != h.position+1 || *step.previous() != h.hash {
 		return brokenChain("entry %d does not extend the head of %s, which is at %d", link.Position, h.subject, h.position)
 	}
 	if step.Validity != nil && !m.inTime(step.Validity) {
@@ -151,11 +154,15 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.save(h)
 }
 
-func (m *Machine) decodeStep(step *pb.Step) (*tesselv1.Entry, *tesselv1.Refusal) {
-	if refused := cmp.Or(checkSubject(step.Subject), checkSize("the entry", len(step.Entry), limits.EntryBytes), checkLease(step.LeaseMs)); refused != nil {
+func (m *Machine) decodeStep(step *hashedStep) (_ *tesselv1.Entry, refused *tesselv1.Refusal) {
+	// A subject's id was checked before its first entry.
+	if !m.heads.exists(step.print) {
+		refused = checkSubject(step.Subject)
+	}
+	if refused = cmp.Or(refused, checkSize("the entry", len(step.Entry), limits.EntryBytes), checkLease(step.LeaseMs)); refused != nil {
 		return nil, refused
 	}
-	if len(step.PreviousHash) != len(chain.Hash{}) {
+	if !step.hashable() {
 		return nil, invalid("the previous hash has %d bytes", len(step.PreviousHash))
 	}
 	entry, err := m.spare.entry.decode(step.Entry)

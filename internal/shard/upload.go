@@ -25,7 +25,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	for i, entry := range u.Entries {
 		before := h.position
 		step.Entry = entry
-		answer := m.judge(step, mayWait)
+		answer := m.step(step, mayWait)
 		if lacks := m.history.lacks; lacks != nil {
 			lacks[0].Count = uint32(len(u.Entries) - i)
 			return nil

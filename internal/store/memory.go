@@ -44,6 +44,8 @@ const checkpointers = 3
 type memory struct {
 	bound int64
 	held  atomic.Int64
+	// writing counts the checkpointers that are at work.
+	writing atomic.Int64
 	// crowded wakes a checkpointer.
 	crowded wait.Bell
 	freed   wait.Signal
@@ -52,9 +54,16 @@ type memory struct {
 // shardBound keeps one busy shard's checkpoints small.
 func (m *memory) shardBound() int64 { return m.bound / 4 }
 
+// due reports whether a checkpoint should start, if the largest shard that is writing none has this size.
+func (m *memory) due(size int64) bool {
+	// Another starts only if those under way fall behind.
+	return m.held.Load() > m.bound+m.writing.Load()*m.bound/(4*checkpointers) || size > m.shardBound()
+}
+
 // take counts more memory for a shard, whose active table then has that size.
 func (m *memory) take(more, size int64) {
-	if m.held.Add(more) > m.bound || size > m.shardBound() {
+	m.held.Add(more)
+	if m.due(size) {
 		m.crowded.Ring()
 	}
 }
@@ -89,6 +98,7 @@ func (s *Store) checkpointWhenCrowded() {
 			// A failure has ended the store, unless the shard was dropped.
 			_ = largest.Flush()
 			largest.claimed.Store(false)
+			s.memory.writing.Add(-1)
 		}
 	}
 }
@@ -97,19 +107,16 @@ func (s *Store) checkpointWhenCrowded() {
 func (s *Store) claimLargest() (largest *Shard) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	most, bound := int64(0), s.memory.bound
+	most := int64(0)
 	for _, candidate := range s.shards {
-		size := candidate.activeBytes.Load()
-		if candidate.claimed.Load() {
-			// Another starts only if those under way fall behind.
-			bound += s.memory.bound / (4 * checkpointers)
-		} else if size > most {
+		if size := candidate.activeBytes.Load(); !candidate.claimed.Load() && size > most {
 			largest, most = candidate, size
 		}
 	}
-	if largest == nil || s.closing.Load() || s.failed.Load() || s.memory.held.Load() <= bound && most <= s.memory.shardBound() {
+	if largest == nil || s.closing.Load() || s.failed.Load() || !s.memory.due(most) {
 		return nil
 	}
 	largest.claimed.Store(true)
+	s.memory.writing.Add(1)
 	return largest
 }

@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package chain
+
+const hasPairs = false
+
+func blockPairs(_, _ *state, _, _ []byte) {}
