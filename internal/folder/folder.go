@@ -114,12 +114,35 @@ func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	found.Place, found.Hardware, found.Boots = place, machine.Hardware, append([]uint64{}, f.StoppedBoots...)
 	found.Boots = append(found.Boots, boot)
 	found.Format = format
-	found.Checksum = found.sum()
-	data, err := json.Marshal(found)
+	return f.writeIdentity(found)
+}
+
+func (f *Folder) writeIdentity(i identity) error {
+	i.Checksum = i.sum()
+	data, err := json.Marshal(i)
 	if err != nil {
 		return err
 	}
 	return f.Write(identityFile, data)
+}
+
+// StoredLayout returns the layout of a folder's owner without opening it. It is empty if that cannot be read, and Open then tells why.
+func StoredLayout(disk vfs.FS, dir string) string {
+	found, err := (&Folder{fs: disk, dir: dir}).readIdentity()
+	if err != nil {
+		return ""
+	}
+	return found.Owner.Layout
+}
+
+// SetLayout corrects a layout that was only assumed when the folder was opened.
+func (f *Folder) SetLayout(layout string) error {
+	found, err := f.readIdentity()
+	if err != nil {
+		return err
+	}
+	found.Owner.Layout = layout
+	return f.writeIdentity(found)
 }
 
 func (i identity) sum() uint64 {

@@ -133,6 +133,9 @@ func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
 	case !agreed:
 		return otherVersion(strconv.Quote(h.Name), h.Versions)
 	case h.Cluster != m.cfg.Cluster:
+		if unproved := m.checkProof(conn, h); unproved == nil && h.rank == Server && m.cfg.OtherCluster != nil {
+			m.cfg.OtherCluster(h.Cluster, h.Status)
+		}
 		return fmt.Errorf("%w: %q belongs to cluster %q, and this process to cluster %q", errRefused, h.Name, h.Cluster, m.cfg.Cluster)
 	case h.Name == m.cfg.Name:
 		return fmt.Errorf("%w: the other end is also named %q", errRefused, h.Name)

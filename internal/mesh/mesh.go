@@ -38,6 +38,8 @@ type Channel uint8
 type Config struct {
 	// Cluster must be the same on both ends of a link.
 	Cluster string
+	// OtherCluster, if set, is told the cluster and status of each server that is refused for its cluster. It must not block.
+	OtherCluster func(cluster string, status []byte)
 	// Name is unique among the live processes of the site.
 	Name string
 	// Boot is the random id of this lifetime of the process.

@@ -32,6 +32,7 @@ func (g *groups) offerBackups() {
 // Restore fills the empty data folder of one founder from a backup. The site's other servers start
 // empty, and are sent copies. fromCluster names the backup's cluster, if that is not the config's.
 func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster string) (err error) {
+	cfg.Shards = cmp.Or(cfg.Shards, int(from.Summary.Shards))
 	if err := cfg.complete(); err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/env/fdlimit"
@@ -17,10 +17,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/trust"
 )
-
-// DefaultShards is few, since each adds to the cost of a round. It divides evenly among three, four
-// or six servers, and on twenty the busiest has no more than with twice as many.
-const DefaultShards = 12
 
 // Member is a server, as its peers reach it.
 type Member struct{ Name, Address string }
@@ -45,8 +41,10 @@ type Config struct {
 	Others map[string]OtherSite
 	// Rack keeps a shard's replicas apart from each other, if it is set.
 	Rack string
-	// Shards is fixed for the life of the site. Zero means DefaultShards.
+	// Shards is fixed for the life of the site. Zero means that of the site if it exists, and otherwise DefaultShards.
 	Shards int
+	// foundShards is nil if Shards was set. Otherwise it holds the site's number, once that is known to differ.
+	foundShards *atomic.Int32
 	// LogBudget is how many bytes of Raft log a server keeps. Zero means the default.
 	LogBudget int64
 	// CopyRate is how many bytes a second a server spends on copies of shards. Zero means the default.
@@ -94,7 +92,10 @@ func (c *Config) loadKeys() (err error) {
 
 // complete fills in the defaults and checks the result.
 func (c *Config) complete() error {
-	c.Shards, c.Log = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.Log, slog.Default())
+	if c.Shards == 0 {
+		c.Shards, c.foundShards = DefaultShards, new(atomic.Int32)
+	}
+	c.Log = cmp.Or(c.Log, slog.Default())
 	if err := errors.Join(subject.CheckLabel("site", c.Site), subject.CheckLabel("name", c.Name)); err != nil {
 		return err
 	}
@@ -135,10 +136,5 @@ func (c *Config) addresses() map[string]string {
 }
 
 func (c *Config) owner() folder.Owner {
-	return folder.Owner{Cluster: c.Cluster, Site: c.Site, Name: c.Name, Layout: c.layout()}
-}
-
-// layout sums up the settings on which all of a site's processes and disks must agree.
-func (c *Config) layout() string {
-	return fmt.Sprintf("%d shards, founded by %s", c.Shards, strings.Join(c.founders(), ", "))
+	return folder.Owner{Cluster: c.Cluster, Site: c.Site, Name: c.Name, Layout: c.layoutOf(c.Shards)}
 }

@@ -5,7 +5,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -41,6 +40,8 @@ const lastCalls = 300 * time.Millisecond
 type lifetime struct {
 	cfg  Config
 	boot uint64
+	// data is nil on a worker.
+	data *folder.Folder
 
 	mesh       *mesh.Mesh
 	roster     *roster.Roster
@@ -65,6 +66,7 @@ type lifetime struct {
 
 // begin starts a lifetime's parts, from a complete config.
 func begin(cfg Config) (*lifetime, error) {
+	cfg.recallShards()
 	n := &lifetime{cfg: cfg, boot: rand.Uint64() | 1, failed: wait.NewFailure()}
 	var end context.CancelFunc
 	n.closed, end = context.WithCancel(context.Background())
@@ -74,7 +76,11 @@ func begin(cfg Config) (*lifetime, error) {
 		start = n.startServer
 	}
 	if err := start(); err != nil {
-		return nil, errors.Join(err, n.Close())
+		adopted := n.adoptShards(err)
+		if err = errors.Join(err, n.Close()); adopted {
+			return begin(cfg)
+		}
+		return nil, err
 	}
 	return n, nil
 }
@@ -127,6 +133,7 @@ func (n *lifetime) run(replicas upkeep.Replicas) {
 // assemble makes the parts that servers and workers share.
 func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *pb.Presence) (err error) {
 	cfg := &n.cfg
+	n.data = data
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
 	}
@@ -147,8 +154,8 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 		}
 	}
 	n.mesh = mesh.New(mesh.Config{
-		Cluster: fmt.Sprintf("%s/%s (%s)", cfg.Cluster, cfg.Site, cfg.layout()),
-		Name:    cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
+		Cluster: cfg.meshName(), OtherCluster: n.meetOtherSite,
+		Name: cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
 		Keys: cfg.keys, Site: cfg.Site, OpenTo: roster.OpenChannels(),
 	})
 	n.parts.Add(n.mesh.Close)

@@ -126,10 +126,12 @@ func restartMends(cause error) bool {
 
 // end closes a failed lifetime, or says why no other can follow it.
 func (p *Process) end(life *lifetime, cause error, lasted time.Duration) error {
-	if !restartMends(cause) {
+	switch adopted := life.adoptShards(cause); {
+	case restartMends(cause):
+		p.cfg.Log.Error("this server restarts itself", "reason", cause)
+	case !adopted:
 		return cause
 	}
-	p.cfg.Log.Error("this server restarts itself", "reason", cause)
 	if p.life.Store(nil); p.givesUpStore(life, cause, lasted) {
 		p.cfg.damage = cause
 	}

@@ -79,9 +79,12 @@ func (v *visits) replaceOnFailure(ctx context.Context, site string, guest *lifet
 	case <-ctx.Done():
 		return
 	case cause := <-guest.failed:
-		guest.cfg.Log.Warn("joining the site again", "reason", errors.Join(cause, guest.Close()))
+		adopted := guest.adoptShards(cause)
+		if cause = errors.Join(cause, guest.Close()); !adopted {
+			guest.cfg.Log.Warn("joining the site again", "reason", cause)
+			wait.Sleep(ctx, restartEvery)
+		}
 	}
-	wait.Sleep(ctx, restartEvery)
 	v.mu.Lock()
 	delete(v.guests, site)
 	v.mu.Unlock()

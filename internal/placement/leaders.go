@@ -11,6 +11,8 @@ const (
 	busySite = 1000
 	// leaderMargin keeps noise in the load from moving a leader to and fro.
 	leaderMargin = 1.3
+	// replicaShare is the work of keeping a replica, over the further work of leading it.
+	replicaShare = 0.6
 )
 
 // weights says how much work leading each group is; an average shard weighs 1.
@@ -33,6 +35,9 @@ func (p planner) burdens(weights []float64) []float64 {
 	burdens := make([]float64, len(p.Servers)+1)
 	for i, group := range p.Groups {
 		burdens[group.Leader] += weights[i]
+		for _, id := range group.Want {
+			burdens[id] += replicaShare * weights[i]
+		}
 	}
 	return burdens
 }

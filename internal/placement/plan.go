@@ -28,9 +28,8 @@ const (
 	// steadyAfter is how long a server must be heard before it is given replicas.
 	steadyAfter = 2 * time.Second
 
-	// A site moves this many groups at once; repairs have room beyond what balancing may use.
-	maxBalancing = 4
-	maxMoving    = 8
+	// A site balances a third of its groups at once, from this many to four times as many. Repairs have as much room again.
+	minBalancing = 4
 )
 
 // Sighting is what the planner knows of one server.
@@ -85,7 +84,7 @@ func Plan(current *pb.SiteMap, survey Survey) *pb.SiteMap {
 		p.finishMoves()
 		p.retire()
 		for moved := true; moved; {
-			moved = p.moving() < maxMoving && p.repair() || p.moving() < maxBalancing && p.balanceReplicas()
+			moved = p.moving() < p.maxMoving() && p.repair() || p.moving() < p.maxBalancing() && p.balanceReplicas()
 		}
 		p.replaceLeaders()
 		p.balanceLeaders()
@@ -122,6 +121,9 @@ func (p planner) welcomes(id uint64) bool {
 	seen := p.sighting(id)
 	return p.Server(id).State == tesselv1.ServerState_ACTIVE && seen.Heard && seen.For >= steadyAfter && !seen.Unwell
 }
+
+func (p planner) maxBalancing() int { return min(max(minBalancing, len(p.Groups)/3), 4*minBalancing) }
+func (p planner) maxMoving() int    { return 2 * p.maxBalancing() }
 
 func (p planner) moving() (count int) {
 	for _, group := range p.Groups {

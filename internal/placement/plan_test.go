@@ -51,7 +51,7 @@ func (s *site) settle(t require.TestingT) (plans int) {
 		if next == nil {
 			return plans
 		}
-		require.LessOrEqual(t, planner{SiteMap: next}.moving(), maxMoving)
+		require.LessOrEqual(t, planner{SiteMap: next}.moving(), planner{SiteMap: next}.maxMoving())
 		for i, group := range next.Groups {
 			set := setOf(group.Want, 0, 0)
 			require.Len(t, slices.Compact(set[:]), Copies)

@@ -18,36 +18,84 @@ const witnessCount = 2
 // lose power one by one, and the last must not be left without witnesses.
 //
 // One that is well moves to a rack with fewer of the group's servers, since the
-// loss of a rack that holds a replica and both witnesses stops the group.
+// loss of a rack that holds a replica and both witnesses stops the group. Once no
+// replica is moving, it also moves to where the site's witnesses are spread evenly.
 func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
-	var candidates []uint64
-	staying := 0
-	for i, server := range m.Servers {
-		id := uint64(i + 1)
-		if server.State == tesselv1.ServerState_LEAVING || server.State == tesselv1.ServerState_REMOVED {
-			continue
-		}
-		if staying++; !slices.Contains(voters, id) && (well(id) || slices.Contains(current, id)) {
-			candidates = append(candidates, id)
-		}
-	}
-	if staying < Copies+witnessCount || len(voters) < Copies {
+	staying := stayingServers(m)
+	if len(staying) < Copies+witnessCount || len(voters) < Copies {
 		return nil
 	}
-	var chosen []uint64
-	for len(chosen) < witnessCount && len(candidates) > 0 {
-		// Counting on from the voters gives groups with the same voters the same
-		// witnesses, so that their notes share frames.
-		count, last := uint64(len(m.Servers)), slices.Max(voters)
-		cost := func(id uint64) []uint64 {
+	var even []uint64
+	if len(voters) == Copies && !slices.ContainsFunc(m.Groups, (*pb.Placement).Moving) {
+		even = spreadWitnesses(m, staying)[setOf(voters, 0, 0)]
+	}
+	candidates := slices.DeleteFunc(staying, func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
+	return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
+		return preference{one(!well(id)), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
+	})
+}
+
+// preference orders candidates, the lowest first.
+type preference [4]uint64
+
+func stayingServers(m *pb.SiteMap) (ids []uint64) {
+	for i, server := range m.Servers {
+		if server.State != tesselv1.ServerState_LEAVING && server.State != tesselv1.ServerState_REMOVED {
+			ids = append(ids, uint64(i+1))
+		}
+	}
+	return ids
+}
+
+// spreadWitnesses gives each set of voters the witnesses with the least to do. Groups with the
+// same voters get the same ones, so that their notes share frames and flushes.
+func spreadWitnesses(m *pb.SiteMap, servers []uint64) map[[Copies]uint64][]uint64 {
+	// A replica is about this many times a witness's work.
+	const replicaWork = 3
+	work, witnesses := make([]uint64, len(m.Servers)+1), map[[Copies]uint64][]uint64{}
+	groups := map[[Copies]uint64]uint64{}
+	for _, group := range m.Groups {
+		groups[setOf(group.Want, 0, 0)]++
+		for _, id := range group.Want {
+			work[id] += replicaWork
+		}
+	}
+	for _, group := range m.Groups {
+		set := setOf(group.Want, 0, 0)
+		if witnesses[set] != nil {
+			continue
+		}
+		witnesses[set] = chooseWitnesses(m, set[:], servers, func(id, rackMates uint64) preference { return preference{rackMates, work[id]} })
+		for _, id := range witnesses[set] {
+			work[id] += groups[set]
+		}
+	}
+	return witnesses
+}
+
+// chooseWitnesses takes the candidates that are preferred, and among equals those that come next after the voters.
+func chooseWitnesses(m *pb.SiteMap, voters, candidates []uint64, prefer func(id, rackMates uint64) preference) (chosen []uint64) {
+	count, last := uint64(len(m.Servers)), slices.Max(voters)
+	for range witnessCount {
+		taken := slices.Concat(voters, chosen)
+		var best uint64
+		var bestOrder preference
+		for step := range count {
+			id := (last+step)%count + 1
+			if _, candidate := slices.BinarySearch(candidates, id); !candidate || slices.Contains(taken, id) {
+				continue
+			}
 			var rackMates uint64
-			for _, other := range slices.Concat(voters, chosen) {
+			for _, other := range taken {
 				rackMates += one(sameRack(m, id, other))
 			}
-			return []uint64{one(!well(id)), rackMates, one(!slices.Contains(current, id)), (id + count - last) % count}
+			if order := prefer(id, rackMates); best == 0 || slices.Compare(order[:], bestOrder[:]) < 0 {
+				best, bestOrder = id, order
+			}
 		}
-		best := slices.MinFunc(candidates, func(x, y uint64) int { return slices.Compare(cost(x), cost(y)) })
-		chosen, candidates = append(chosen, best), slices.DeleteFunc(candidates, func(id uint64) bool { return id == best })
+		if best != 0 {
+			chosen = append(chosen, best)
+		}
 	}
 	slices.Sort(chosen)
 	return chosen

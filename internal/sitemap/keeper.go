@@ -214,12 +214,19 @@ func (k *Keeper) adopt(view *roster.View) error {
 	return nil
 }
 
+// ShardsError says that the site has another number of shards than this process.
+type ShardsError struct{ Site, Own int }
+
+func (e ShardsError) Error() string {
+	return fmt.Sprintf("the site has %d shards, not %d", e.Site, e.Own)
+}
+
 func (k *Keeper) check(m *pb.SiteMap) error {
 	if m.Format != placement.Format {
 		return fmt.Errorf("the site map has format %d, and this version reads format %d", m.Format, placement.Format)
 	}
 	if len(m.Groups) != k.cfg.Shards+1 {
-		return fmt.Errorf("the site has %d shards, not %d", len(m.Groups)-1, k.cfg.Shards)
+		return ShardsError{Site: len(m.Groups) - 1, Own: k.cfg.Shards}
 	}
 	return nil
 }
