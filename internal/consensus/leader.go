@@ -14,6 +14,8 @@ const (
 	maxUnappliedBytes = 2 << 20
 	// transferTimeout is how long a Transfer waits for its target to catch up.
 	transferTimeout = 2 * time.Second
+	// transferPatience is how long it waits for proposals in flight. A leader's applier may be stuck behind the very disk that it flees.
+	transferPatience = 200 * time.Millisecond
 )
 
 // leading is the state that lasts for one term as leader.
@@ -32,6 +34,9 @@ type leading struct {
 	transferUntil time.Duration
 	// draining stops proposals, so that a transfer leaves no outcome unknown.
 	draining bool
+	// drainingSince is when that began.
+	drainingSince time.Duration
+	catchUp       catchUp
 }
 
 type proposal struct {
@@ -116,7 +121,7 @@ func (g *Group) stopLeading(reason error) {
 }
 
 // Transfer hands leadership to another voter, if this node leads and that one
-// is caught up within two seconds. Proposals in flight finish first. It does not wait.
+// is caught up within two seconds. Proposals in flight finish first, if they do so soon. It does not wait.
 func (g *Group) Transfer(to NodeID) {
 	g.post(func() {
 		g.handleReady()
@@ -141,8 +146,11 @@ func (g *Group) continueTransfer() {
 		l.transferTo = 0
 		return
 	}
+	if !l.draining {
+		l.drainingSince = g.engine.now
+	}
 	l.draining = g.caughtUp(l.transferTo)
-	if l.draining && g.applied.index == g.log.lastIndex() {
+	if l.draining && (g.applied.index == g.log.lastIndex() || g.engine.now-l.drainingSince >= transferPatience) {
 		g.raft().TransferLeader(uint64(l.transferTo))
 		l.transferTo = 0
 	}

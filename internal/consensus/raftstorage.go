@@ -34,12 +34,21 @@ func (s raftStorage) Entries(from, to, maxSize uint64) ([]*raftpb.Entry, error) 
 	if from <= s.log.base.index {
 		return nil, raft.ErrCompacted
 	}
+	allowance, limited := s.catchUpAllowance(from)
+	if limited && allowance <= 0 {
+		return nil, nil
+	} else if limited {
+		maxSize = min(maxSize, uint64(allowance))
+	}
 	var entries []*raftpb.Entry
 	before := s.log.totalAt(from - 1)
 	for index := from; index < to && (index == from || s.log.totalAt(index)-before <= maxSize); index++ {
 		e, err := s.engine.store.entry(s.log, index)
 		must(err)
 		entries = append(entries, e)
+	}
+	if limited {
+		s.leading.catchUp.bytes -= int64(s.log.totalAt(from-1+uint64(len(entries))) - before)
 	}
 	return entries, nil
 }

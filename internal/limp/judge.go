@@ -19,6 +19,7 @@ const (
 
 	// A period counts against a server if its time is worseBy times the usual one, and not too short to matter.
 	worseBy       = 3
+	farWorseBy    = 6
 	slowRoundTrip = 20 * time.Millisecond
 	slowFlush     = 10 * time.Millisecond
 
@@ -29,9 +30,12 @@ const (
 	maxScore  = 7 * slowCost
 
 	// busyCPU is how much of a period a server may use its cores, and still have room for half as much work again.
-	busyCPU = period * 2 / 3
+	busyCPU       = period * 2 / 3
+	overloadedCPU = period * 3 / 4
 	// longPause is how late a server's timers are when it is short of CPU.
 	longPause = slowRoundTrip / 2
+	// A server that is starved falls further behind with every period, so its neighbours need fewer to agree.
+	starvedPause, starvedPeriods = 4 * longPause, 3
 
 	// fewestNeighbours tells a slow server from one slow link.
 	fewestNeighbours = 2
@@ -45,13 +49,28 @@ type report struct {
 	RoundTrips score
 	// UsualFlush is the neighbour's own.
 	UsualFlush time.Duration
-	// Busy says that it has no room for more work.
-	Busy bool
+	Load       load
 }
 
-// busy takes a server's usual CPU time in a period, pause and round trip.
-func busy(cpu, pause, roundTrip time.Duration) bool {
-	return cpu >= busyCPU || pause >= longPause || roundTrip >= slowRoundTrip
+// load is how much more work a server could take.
+type load uint8
+
+const (
+	light load = iota
+	// A busy server takes a slow one's work only if that is farWorseBy times slower, and an overloaded one never.
+	busy
+	overloaded
+)
+
+// loadOf takes a server's usual CPU time in a period, pause and round trip.
+func loadOf(cpu, pause, roundTrip time.Duration) load {
+	switch {
+	case cpu >= overloadedCPU || pause >= 3*longPause || roundTrip >= 2*slowRoundTrip:
+		return overloaded
+	case cpu >= busyCPU || pause >= longPause || roundTrip >= slowRoundTrip:
+		return busy
+	}
+	return light
 }
 
 // score counts how a neighbour has compared with this server in one respect.
@@ -72,9 +91,21 @@ func (s *score) add(took, usual, least time.Duration) {
 	}
 }
 
+// addRoundTrips goes by a period's shortest if that is slow too. Late packets show in it, and the pauses that every busy server has do not.
+func (s *score) addRoundTrips(took, usual spread) {
+	if usual.shortest > 0 && took.shortest >= max(worseBy*usual.shortest, slowRoundTrip) {
+		s.add(took.shortest, usual.shortest, slowRoundTrip)
+	} else {
+		s.add(took.longest, usual.longest, slowRoundTrip)
+	}
+}
+
+// spread describes a period's round trips.
+type spread struct{ shortest, longest time.Duration }
+
 type scores struct {
 	roundTrips, flushes score
-	busy                bool
+	load                load
 	// age is the periods since the last report.
 	age int
 }
@@ -98,20 +129,23 @@ func (j *judge) hear(from string, r report) {
 		s = new(scores)
 		j.neighbours[from] = s
 	}
-	s.age, s.busy = 0, r.Busy
+	s.age, s.load = 0, r.Load
 	s.roundTrips = r.RoundTrips
 	s.flushes.add(j.flush, r.UsualFlush, slowFlush)
 }
 
-// endPeriod takes this server's mean flush and longest pause.
-func (j *judge) endPeriod(flush, pause time.Duration) {
+// endPeriod takes this server's mean flush and longest pause. One that is warming up has reason to be slow, and no work to give up.
+func (j *judge) endPeriod(flush, pause time.Duration, warmingUp bool) {
 	j.flush = flush
 	j.pauses.add(pause)
 	for _, s := range j.neighbours {
 		s.age++
 	}
 	maps.DeleteFunc(j.neighbours, func(_ string, s *scores) bool { return s.age > reportLasts })
-	found := j.finding()
+	found := ""
+	if !warmingUp {
+		found = j.finding()
+	}
 	j.probation.Pass(period, found != "")
 	// The first reason stays, since each change is news to the whole site.
 	if !j.probation.Holds() {
@@ -123,8 +157,12 @@ func (j *judge) endPeriod(flush, pause time.Duration) {
 
 // finding says how most neighbours find this server slow, or returns "".
 func (j *judge) finding() string {
-	link, slowLink := j.majority(func(s *scores) score { return s.roundTrips })
-	disk, slowDisk := j.majority(func(s *scores) score { return s.flushes })
+	enough := int32(slowScore)
+	if j.starved() {
+		enough = starvedPeriods * slowCost
+	}
+	link, slowLink := j.majority(enough, func(s *scores) score { return s.roundTrips })
+	disk, slowDisk := j.majority(slowScore, func(s *scores) score { return s.flushes })
 	switch pause := j.pauses.usual(); {
 	case slowLink && pause >= longPause:
 		return fmt.Sprintf("it waits up to %v for a CPU, and round trips to it take %v", round(pause), link)
@@ -136,12 +174,18 @@ func (j *judge) finding() string {
 	return ""
 }
 
-// majority returns the middle one of the scores that are slow, if most are. A busy neighbour cannot start
-// a drain, which would overload it, but may prolong one, which is what made it busy.
-func (j *judge) majority(of func(*scores) score) (score, bool) {
+// starved reports whether this server waited long for a CPU in each of the last periods. One stall shows in only one.
+func (j *judge) starved() bool {
+	return slices.Min(j.pauses[len(j.pauses)-starvedPeriods:]) >= starvedPause
+}
+
+// majority returns the middle one of the scores that are slow, if most are. A neighbour with no room cannot start
+// a drain, which would overload it, but may prolong one, which is what took its room.
+func (j *judge) majority(enough int32, of func(*scores) score) (score, bool) {
 	var slow []score
 	for _, s := range j.neighbours {
-		if of(s).Points >= slowScore && (!s.busy || j.probation.Holds()) {
+		hasRoom := s.load == light || s.load == busy && of(s).Took >= farWorseBy*of(s).Usual
+		if of(s).Points >= enough && (hasRoom || j.probation.Holds()) {
 			slow = append(slow, of(s))
 		}
 	}

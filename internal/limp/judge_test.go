@@ -64,9 +64,9 @@ func (w world) run(periods int) (time.Duration, string) {
 		for from := 1; from <= 2; from++ {
 			flushes[from].add(at(w.flush, from))
 			roundTripScores[from].add(at(w.link, 3-from), usual.usual(), slowRoundTrip)
-			j.hear(fmt.Sprint(from), report{roundTripScores[from], flushes[from].usual(), busy(at(w.cpu, from), at(w.pause, from), usual.usual())})
+			j.hear(fmt.Sprint(from), report{roundTripScores[from], flushes[from].usual(), loadOf(at(w.cpu, from), at(w.pause, from), usual.usual())})
 		}
-		if j.endPeriod(at(w.flush, 0), at(w.pause, 0)); j.reason != "" {
+		if j.endPeriod(at(w.flush, 0), at(w.pause, 0), false); j.reason != "" {
 			return time.Duration(p+1) * period, j.reason
 		}
 	}
@@ -89,7 +89,10 @@ func TestASlowServerIsFoundSoonAndSaysWhy(t *testing.T) {
 		"round trips to it take 200ms, against 1ms for other servers": {world{link: lossy}, 6 * time.Second},
 		"its flushes take 12ms, against 1ms for other servers":        {world{flush: only(0, 12*ms)}, 1200 * ms},
 		"it waits up to 45ms for a CPU, and round trips to it take 50ms, against 1ms for other servers": {
-			world{link: between(only(0, 50*ms)), pause: only(0, 45*ms)}, time.Second,
+			world{link: between(only(0, 50*ms)), pause: only(0, 45*ms)}, 600 * ms,
+		},
+		"round trips to it take 250ms, against 25ms for other servers": {
+			world{link: func(third, _ int) time.Duration { return [3]time.Duration{25 * ms, 250 * ms, 250 * ms}[third] }}, time.Second,
 		},
 	} {
 		after, found := c.run(100)
@@ -124,11 +127,22 @@ func TestAServerThatIsNoSlowerThanItsPeersIsLeftAlone(t *testing.T) {
 		"a peer has no CPU to spare": {link: between(only(0, 90*ms)), cpu: only(1, 150*ms)},
 		"its peers wait for CPUs":    {link: between(only(0, 90*ms)), pause: all},
 		"its peers are behind too":   {link: func(third, _ int) time.Duration { return [3]time.Duration{40 * ms, 900 * ms, 900 * ms}[third] }},
+		"its peers are busy":         {link: func(third, _ int) time.Duration { return [3]time.Duration{25 * ms, 100 * ms, 100 * ms}[third] }},
 		"the other disks are idle":   {flush: othersIdle},
 	} {
 		after, reason := w.run(3000)
 		require.Equal(t, never, after, "%s: %s", name, reason)
 	}
+}
+
+func TestLatePacketsShowThroughTheNoiseOfBusyServers(t *testing.T) {
+	var late, noisy score
+	for range 5 {
+		late.addRoundTrips(spread{42 * ms, 50 * ms}, spread{2 * ms, 25 * ms})
+		noisy.addRoundTrips(spread{3 * ms, 50 * ms}, spread{2 * ms, 25 * ms})
+	}
+	require.Equal(t, score{slowScore, 42 * ms, 2 * ms}, late)
+	require.Zero(t, noisy)
 }
 
 func TestProbationDoublesWithEachRelapseAndIsForgotten(t *testing.T) {
@@ -146,12 +160,12 @@ func TestProbationDoublesWithEachRelapseAndIsForgotten(t *testing.T) {
 	require.Equal(t, minProbation, serve())
 }
 
-// viewOf has a server for each letter: w is well, d draining, and s slow.
+// viewOf has a server for each letter: w is well, d draining, s shed for slowness, l slow now with its work, and L slow now without.
 func viewOf(states string) *roster.View {
 	view := &roster.View{Heard: map[string]roster.Member{"worker": {Presence: &pb.Presence{Class: tesselv1.HostClass_WORKER, Draining: true}}}}
 	for i, state := range states {
-		p := &pb.Presence{Class: tesselv1.HostClass_SERVER, Draining: state != 'w'}
-		if state == 's' {
+		p := &pb.Presence{Class: tesselv1.HostClass_SERVER, Draining: state != 'w' && state != 'l', Limping: state == 'l' || state == 'L'}
+		if state == 's' || state == 'L' {
 			p.Status = &tesselv1.HostStatus{Slowness: "slow"}
 		}
 		view.Heard[fmt.Sprint(i)] = roster.Member{Presence: p}
@@ -163,6 +177,7 @@ func TestASiteSparesAThirdOfItsServersAtMost(t *testing.T) {
 	for states, want := range map[string]bool{
 		"www": true, "wsw": true, "wws": false, "wss": true, "ssw": false, "wwd": false, "wsd": false,
 		"wwwws": false, "wwwwws": true, "wwwwds": false,
+		"wsl": false, "wls": false, "wLl": true, "wll": true, "wwwwsl": false, "wswwwl": true,
 	} {
 		require.Equal(t, want, canSpare("1", viewOf(states)), states)
 	}

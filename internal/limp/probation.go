@@ -6,6 +6,7 @@ import "time"
 const (
 	minProbation = 15 * time.Second
 	maxProbation = 10 * time.Minute
+	freshFor     = time.Second
 )
 
 // Probation keeps work from a server that was slow, until it has been well for long enough.
@@ -17,6 +18,9 @@ type Probation struct {
 
 // Holds reports whether the server should take no work.
 func (p *Probation) Holds() bool { return p.holds }
+
+// Fresh reports whether it was slow just now.
+func (p *Probation) Fresh() bool { return p.holds && p.calm < freshFor }
 
 // Pass accounts for some time, in which the server was slow or not.
 func (p *Probation) Pass(span time.Duration, slow bool) {

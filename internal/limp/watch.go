@@ -1,6 +1,7 @@
 package limp
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"log/slog"
@@ -17,6 +18,8 @@ const (
 	probeEvery = 25 * time.Millisecond
 	// maxUnanswered bounds the probes that are remembered for one neighbour.
 	maxUnanswered = 64
+	// warmUp is how long a server that leads nothing takes to learn whether it is behind.
+	warmUp = 10 * time.Second
 )
 
 // Config is a watcher's surroundings. Its functions must not block.
@@ -28,9 +31,17 @@ type Config struct {
 	Flushes func() (uint64, time.Duration)
 	// CPUTime is as in env.Env, and may be nil.
 	CPUTime func() time.Duration
-	// Changed is told why the server should give up its work, or "" when it may take it back.
-	Changed func(reason string)
+	// Changed is told each new verdict.
+	Changed func(Verdict)
 	Log     *slog.Logger
+}
+
+// Verdict is how this server compares with its peers.
+type Verdict struct {
+	// Reason says why it should give up its work, or is empty.
+	Reason string
+	// Limping says that it is slow now, whether or not the site can spare it.
+	Limping bool
 }
 
 // Watcher times this server's neighbours, and judges it by what they report.
@@ -43,15 +54,18 @@ type Watcher struct {
 	neighbours   map[string]*neighbour
 	flushes, cpu history
 	cpuTime      time.Duration
+	// working says that the server has warmed up since it started.
+	working bool
 }
 
 // neighbour has the round trips to one server.
 type neighbour struct {
 	// unanswered has the times at which those probes were sent, in order.
 	unanswered []time.Duration
-	longest    time.Duration
-	past       history
-	score      score
+	spread
+	// shortests and longests are those of the last periods.
+	shortests, longests history
+	score               score
 }
 
 // message is a probe, its echo or a report.
@@ -80,7 +94,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		probed, counted    uint64
 		countedTime, pause time.Duration
 		periodEnd          = time.Now().Add(period)
-		announced          string
+		announced          Verdict
 	)
 	timer := time.NewTimer(probeEvery)
 	defer timer.Stop()
@@ -99,9 +113,9 @@ func (w *Watcher) Run(ctx context.Context) {
 			if flushes > counted {
 				mean = max((flushTime-countedTime)/time.Duration(flushes-counted), 1)
 			}
-			if reason := w.endPeriod(mean, max(pause, 1)); reason != announced {
-				announced = reason
-				w.announce(reason)
+			if verdict := w.endPeriod(mean, max(pause, 1)); verdict != announced {
+				w.announce(announced, verdict)
+				announced = verdict
 			}
 			counted, countedTime, pause, periodEnd = flushes, flushTime, 0, time.Now().Add(period-probeEvery/2)
 		}
@@ -112,13 +126,15 @@ func (w *Watcher) Run(ctx context.Context) {
 	}
 }
 
-func (w *Watcher) announce(reason string) {
-	if reason != "" {
-		w.Log.Warn("this server is slow, and gives up its shards and subjects for now", "reason", reason)
-	} else {
+func (w *Watcher) announce(before, now Verdict) {
+	switch {
+	case now.Reason == before.Reason:
+	case now.Reason != "":
+		w.Log.Warn("this server is slow, and gives up its shards and subjects for now", "reason", now.Reason)
+	default:
 		w.Log.Info("this server takes work again")
 	}
-	w.Changed(reason)
+	w.Changed(now)
 }
 
 func (w *Watcher) probe() {
@@ -160,6 +176,7 @@ func (w *Watcher) receive(from string, frame []byte) {
 func (n *neighbour) answered(sent, now time.Duration) {
 	if len(n.unanswered) > 0 && n.unanswered[0] <= sent {
 		n.longest = max(n.longest, now-n.unanswered[0], 1)
+		n.shortest = min(cmp.Or(n.shortest, n.longest), max(now-sent, 1))
 		n.unanswered = slices.DeleteFunc(n.unanswered, func(at time.Duration) bool { return at <= sent })
 	}
 }
@@ -169,12 +186,13 @@ func (n *neighbour) endPeriod(now time.Duration) {
 	if len(n.unanswered) > 0 {
 		n.longest = max(n.longest, now-n.unanswered[0])
 	}
-	n.past.add(n.longest)
-	n.longest = 0
+	n.shortests.add(n.shortest)
+	n.longests.add(n.longest)
+	n.spread = spread{}
 }
 
-// endPeriod reports to the neighbours, and returns why this server should give up its work, or "".
-func (w *Watcher) endPeriod(flush, pause time.Duration) string {
+// endPeriod reports to the neighbours, and judges this server.
+func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	view, self, earlier := w.Roster.View(), w.Roster.Name(), w.neighbours
@@ -191,31 +209,34 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) string {
 		w.cpu.add(max(now-w.cpuTime, 1))
 		w.cpuTime = now
 	}
-	w.judge.endPeriod(flush, pause)
+	w.working = w.working || len(view.Heard[self].Leads) > 0 || time.Since(w.began) >= warmUp && view.Heard[self].Recovered && !view.Heard[self].Behind
+	w.judge.endPeriod(flush, pause, !w.working)
 	for name, n := range w.neighbours {
-		if took := n.past.latest(); took > 0 {
-			usual := w.usualRoundTrip(name)
-			n.score.add(took, usual, slowRoundTrip)
-			w.send(name, message{Kind: kindReport, Report: report{n.score, w.flushes.usual(), busy(w.cpu.usual(), w.judge.pauses.usual(), usual)}})
+		if took := (spread{n.shortests.latest(), n.longests.latest()}); took.longest > 0 {
+			usual := w.usualRoundTrips(name)
+			n.score.addRoundTrips(took, usual)
+			w.send(name, message{Kind: kindReport, Report: report{n.score, w.flushes.usual(), loadOf(w.cpu.usual(), w.judge.pauses.usual(), usual.longest)}})
 		}
 	}
-	if w.judge.reason == "" || !canSpare(self, view) {
-		return ""
+	verdict := Verdict{Limping: w.judge.probation.Fresh()}
+	if canSpare(self, view) {
+		verdict.Reason = w.judge.reason
 	}
-	return w.judge.reason
+	return verdict
 }
 
-// usualRoundTrip is the median over all neighbours but one, or zero if there is no other.
-func (w *Watcher) usualRoundTrip(except string) time.Duration {
-	var usual []time.Duration
+// usualRoundTrips has the medians over all neighbours but one, or zeros if there is no other.
+func (w *Watcher) usualRoundTrips(except string) spread {
+	var shortests, longests []time.Duration
 	for name, n := range w.neighbours {
 		if name != except {
-			usual = append(usual, n.past.usual())
+			shortests, longests = append(shortests, n.shortests.usual()), append(longests, n.longests.usual())
 		}
 	}
-	if len(usual) == 0 {
-		return 0
+	if len(longests) == 0 {
+		return spread{}
 	}
-	slices.Sort(usual)
-	return usual[len(usual)/2]
+	slices.Sort(shortests)
+	slices.Sort(longests)
+	return spread{shortests[len(shortests)/2], longests[len(longests)/2]}
 }

@@ -96,7 +96,7 @@ var limps = map[string]struct {
 	"late packets": {func(s *sickSite, tasks *wait.Group) {
 		s.delay("s1", 40*time.Millisecond)
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.delay("s1", 0) })
-	}, "round trips to it take 41ms", 2 * time.Second},
+	}, "round trips to it take 40ms", 2 * time.Second},
 	"lost packets": {func(s *sickSite, tasks *wait.Group) {
 		for _, other := range append(s.Servers()[1:], "client") {
 			keepStalling(s.Site, tasks, "s1", other, 200*time.Millisecond)

@@ -10,7 +10,7 @@ import (
 func (n *lifetime) watchSlowness() *limp.Watcher {
 	return limp.New(limp.Config{
 		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, CPUTime: n.cfg.Env.CPUTime, Log: n.cfg.Log,
-		Changed: func(reason string) { n.upkeep.SetSlowness(reason) },
+		Changed: func(v limp.Verdict) { n.upkeep.SetSlowness(v.Reason, v.Limping) },
 	})
 }
 

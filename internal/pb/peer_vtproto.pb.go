@@ -38,6 +38,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.StartedUnixMs = m.StartedUnixMs
 	r.Recovered = m.Recovered
 	r.Behind = m.Behind
+	r.Limping = m.Limping
 	r.DiskFull = m.DiskFull
 	r.FlushLagMs = m.FlushLagMs
 	r.Introduced = m.Introduced
@@ -427,6 +428,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Limping {
+		i--
+		if m.Limping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.StartedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedUnixMs))
@@ -1523,6 +1536,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.StartedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedUnixMs))
+	}
+	if m.Limping {
+		n += 3
 	}
 	if m.Archive != nil {
 		if size, ok := interface{}(m.Archive).(interface {
@@ -3012,6 +3028,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Limping = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
@@ -5710,6 +5746,26 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Limping = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)

@@ -21,10 +21,12 @@ const (
 	// hostPatience, or else a few saves' time, is how long hosts have to take up a slice.
 	hostPatience = 20 * time.Millisecond
 
-	// These are subjects a second. The least rate grows by as much again for each second that the work has waited.
-	firstRate, leastRate = 500, 100
+	// These are subjects a second. The first two are the site's, and are shared out among its shards.
+	firstRate, leastRate = 6000, 1200
 	mostRate             = float64(largestSlice * time.Second / shortestSlice)
 	speedUp, slowDown    = 1.04, 0.8
+	// The least rate grows by as much again for each ageing that the work has waited.
+	ageing = 4 * time.Second
 )
 
 // saves times the batches of all the shards that a server leads, since they share its cores and disk.
@@ -50,6 +52,8 @@ func (s *saves) besideBacklog(now time.Duration) pace.Gauge {
 
 // backlog paces one tenure's slices.
 type backlog struct {
+	// shards is how many the site has.
+	shards int
 	// turn is full during a slice, and guards the next three fields.
 	turn chan struct{}
 	rate float64
@@ -75,10 +79,11 @@ func (r *Replica) slice(ctx context.Context, t *tenure, waited time.Duration, st
 		return
 	}
 	began, most := r.Clock.Uptime(), firstSlice
+	shards := float64(b.shards)
 	if b.fullAt == 0 || began-b.fullAt > backlogGap {
-		b.rate = firstRate
+		b.rate = firstRate / shards
 	} else {
-		b.rate = min(max(b.rate, leastRate*(1+waited.Seconds())), mostRate)
+		b.rate = min(max(b.rate, leastRate/shards*(1+waited.Seconds()/ageing.Seconds())), mostRate)
 		most = min(int(b.rate*(began-b.lastAt).Seconds())+1, largestSlice)
 	}
 	b.lastAt = began

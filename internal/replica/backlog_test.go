@@ -15,7 +15,7 @@ import (
 // workOff wakes some subjects on fake time. A slice of n takes save(n) to save, and its subjects never step if deaf.
 func workOff(t *testing.T, count int, deaf bool, save func(n int) time.Duration) (took time.Duration, largest int) {
 	synctest.Test(t, func(t *testing.T) {
-		term := &tenure{backlog: backlog{turn: make(chan struct{}, 1), takenUp: wait.NewBell()}}
+		term := &tenure{backlog: backlog{shards: 12, turn: make(chan struct{}, 1), takenUp: wait.NewBell()}}
 		r := &Replica{Config: &Config{Clock: fault.NewFakeClock()}, saves: new(saves)}
 		time.Sleep(time.Hour)
 		for range 100 {
@@ -62,8 +62,8 @@ func TestABacklogTakesTheRoomThatCallersLeave(t *testing.T) {
 	require.Less(t, largest, 40, "saves take less than twice as long")
 
 	took, _ = workOff(t, 10_000, false, func(n int) time.Duration { return time.Duration(1+9*min(n, 1)) * time.Millisecond })
-	require.InDelta(t, 12, took.Seconds(), 2, "with no room, it slows but does not starve")
+	require.InDelta(t, 24, took.Seconds(), 2, "with no room, it slows but does not starve")
 
 	took, _ = workOff(t, 10_000, true, always(time.Millisecond))
-	require.InDelta(t, 12, took.Seconds(), 2, "and the same with hosts that lag")
+	require.InDelta(t, 24, took.Seconds(), 2, "and the same with hosts that lag")
 }

@@ -138,7 +138,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 		term: term, ended: make(chan struct{}),
 		clockAtStart: max(r.state.Clock(), reading), uptimeAtStart: r.Clock.Uptime(),
 		dueChanged: wait.NewBell(), runEnded: wait.NewBell(), outgoing: wait.NewBell(), fired: wait.NewBell(),
-		backlog: backlog{turn: make(chan struct{}, 1), takenUp: wait.NewBell()},
+		backlog: backlog{shards: r.Roster.View().Shards(), turn: make(chan struct{}, 1), takenUp: wait.NewBell()},
 	}
 	if !timed && r.state.Clock() > 0 {
 		t.outage = r.state.Clock()

@@ -129,6 +129,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0
 		}
+		p.Limping = k.limping.Load()
 		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
 	})
 }

@@ -23,6 +23,10 @@ const (
 	returnAfter = 10 * time.Second
 	// transferEvery spaces the transfers that are only for balance.
 	transferEvery = 500 * time.Millisecond
+	// A server that returns has to load each subject that it is given. So before it gets the next shard,
+	// it has warmUpPerCommand for each command a second in the last, but longestReturn at most for all.
+	warmUpPerCommand = time.Millisecond
+	longestReturn    = 30 * time.Second
 )
 
 // steering is one led group, with all that decides its next change.
@@ -69,13 +73,27 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 						k.Log.Debug("changing a shard's members", "shard", i, "error", err)
 					}
 				})
-			} else if since, well := wellSince[m.Server(place.Leader).Name]; well && now-since >= returnAfter &&
-				now-lastTransfer >= transferEvery && s.couldLead(consensus.NodeID(place.Leader)) {
+			} else if since, well := wellSince[m.Server(place.Leader).Name]; well && now-lastTransfer >= transferEvery &&
+				s.couldLead(consensus.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {
 				group.Transfer(consensus.NodeID(place.Leader))
 				lastTransfer = now
 			}
 		}
 	}
+}
+
+// turnOf is how long a shard waits behind the others that go to the same leader. Their present leaders all work out the same.
+func turnOf(shard uint32, m *pb.SiteMap, view *roster.View) time.Duration {
+	var ahead, all, load time.Duration
+	for other, place := range m.Groups[:view.Shards()] {
+		if place.Leader != m.Groups[shard].Leader {
+			continue
+		}
+		if all++; uint32(other) < shard {
+			ahead, load = ahead+1, load+time.Duration(view.Report(uint32(other)).GetLoad())
+		}
+	}
+	return min(load*warmUpPerCommand, longestReturn*ahead/max(all, 1))
 }
 
 func stillWell(earlier map[string]time.Duration, view *roster.View, now time.Duration) map[string]time.Duration {

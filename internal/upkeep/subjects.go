@@ -49,7 +49,8 @@ func (k *Keeper) handOverSubjects(ctx context.Context) {
 		view, pause := k.Roster.View(), followPause
 		if view.Heard[k.Roster.Name()].Draining {
 			pause = drainPause
-			shed := k.slowness() != "" && shedIn != drain
+			status := view.Heard[k.Roster.Name()].GetStatus()
+			shed := (status.GetSlowness() != "" || status.GetTrouble() != "") && shedIn != drain
 			if shed {
 				shedIn = drain
 			}
