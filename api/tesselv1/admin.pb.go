@@ -1002,6 +1002,8 @@ type HostStatus struct {
 	SilentSince *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
 	// The actions that it holds back because their targets fail.
 	Breakers []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
+	// Absent unless it lacks some history.
+	Repair *Repair `protobuf:"bytes,160,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Of the shards that it leads and the handlers that it runs. Absent if nothing is stalled.
 	Stalled       *Stalled `protobuf:"bytes,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1164,11 +1166,97 @@ func (x *HostStatus) GetBreakers() []*Breaker {
 	return nil
 }
 
+func (x *HostStatus) GetRepair() *Repair {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
 func (x *HostStatus) GetStalled() *Stalled {
 	if x != nil {
 		return x.Stalled
 	}
 	return nil
+}
+
+// Repair is the sealed history that a server lacks. New steps do not wait for it.
+type Repair struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments uint32                 `protobuf:"varint,1,opt,name=segments,proto3" json:"segments,omitempty"`
+	Bytes    int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The part of those bytes that waits, in case an absent server comes back with them.
+	WaitingBytes   int64 `protobuf:"varint,3,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
+	BytesPerSecond int64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// For the bytes that do not wait. 0 if that is not known.
+	SecondsLeft   uint64 `protobuf:"varint,5,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Repair) GetSegments() uint32 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *Repair) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Repair) GetWaitingBytes() int64 {
+	if x != nil {
+		return x.WaitingBytes
+	}
+	return 0
+}
+
+func (x *Repair) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Repair) GetSecondsLeft() uint64 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
 }
 
 // Breaker is an action whose calls fail. Its host makes one at a time, as a probe, until one succeeds.
@@ -1188,7 +1276,7 @@ type Breaker struct {
 
 func (x *Breaker) Reset() {
 	*x = Breaker{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[13]
+	mi := &file_tessel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1288,7 @@ func (x *Breaker) String() string {
 func (*Breaker) ProtoMessage() {}
 
 func (x *Breaker) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[13]
+	mi := &file_tessel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1301,7 @@ func (x *Breaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breaker.ProtoReflect.Descriptor instead.
 func (*Breaker) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Breaker) GetKind() string {
@@ -1272,7 +1360,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[14]
+	mi := &file_tessel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1372,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[14]
+	mi := &file_tessel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1385,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1373,7 +1461,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[15]
+	mi := &file_tessel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1473,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[15]
+	mi := &file_tessel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1486,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveStatus) GetAddress() string {
@@ -1537,7 +1625,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12\x1a\n" +
 	"\bwarnings\x183 \x03(\tR\bwarnings\x12(\n" +
 	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\x123\n" +
-	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\"\xa4\x05\n" +
+	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\"\xd0\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1562,8 +1650,15 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12=\n" +
 	"\fsilent_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12.\n" +
-	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12,\n" +
-	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xa4\x01\n" +
+	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12*\n" +
+	"\x06repair\x18\xa0\x01 \x01(\v2\x11.tessel.v1.RepairR\x06repair\x12,\n" +
+	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xac\x01\n" +
+	"\x06Repair\x12\x1a\n" +
+	"\bsegments\x18\x01 \x01(\rR\bsegments\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12#\n" +
+	"\rwaiting_bytes\x18\x03 \x01(\x03R\fwaitingBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\x12!\n" +
+	"\fseconds_left\x18\x05 \x01(\x04R\vsecondsLeft\"\xa4\x01\n" +
 	"\aBreaker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
@@ -1623,7 +1718,7 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(ServerState)(0),               // 0: tessel.v1.ServerState
 	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
@@ -1639,57 +1734,59 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*DecisionToken)(nil),          // 11: tessel.v1.DecisionToken
 	(*SiteStatus)(nil),             // 12: tessel.v1.SiteStatus
 	(*HostStatus)(nil),             // 13: tessel.v1.HostStatus
-	(*Breaker)(nil),                // 14: tessel.v1.Breaker
-	(*ShardStatus)(nil),            // 15: tessel.v1.ShardStatus
-	(*ArchiveStatus)(nil),          // 16: tessel.v1.ArchiveStatus
-	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
-	(*TractorStatus)(nil),          // 18: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 19: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 20: tessel.v1.CodeInUse
-	(HostClass)(0),                 // 21: tessel.v1.HostClass
-	(*Description)(nil),            // 22: tessel.v1.Description
+	(*Repair)(nil),                 // 14: tessel.v1.Repair
+	(*Breaker)(nil),                // 15: tessel.v1.Breaker
+	(*ShardStatus)(nil),            // 16: tessel.v1.ShardStatus
+	(*ArchiveStatus)(nil),          // 17: tessel.v1.ArchiveStatus
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*TractorStatus)(nil),          // 19: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 20: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 21: tessel.v1.CodeInUse
+	(HostClass)(0),                 // 22: tessel.v1.HostClass
+	(*Description)(nil),            // 23: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
-	17, // 1: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
+	18, // 1: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
 	13, // 2: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	15, // 3: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	15, // 4: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	18, // 5: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	19, // 6: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	20, // 7: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
-	16, // 8: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
-	21, // 9: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	16, // 3: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	16, // 4: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	19, // 5: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	20, // 6: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	21, // 7: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	17, // 8: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
+	22, // 9: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	0,  // 10: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	17, // 11: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	17, // 12: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	14, // 13: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	19, // 14: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	17, // 15: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	17, // 16: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	1,  // 17: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 18: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 19: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 20: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 21: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 22: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 23: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 24: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 25: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	12, // 26: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	12, // 27: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 28: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 29: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 30: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 31: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	22, // 32: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	22, // 33: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	11, // 34: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 11: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	18, // 12: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	15, // 13: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	14, // 14: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
+	20, // 15: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	18, // 16: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	18, // 17: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	1,  // 18: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	2,  // 19: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 20: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	2,  // 21: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	3,  // 22: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	6,  // 23: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	8,  // 24: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	9,  // 25: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	10, // 26: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	12, // 27: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	12, // 28: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 29: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	12, // 30: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	4,  // 31: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	7,  // 32: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	23, // 33: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	23, // 34: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	11, // 35: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1708,7 +1805,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -180,6 +180,148 @@ func (x *Excerpt) GetEntry() []byte {
 	return nil
 }
 
+// HistoryReport is what a server says of its segments. It has none while there is nothing to say.
+type HistoryReport struct {
+	state  protoimpl.MessageState   `protogen:"open.v1"`
+	Shards map[uint32]*ShardHistory `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How fast it has fetched of late.
+	BytesPerSecond int64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// How many segments it has failed to fetch, and why for one of them.
+	Unavailable uint32 `protobuf:"varint,3,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Obstacle    string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// A segment whose entries are not those that this server saved.
+	Disputed      string `protobuf:"bytes,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryReport) Reset() {
+	*x = HistoryReport{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryReport) ProtoMessage() {}
+
+func (x *HistoryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryReport.ProtoReflect.Descriptor instead.
+func (*HistoryReport) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryReport) GetShards() map[uint32]*ShardHistory {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *HistoryReport) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetUnavailable() uint32 {
+	if x != nil {
+		return x.Unavailable
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *HistoryReport) GetDisputed() string {
+	if x != nil {
+		return x.Disputed
+	}
+	return ""
+}
+
+type ShardHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The segments that the replica lacks, and that are not archived.
+	Missing      uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
+	MissingBytes int64  `protobuf:"varint,2,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	// While the shard has former holders: the `since` of its placement, once the replica has the live state.
+	Since         uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardHistory) Reset() {
+	*x = ShardHistory{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardHistory) ProtoMessage() {}
+
+func (x *ShardHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
+func (*ShardHistory) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardHistory) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetMissingBytes() int64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_tessel_cluster_history_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_history_proto_rawDesc = "" +
@@ -196,7 +338,20 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\fR\x06hashes\x12\x14\n" +
-	"\x05entry\x18\x05 \x01(\fR\x05entryB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x05entry\x18\x05 \x01(\fR\x05entry\"\xaf\x02\n" +
+	"\rHistoryReport\x12A\n" +
+	"\x06shards\x18\x01 \x03(\v2).tessel.cluster.HistoryReport.ShardsEntryR\x06shards\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x03R\x0ebytesPerSecond\x12 \n" +
+	"\vunavailable\x18\x03 \x01(\rR\vunavailable\x12\x1a\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\x12\x1a\n" +
+	"\bdisputed\x18\x05 \x01(\tR\bdisputed\x1aW\n" +
+	"\vShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"c\n" +
+	"\fShardHistory\x12\x18\n" +
+	"\amissing\x18\x01 \x01(\rR\amissing\x12#\n" +
+	"\rmissing_bytes\x18\x02 \x01(\x03R\fmissingBytes\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05sinceB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_history_proto_rawDescOnce sync.Once
@@ -210,17 +365,22 @@ func file_tessel_cluster_history_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_history_proto_rawDescData
 }
 
-var file_tessel_cluster_history_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tessel_cluster_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tessel_cluster_history_proto_goTypes = []any{
-	(*Segment)(nil), // 0: tessel.cluster.Segment
-	(*Excerpt)(nil), // 1: tessel.cluster.Excerpt
+	(*Segment)(nil),       // 0: tessel.cluster.Segment
+	(*Excerpt)(nil),       // 1: tessel.cluster.Excerpt
+	(*HistoryReport)(nil), // 2: tessel.cluster.HistoryReport
+	(*ShardHistory)(nil),  // 3: tessel.cluster.ShardHistory
+	nil,                   // 4: tessel.cluster.HistoryReport.ShardsEntry
 }
 var file_tessel_cluster_history_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: tessel.cluster.HistoryReport.shards:type_name -> tessel.cluster.HistoryReport.ShardsEntry
+	3, // 1: tessel.cluster.HistoryReport.ShardsEntry.value:type_name -> tessel.cluster.ShardHistory
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_history_proto_init() }
@@ -234,7 +394,7 @@ func file_tessel_cluster_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_history_proto_rawDesc), len(file_tessel_cluster_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,7 @@ type Presence struct {
 	// Those among the ones that it hears which are suspects, and soon may be silent.
 	Suspects   []string               `protobuf:"bytes,91,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	Code       *tesselv1.Code         `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
+	History    *HistoryReport         `protobuf:"bytes,160,opt,name=history,proto3" json:"history,omitempty"`
 	Unreadable []*tesselv1.Unreadable `protobuf:"bytes,78,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Of the shards that it leads, its own disk, and the continuous backup if it takes that.
 	Archive       *tesselv1.ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
@@ -350,6 +351,13 @@ func (x *Presence) GetSuspects() []string {
 func (x *Presence) GetCode() *tesselv1.Code {
 	if x != nil {
 		return x.Code
+	}
+	return nil
+}
+
+func (x *Presence) GetHistory() *HistoryReport {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -909,7 +917,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xfe\v\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb8\f\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -950,7 +958,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
 	"\bsuspects\x18[ \x03(\tR\bsuspects\x12#\n" +
-	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x125\n" +
+	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x128\n" +
+	"\ahistory\x18\xa0\x01 \x01(\v2\x1d.tessel.cluster.HistoryReportR\ahistory\x125\n" +
 	"\n" +
 	"unreadable\x18N \x03(\v2\x15.tessel.v1.UnreadableR\n" +
 	"unreadable\x123\n" +
@@ -1039,15 +1048,16 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(tesselv1.HostClass)(0),        // 13: tessel.v1.HostClass
 	(*tesselv1.HostStatus)(nil),    // 14: tessel.v1.HostStatus
 	(*tesselv1.Code)(nil),          // 15: tessel.v1.Code
-	(*tesselv1.Unreadable)(nil),    // 16: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 17: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 18: tessel.cluster.Query
-	(*Result)(nil),                 // 19: tessel.cluster.Result
-	(*Answer)(nil),                 // 20: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 21: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 22: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 23: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 24: tessel.cluster.GroupReport
+	(*HistoryReport)(nil),          // 16: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 17: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 18: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 19: tessel.cluster.Query
+	(*Result)(nil),                 // 20: tessel.cluster.Result
+	(*Answer)(nil),                 // 21: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 22: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 23: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 24: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 25: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	13, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
@@ -1057,24 +1067,25 @@ var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	11, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
 	12, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
 	15, // 6: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	16, // 7: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	17, // 8: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	2,  // 9: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	18, // 10: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 11: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	19, // 12: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	20, // 13: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 14: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	21, // 15: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 16: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	22, // 17: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	23, // 18: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	24, // 19: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 7: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	17, // 8: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	18, // 9: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	2,  // 10: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	19, // 11: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 12: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	20, // 13: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	21, // 14: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 15: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	22, // 16: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 17: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	23, // 18: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	24, // 19: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	25, // 20: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1083,6 +1094,7 @@ func file_tessel_cluster_peer_proto_init() {
 		return
 	}
 	file_tessel_cluster_command_proto_init()
+	file_tessel_cluster_history_proto_init()
 	file_tessel_cluster_query_proto_init()
 	file_tessel_cluster_site_proto_init()
 	type x struct{}

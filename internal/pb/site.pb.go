@@ -270,7 +270,11 @@ type Placement struct {
 	// The server that should lead when it is well.
 	Leader uint64 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The version of the map that last changed `want`.
-	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	// Servers that keep the shard's segments until all of `want` have them.
+	Formers []*Former `protobuf:"bytes,160,rep,name=formers,proto3" json:"formers,omitempty"`
+	// The server of `want` that fetches no history yet, since the one that it stands in for may come back.
+	Waits         uint64 `protobuf:"varint,161,opt,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +337,74 @@ func (x *Placement) GetSince() uint64 {
 	return 0
 }
 
+func (x *Placement) GetFormers() []*Former {
+	if x != nil {
+		return x.Formers
+	}
+	return nil
+}
+
+func (x *Placement) GetWaits() uint64 {
+	if x != nil {
+		return x.Waits
+	}
+	return 0
+}
+
+// Former is a server that had a replica.
+type Former struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server uint64                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	// If it lost the replica by its absence: the server that has it until it returns.
+	StandIn       uint64 `protobuf:"varint,2,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Former) Reset() {
+	*x = Former{}
+	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Former) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Former) ProtoMessage() {}
+
+func (x *Former) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Former.ProtoReflect.Descriptor instead.
+func (*Former) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Former) GetServer() uint64 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *Former) GetStandIn() uint64 {
+	if x != nil {
+		return x.StandIn
+	}
+	return 0
+}
+
 // ControlState is the control group's state on disk.
 type ControlState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +418,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	mi := &file_tessel_cluster_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +430,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	mi := &file_tessel_cluster_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +443,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControlState) GetIndex() uint64 {
@@ -414,7 +486,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[5]
+	mi := &file_tessel_cluster_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +498,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[5]
+	mi := &file_tessel_cluster_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +511,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -481,7 +553,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[6]
+	mi := &file_tessel_cluster_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +565,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[6]
+	mi := &file_tessel_cluster_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +578,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupReport) GetReached() uint64 {
@@ -567,12 +639,17 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\"4\n" +
 	"\x06Tokens\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
-	"\x04used\x18\x02 \x01(\x06R\x04used\"g\n" +
+	"\x04used\x18\x02 \x01(\x06R\x04used\"\xb1\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04want\x18\x01 \x03(\x04R\x04want\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\x04R\aleaving\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\"}\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x121\n" +
+	"\aformers\x18\xa0\x01 \x03(\v2\x16.tessel.cluster.FormerR\aformers\x12\x15\n" +
+	"\x05waits\x18\xa1\x01 \x01(\x04R\x05waits\";\n" +
+	"\x06Former\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x19\n" +
+	"\bstand_in\x18\x02 \x01(\x04R\astandIn\"}\n" +
 	"\fControlState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -604,29 +681,31 @@ func file_tessel_cluster_site_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_site_proto_rawDescData
 }
 
-var file_tessel_cluster_site_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tessel_cluster_site_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tessel_cluster_site_proto_goTypes = []any{
 	(*SiteMap)(nil),           // 0: tessel.cluster.SiteMap
 	(*Server)(nil),            // 1: tessel.cluster.Server
 	(*Tokens)(nil),            // 2: tessel.cluster.Tokens
 	(*Placement)(nil),         // 3: tessel.cluster.Placement
-	(*ControlState)(nil),      // 4: tessel.cluster.ControlState
-	(*SetServerState)(nil),    // 5: tessel.cluster.SetServerState
-	(*GroupReport)(nil),       // 6: tessel.cluster.GroupReport
-	(tesselv1.ServerState)(0), // 7: tessel.v1.ServerState
+	(*Former)(nil),            // 4: tessel.cluster.Former
+	(*ControlState)(nil),      // 5: tessel.cluster.ControlState
+	(*SetServerState)(nil),    // 6: tessel.cluster.SetServerState
+	(*GroupReport)(nil),       // 7: tessel.cluster.GroupReport
+	(tesselv1.ServerState)(0), // 8: tessel.v1.ServerState
 }
 var file_tessel_cluster_site_proto_depIdxs = []int32{
 	1, // 0: tessel.cluster.SiteMap.servers:type_name -> tessel.cluster.Server
 	3, // 1: tessel.cluster.SiteMap.groups:type_name -> tessel.cluster.Placement
-	7, // 2: tessel.cluster.Server.state:type_name -> tessel.v1.ServerState
+	8, // 2: tessel.cluster.Server.state:type_name -> tessel.v1.ServerState
 	2, // 3: tessel.cluster.Server.tokens:type_name -> tessel.cluster.Tokens
-	0, // 4: tessel.cluster.ControlState.map:type_name -> tessel.cluster.SiteMap
-	7, // 5: tessel.cluster.SetServerState.state:type_name -> tessel.v1.ServerState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 4: tessel.cluster.Placement.formers:type_name -> tessel.cluster.Former
+	0, // 5: tessel.cluster.ControlState.map:type_name -> tessel.cluster.SiteMap
+	8, // 6: tessel.cluster.SetServerState.state:type_name -> tessel.v1.ServerState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_site_proto_init() }
@@ -640,7 +719,7 @@ func file_tessel_cluster_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_site_proto_rawDesc), len(file_tessel_cluster_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

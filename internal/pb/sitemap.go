@@ -29,5 +29,24 @@ func (p *Placement) Keeps(id uint64) bool {
 	return slices.Contains(p.Want, id) || slices.Contains(p.Leaving, id)
 }
 
+// HistoryHolders lists the servers that keep the group's segments.
+func (p *Placement) HistoryHolders() []uint64 {
+	holders := slices.Clone(p.Want)
+	for _, former := range p.Formers {
+		holders = append(holders, former.Server)
+	}
+	for _, id := range p.Leaving {
+		if !slices.Contains(holders, id) {
+			holders = append(holders, id)
+		}
+	}
+	return holders
+}
+
+// HoldsHistory reports whether a server must keep what it has of the group's segments.
+func (p *Placement) HoldsHistory(id uint64) bool {
+	return p.Keeps(id) || slices.ContainsFunc(p.Formers, func(f *Former) bool { return f.Server == id })
+}
+
 // Moving reports whether the group has yet to become what is wanted.
 func (p *Placement) Moving() bool { return len(p.Leaving) > 0 }
