@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,6 +28,8 @@ type Target struct {
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
 	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
 	QuoteKey bool
+	// ReuseConnections sends a call on a connection that another has just used.
+	ReuseConnections bool
 	// TryLater lists more statuses that the target gives only if it did nothing, and may do it later.
 	TryLater []int
 	// Repeat says whether a call may be sent again after an unknown outcome.
@@ -37,17 +38,16 @@ type Target struct {
 
 // caller performs the commitments to one target.
 type caller struct {
-	target    Target
-	transport *http.Transport
+	target        Target
+	calls, checks *endpoint
 }
 
 func newCaller(target Target) *caller {
-	target.Timeout = cmp.Or(target.Timeout, defaultTimeout)
-	return &caller{target: target, transport: newTransport()}
+	return &caller{target: target, calls: newEndpoint(target.URL, target, target.ReuseConnections), checks: newEndpoint(target.CheckURL, target, false)}
 }
 
 func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
-	answer, sent, err := c.post(ctx, c.target.URL, commitment, commitment.Promise.GetData())
+	answer, sent, err := c.calls.post(ctx, commitment, commitment.Promise.GetData())
 	switch {
 	case err != nil && !sent:
 		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error())}
@@ -91,7 +91,7 @@ func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kin
 	if c.target.CheckURL == "" {
 		return kind.Result{Reason: "the target has no check URL"}
 	}
-	answer, _, err := c.post(ctx, c.target.CheckURL, commitment, nil)
+	answer, _, err := c.checks.post(ctx, commitment, nil)
 	if err != nil {
 		return kind.Result{Reason: refusal.Clip(err.Error())}
 	}

@@ -83,9 +83,10 @@ func TestATargetMayAskForItsKeyInQuotes(t *testing.T) {
 func TestAnyTextSurvivesAHeader(t *testing.T) {
 	proptest.Check(t, func(t *rapid.T) {
 		text := rapid.OneOf(rapid.String(), rapid.StringMatching(`[%2F+ /\r\n]*`)).Draw(t, "text")
-		require.Regexp(t, `^[A-Za-z0-9_.~/%-]*$`, escape(text))
+		escaped := string(appendEscaped(nil, text))
+		require.Regexp(t, `^[A-Za-z0-9_.~/%-]*$`, escaped)
 		for _, unescape := range []func(string) (string, error){url.PathUnescape, url.QueryUnescape} {
-			back, err := unescape(escape(text))
+			back, err := unescape(escaped)
 			require.NoError(t, err)
 			require.Equal(t, text, back)
 		}
@@ -119,7 +120,7 @@ func TestNoResendWhenAConnectionBreaksAfterAGoodCall(t *testing.T) {
 				answerRaw("")(w, r)
 			}
 		})
-		c := newCaller(Target{URL: server.URL})
+		c := newCaller(Target{URL: server.URL, ReuseConnections: true})
 		require.Equal(t, kind.Done, c.Do(t.Context(), commitment(body)).Ending)
 		require.Equal(t, kind.Unknown, c.Do(t.Context(), commitment(body)).Ending)
 		require.EqualValues(t, 2, calls.Load())
@@ -182,13 +183,16 @@ func TestTLSNeverNegotiatesHTTP2(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	c := newCaller(Target{URL: server.URL})
-	c.transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
-	c.transport.TLSClientConfig.NextProtos = nil
+	trust(c, server)
 	require.Equal(t, "HTTP/1.1", string(c.Do(t.Context(), commitment("x")).Data))
 }
 
-// Go exempts loopback from the environment's proxy, so no local call could show one in use.
-func TestTransportHasNoProxy(t *testing.T) { require.Nil(t, newTransport().Proxy) }
+func TestACallDialsItsTargetWhateverProxyTheEnvironmentNames(t *testing.T) {
+	t.Setenv("HTTP_PROXY", "http://proxy.invalid:3128")
+	c := newCaller(Target{URL: "http://crane.invalid/offer"})
+	c.calls.dial = func(_ context.Context, address string) (net.Conn, error) { return nil, errors.New(address) }
+	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "crane.invalid:80"}, c.Do(t.Context(), commitment("x")))
+}
 
 func TestCheckDecidesOnlyOnAClearOutcome(t *testing.T) {
 	for _, c := range []struct {
@@ -249,10 +253,10 @@ func TestNoByteLeavesIfTheLeaseLapsesWhileConnecting(t *testing.T) {
 	server, calls := serve(t, func(http.ResponseWriter, *http.Request) {})
 	c := newCaller(Target{URL: server.URL})
 	var lapsed atomic.Bool
-	dial := c.transport.DialContext
-	c.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := c.calls.dial
+	c.calls.dial = func(ctx context.Context, address string) (net.Conn, error) {
 		defer lapsed.Store(true)
-		return dial(ctx, network, address)
+		return dial(ctx, address)
 	}
 	ctx := kind.WithLease(t.Context(), func(context.Context) error {
 		if lapsed.Load() {

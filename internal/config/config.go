@@ -93,6 +93,8 @@ type Target struct {
 	Timeout time.Duration `yaml:"timeout,omitempty"`
 	// QuoteKey sends Idempotency-Key as a quoted string.
 	QuoteKey bool `yaml:"quote_key,omitempty"`
+	// ReuseConnections keeps a busy target's connections open between calls.
+	ReuseConnections bool `yaml:"reuse_connections,omitempty"`
 	// TryLater lists statuses, such as 503, that the target gives only if it did nothing.
 	TryLater []int `yaml:"try_later,omitempty"`
 	// Repeat is a key of Repeats.

@@ -41,6 +41,13 @@ func WriteNow(conn net.Conn, data []byte) (written int) {
 	return 0
 }
 
+// Readable reports whether a read would return at once, with data, the stream's end or an error. It takes nothing,
+// and is false where that cannot be known. The caller must have no Read under way.
+func Readable(conn net.Conn) bool {
+	peeker, peeks := conn.(interface{ Readable() bool })
+	return peeks && peeker.Readable()
+}
+
 // Clock tells the two kinds of time. Sleeping and timers use package time.
 type Clock interface {
 	// Now is the wall clock. It may jump either way, so it dates entries and

@@ -81,6 +81,15 @@ func (s socket) WriteNow(data []byte) (written int) {
 	return written
 }
 
+func (s socket) Readable() bool {
+	errno := unix.EINTR
+	_ = s.raw.Control(func(fd uintptr) { // A socket that is closed counts as readable.
+		var first byte
+		_, _, errno = unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&first)), 1, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+	})
+	return errno != unix.EAGAIN
+}
+
 // failure is the error that package net would give.
 func (s socket) failure(op string, err error, errno syscall.Errno) error {
 	if failed, ok := errors.AsType[*net.OpError](err); ok {

@@ -13,7 +13,7 @@ func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.
 	targets := map[string]builtin.Target{}
 	for name, target := range listed {
 		targets[name] = builtin.Target{
-			URL: target.URL, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey,
+			URL: target.URL, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey, ReuseConnections: target.ReuseConnections,
 			TryLater: target.TryLater, Repeat: config.Repeats[target.Repeat], Counts: target.URL == config.CounterURL,
 		}
 	}
