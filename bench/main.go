@@ -1,4 +1,4 @@
-// Command bench puts one load of fenced appends on Tessel, PostgreSQL, NATS
+// Command bench puts loads of fenced appends and of commitments on Tessel, PostgreSQL, NATS
 // JetStream and etcd in turn, and compares them. It needs Linux.
 package main
 
@@ -57,8 +57,8 @@ func compare(args []string) int {
 		fmt.Fprintln(os.Stderr, err)
 		return exitFailed
 	}
-	line, met := all.verdict(p.Terms)
-	fmt.Printf("\n%s%s\n", all.table(p.Terms), line)
+	lines, met := all.verdict(p.Terms)
+	fmt.Printf("\n%s\n%s\n", all.table(p.Terms), lines)
 	switch {
 	case all.failures() > 0:
 		return exitFailed

@@ -33,26 +33,48 @@ func runsOf(system string, rate int64, wait time.Duration) results {
 
 func TestVerdict(t *testing.T) {
 	const milli = time.Millisecond
-	others := slices.Concat(runsOf("postgres", 100_000, 20*milli), runsOf("nats", 70_000, 10*milli), runsOf("etcd", 30_000, 0))
-	enough := runsOf(tessel, 300_000, 5*milli)
+	rated := func(system, test string, rate int64) results {
+		run := runsOf(system, rate, milli)[:1]
+		run[0].Test = test
+		return run
+	}
+	commits := slices.Concat(rated(tessel, commitTest, 150_000), rated(tessel, httpTest, 58_500), rated(tessel, httpKeysTest, 27_200))
+	others := slices.Concat(runsOf(postgres, 100_000, 10*milli), runsOf(baseline, 100_000, milli), rated(postgres, commitTest, 75_000), commits)
+	enough := runsOf(tessel, 250_000, 5*milli)
 	for _, c := range []struct {
 		flags string
 		all   results
 		want  string
 	}{
-		{"", slices.Concat(others, enough), "peak_ratio=3.00 (to postgres, needs 3) wait_ratio=2.00 (to nats, needs 2): targets met"},
-		{"", slices.Concat(others, runsOf(tessel, 299_999, milli)), "peak_ratio=2.99"},
+		{"", slices.Concat(others, enough), "targets met"},
+		{"", slices.Concat(others, runsOf(tessel, 249_999, milli)), "peak_ratio=2.49 (to postgres, needs 2.5): missed"},
+		{"", slices.Concat(others, enough, runsOf(baseline, 200_000, milli)), "peak_gain=1.66 (to baseline, needs 2.2): missed"},
+		{"", slices.Concat(others, enough, rated(postgres, commitTest, 85_000)), "commit_ratio=1.87 (to postgres, needs 2): missed"},
+		{"", slices.Concat(others, enough, rated(tessel, httpTest, 58_000)), "http_gain=2.98"},
 		{"", slices.Concat(others, runsOf(tessel, 900_000, 6*milli)), "targets missed"},
 		{"", slices.Concat(others, runsOf(tessel, 900_000, 0)), "wait_ratio=0.00"},
 		{"", slices.Concat(others, enough, results{{System: "nats", Test: killTest, Failure: "lost"}}), "1 of the runs failed"},
-		{"", slices.Concat(others[2:], enough), "postgres was not fully measured"},
-		{"--peak 179s", slices.Concat(others, enough), "held for under"},
+		{"", slices.Concat(others[2:], enough), "peak_ratio=- (to postgres, needs 2.5): not measured"},
+		{"--peak 29s", slices.Concat(others, enough), "held for under"},
+		{"--peer-peak 5s", slices.Concat(others, enough), "held for under"},
 		{"--server-cores 8", slices.Concat(others, enough), "not shown"},
 	} {
-		line, met := c.all.verdict(planOf(t, c.flags).Terms)
-		require.Contains(t, line, c.want)
-		require.Equal(t, strings.HasSuffix(c.want, "targets met"), met, line)
+		lines, met := c.all.verdict(planOf(t, c.flags).Terms)
+		require.Contains(t, lines, c.want)
+		require.Equal(t, c.want == "targets met", met, lines)
 	}
+}
+
+func TestABaselinesLineIsReadBack(t *testing.T) {
+	want := bench.Figures{
+		Shape: bench.Shape{Rate: 10, Duration: time.Second}, Saved: 10, Wrong: 1,
+		P50: time.Millisecond, P99: 2 * time.Millisecond, WorstP99: 3 * time.Millisecond, Cost: &bench.Cost{CPU: time.Second},
+	}
+	got, err := readFigures("a warning\n"+want.String()+"\n", want.Shape)
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+	_, err = readFigures("it could not start", want.Shape)
+	require.Error(t, err)
 }
 
 func TestTableGivesMediansAndRanges(t *testing.T) {
@@ -63,7 +85,7 @@ func TestTableGivesMediansAndRanges(t *testing.T) {
 }
 
 func TestBadFlagsAreRefused(t *testing.T) {
-	for _, args := range []string{"--systems redis", "--tests cut", "--repeats 0", "--peak 0s", "--rate 0", "--server-cores -1", "etcd"} {
+	for _, args := range []string{"--systems redis", "--systems baseline", "--tests cut", "--repeats 0", "--peak 0s", "--rate 0", "--server-cores -1", "etcd"} {
 		_, err := parsePlan(strings.Fields(args))
 		require.Error(t, err, args)
 	}

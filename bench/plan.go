@@ -19,18 +19,36 @@ const (
 	targetCores    = 4
 	targetSubjects = 200_000
 	targetRate     = 50_000
-	targetHold     = 3 * time.Minute
+	targetHold     = 30 * time.Second
 )
 
 // The tests. Each has new servers.
 const (
-	peakTest   = "peak"
-	waitsTest  = "waits"
-	killTest   = "kill"
-	freezeTest = "freeze"
+	peakTest  = "peak"
+	waitsTest = "waits"
+	// These four are at peak too: commitments with an action in the process or by HTTP, without chosen keys and with.
+	commitTest   = "commit"
+	keysTest     = "commit-keys"
+	httpTest     = "http"
+	httpKeysTest = "http-keys"
+	killTest     = "kill"
+	freezeTest   = "freeze"
 )
 
-var allTests = []string{peakTest, waitsTest, killTest, freezeTest}
+var allTests = []string{peakTest, waitsTest, commitTest, keysTest, httpTest, httpKeysTest, killTest, freezeTest}
+
+// takes reports whether a system can be given a test.
+func takes(system, test string) bool {
+	switch test {
+	case commitTest, keysTest:
+		return system == tessel || system == postgres
+	case httpTest, httpKeysTest:
+		return system == tessel
+	case killTest, freezeTest:
+		return !isPostgres(system) // It has no failover.
+	}
+	return true
+}
 
 // terms are the settings that runs must share to be in one table.
 type terms struct {
@@ -40,25 +58,28 @@ type terms struct {
 
 // plan is what the flags ask for.
 type plan struct {
-	Terms                    terms
-	systems, tests           []string
-	repeats                  int
-	postgresBin, resultsFile string
+	Terms                                 terms
+	systems, tests                        []string
+	repeats                               int
+	postgresBin, baselineBin, resultsFile string
 }
 
 const usage = `Usage: bench/run [flags]
 
 Compares Tessel with PostgreSQL, NATS JetStream and etcd. Data goes under TMPDIR, which must be on a real disk.
-Exits 0 if Tessel meets both targets, 3 if it misses one or the run cannot show it, and 1 if a run fails.
+Exits 0 if Tessel meets every target, 3 if it misses one or the run cannot show it, and 1 if a run fails.
 
-  bench/run --quick                               about 3 minutes
-  bench/run --peer-peak 20s --waits 15s           about 25 minutes
-  bench/run                                       about an hour
+  bench/run --quick                                                about 4 minutes
+  bench/run --targets --baseline FIRST/tessel                      about 25 minutes
+  bench/run --baseline FIRST/tessel                                about 45 minutes
 
 `
 
 // quick holds the defaults that --quick changes.
 var quick = map[string]string{"repeats": "1", "peak": "5s", "waits": "5s", "warmup": "1s", "subjects": "50000"}
+
+// forTargets holds those that --targets changes.
+var forTargets = map[string]string{"systems": "tessel,postgres", "tests": "peak,waits,commit,http,http-keys"}
 
 func parsePlan(args []string) (plan, error) {
 	var p plan
@@ -67,6 +88,8 @@ func parsePlan(args []string) (plan, error) {
 	flags.SortFlags = false
 	flags.Usage = func() { fmt.Fprint(os.Stderr, usage, flags.FlagUsages()) }
 	short := flags.Bool("quick", false, "one repeat of short runs on 50,000 subjects, unless other flags say otherwise")
+	onlyTargets := flags.Bool("targets", false, "leave out the systems and tests that no target needs")
+	flags.StringVar(&p.baselineBin, "baseline", "", "the first release's tessel program, which adds the system baseline")
 	flags.StringSliceVar(&p.systems, "systems", usualSystems, "which to run; postgres-heads also checks an epoch in a row for each subject")
 	flags.StringSliceVar(&p.tests, "tests", allTests, "which to run")
 	flags.IntVar(&p.repeats, "repeats", 3, "how often to run each")
@@ -88,14 +111,24 @@ func parsePlan(args []string) (plan, error) {
 		return p, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	}
 	var err error
-	for name, value := range quick {
-		if *short && !flags.Changed(name) {
-			err = errors.Join(err, flags.Set(name, value))
+	preset := func(on bool, values map[string]string) {
+		for name, value := range values {
+			if on && !flags.Changed(name) {
+				err = errors.Join(err, flags.Set(name, value))
+			}
 		}
+	}
+	preset(*short, quick)
+	preset(*onlyTargets, forTargets)
+	if p.baselineBin != "" && !slices.Contains(p.systems, baseline) {
+		p.systems = append(slices.Clone(p.systems), baseline)
 	}
 	t.PeerPeak = cmp.Or(t.PeerPeak, t.Peak)
 	if err == nil && p.postgresBin != "" {
 		p.postgresBin, err = filepath.Abs(p.postgresBin)
+	}
+	if err == nil && p.baselineBin != "" {
+		p.baselineBin, err = filepath.Abs(p.baselineBin)
 	}
 	return p, cmp.Or(err, p.check())
 }
@@ -105,6 +138,9 @@ func (p plan) check() error {
 		return errors.New("give at least one repeat, system and test")
 	}
 	for _, name := range p.systems {
+		if name == baseline && p.baselineBin == "" {
+			return errors.New("name the baseline's program with --baseline")
+		}
 		if !slices.Contains(allSystems, name) {
 			return fmt.Errorf("unknown system %q; choose from %v", name, allSystems)
 		}
@@ -131,7 +167,13 @@ func (t terms) load(system, test string) (bench.Shape, bench.Rig) {
 	)
 	shape, rig := bench.Shape{Subjects: t.Subjects, Size: 200, Skew: 0.8, Seed: 1, Warmup: t.Warmup}, bench.Rig{ServerCores: t.Cores}
 	switch test {
-	case peakTest:
+	case commitTest, keysTest:
+		shape.Action, shape.Keys = bench.InProcess, test == keysTest
+	case httpTest, httpKeysTest:
+		shape.Action, shape.Keys = bench.ByHTTP, test == httpKeysTest
+	}
+	switch test {
+	default:
 		shape.Concurrency, shape.Duration = t.Concurrency, t.PeerPeak
 		if system == tessel {
 			shape.Duration = t.Peak

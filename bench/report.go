@@ -8,12 +8,6 @@ import (
 	"text/tabwriter"
 )
 
-// Tessel must save this many times the best peer's rate, with waits this many times shorter.
-const (
-	rateTarget = 3
-	waitTarget = 2
-)
-
 // values lists a figure's good runs in order. An overloaded run counts as infinite.
 func (all results) values(system string, m measure) (values []float64) {
 	for _, r := range all {
@@ -51,7 +45,7 @@ func number(v float64) string {
 }
 
 func cell(values []float64) string {
-	if len(values) == 0 || values[0] == values[len(values)-1] {
+	if len(values) == 0 || math.IsNaN(values[0]) || values[0] == values[len(values)-1] {
 		return number(median(values))
 	}
 	return fmt.Sprintf("%s (%s-%s)", number(median(values)), number(values[0]), number(values[len(values)-1]))
@@ -82,55 +76,4 @@ func (all results) table(t terms) string {
 	}
 	_ = columns.Flush() // A Builder cannot fail.
 	return text.String()
-}
-
-// best finds the peer with the highest median, or the lowest if sign is -1.
-func (all results) best(m measure, sign float64) (name string, value float64) {
-	name, value = "no peer", math.NaN()
-	for _, system := range allSystems {
-		v := median(all.values(system, m))
-		if system != tessel && !math.IsNaN(v) && !math.IsInf(v, 0) && (math.IsNaN(value) || sign*v > sign*value) {
-			name, value = system, v
-		}
-	}
-	return name, value
-}
-
-// verdict is the line of ratios. Above 1, Tessel is ahead.
-func (all results) verdict(t terms) (line string, met bool) {
-	fastest, peerRate := all.best(peakRate, 1)
-	quickest, peerWait := all.best(worstP99, -1)
-	rates, waits := median(all.values(tessel, peakRate))/peerRate, peerWait/median(all.values(tessel, worstP99))
-	word := "missed"
-	if gap := all.gap(t); gap != "" {
-		word = "not shown, as " + gap
-	} else if met = rates >= rateTarget && waits >= waitTarget; met {
-		word = "met"
-	}
-	ratio := func(v float64) string {
-		if math.IsNaN(v) {
-			return "-"
-		}
-		return fmt.Sprintf("%.2f", math.Floor(v*100)/100) // A miss must not round up to the target.
-	}
-	return fmt.Sprintf("peak_ratio=%s (to %s, needs %d) wait_ratio=%s (to %s, needs %d): targets %s",
-		ratio(rates), fastest, rateTarget, ratio(waits), quickest, waitTarget, word), met
-}
-
-// gap says why these runs cannot show that the targets are met, if so.
-func (all results) gap(t terms) string {
-	switch {
-	case all.failures() > 0:
-		return fmt.Sprintf("%d of the runs failed", all.failures())
-	case t.Cores != targetCores || t.Subjects < targetSubjects || t.Rate != targetRate:
-		return "the cores, subjects or rate are not theirs"
-	case t.Peak < targetHold:
-		return fmt.Sprintf("the peak was held for under %v", targetHold)
-	}
-	for _, system := range usualSystems {
-		if len(all.values(system, peakRate)) == 0 || len(all.values(system, worstP99)) == 0 {
-			return system + " was not fully measured"
-		}
-	}
-	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/bench"
@@ -39,19 +40,35 @@ type measure struct {
 var (
 	peakRate = measure{peakTest, "k events/s", func(r result) float64 { return rate(r) / 1e3 }}
 	worstP99 = measure{waitsTest, "worst 5s p99 ms", func(r result) float64 { return ms(r.WorstP99) }}
-	measures = []measure{
+	measures = slices.Concat([]measure{
 		peakRate,
 		{peakTest, "CPU us/event", cpu},
-		{peakTest, "written B/event", func(r result) float64 { return float64(r.WrittenBytes) / float64(r.Stored) }},
-		{peakTest, "on disk B/event", func(r result) float64 { return float64(r.Cost.DiskBytes) / float64(r.Stored) }},
+		{peakTest, "written B/event", func(r result) float64 { return r.perStored(r.WrittenBytes) }},
+		{peakTest, "on disk B/event", func(r result) float64 { return r.perStored(r.Cost.DiskBytes) }},
 		{waitsTest, "p50 ms", func(r result) float64 { return ms(r.P50) }},
 		{waitsTest, "p99 ms", func(r result) float64 { return ms(r.P99) }},
 		worstP99,
 		{waitsTest, "CPU us/event", cpu},
 		{killTest, "away s", away},
 		{freezeTest, "away s", away},
-	}
+	}, commitMeasures(commitTest), commitMeasures(keysTest), commitMeasures(httpTest), commitMeasures(httpKeysTest))
 )
+
+func commitRate(test string) measure { return measure{test, "k commitments/s", peakRate.of} }
+
+func commitMeasures(test string) []measure {
+	return []measure{
+		commitRate(test),
+		{test, "CPU us/commitment", cpu},
+		{test, "written B/commitment", func(r result) float64 { return r.perStored(r.WrittenBytes) }},
+		{test, "start p50 ms", func(r result) float64 { return ms(r.StartP50) }},
+		{test, "known p50 ms", func(r result) float64 { return ms(r.P50) }},
+		{test, "known p99 ms", func(r result) float64 { return ms(r.P99) }},
+	}
+}
+
+// perStored is not a number for a baseline, which does not say what it stored.
+func (r result) perStored(bytes int64) float64 { return float64(bytes) / float64(r.Stored) }
 
 func rate(r result) float64      { return float64(r.Saved) / r.Shape.Duration.Seconds() }
 func cpu(r result) float64       { return r.Cost.CPU.Seconds() * 1e6 / float64(r.Saved) }

@@ -15,17 +15,22 @@ import (
 	"github.com/tessel-freight/tessel/internal/local"
 )
 
-const tessel = "tessel"
+const (
+	tessel = "tessel"
+	// baseline is an earlier build of Tessel.
+	baseline = "baseline"
+	postgres = "postgres"
+)
 
 var (
-	usualSystems = []string{tessel, "postgres", "nats", "etcd"}
-	allSystems   = append(slices.Clone(usualSystems), "postgres-heads")
+	usualSystems = []string{tessel, postgres, "nats", "etcd"}
+	allSystems   = append(slices.Clone(usualSystems), "postgres-heads", baseline)
 	peers        = map[string]func(context.Context, peer.Setup) (bench.System, error){
-		"postgres": peer.StartPostgres, "postgres-heads": peer.StartPostgresHeads, "nats": peer.StartNATS, "etcd": peer.StartEtcd,
+		postgres: peer.StartPostgres, "postgres-heads": peer.StartPostgresHeads, "nats": peer.StartNATS, "etcd": peer.StartEtcd,
 	}
 )
 
-func isPostgres(system string) bool { return strings.HasPrefix(system, "postgres") }
+func isPostgres(system string) bool { return strings.HasPrefix(system, postgres) }
 
 // run makes every run. The systems take turns, so that a machine's drift touches all alike.
 func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
@@ -41,6 +46,10 @@ func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
 		}
 		defer remove()
 	}
+	cores, err := local.Cores()
+	if err != nil {
+		return nil, err
+	}
 	if setup.Cores, err = bench.ShareCores(p.Terms.Cores); err != nil {
 		return nil, err
 	}
@@ -48,11 +57,11 @@ func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
 		for _, test := range p.tests {
 			for _, system := range p.systems {
 				setup.Faults = test == killTest || test == freezeTest
-				if setup.Faults && isPostgres(system) {
+				if !takes(system, test) {
 					continue
 				}
 				began := time.Now()
-				r := p.Terms.runOne(ctx, system, test, setup)
+				r := p.runOne(ctx, system, test, setup, cores)
 				if ctx.Err() != nil {
 					return nil, context.Cause(ctx)
 				}
@@ -67,7 +76,8 @@ func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
 	return all, nil
 }
 
-func (t terms) runOne(ctx context.Context, system, test string, setup peer.Setup) result {
+func (p plan) runOne(ctx context.Context, system, test string, setup peer.Setup, cores []int) result {
+	t := p.Terms
 	r := result{Version: resultVersion, Terms: t, System: system, Test: test}
 	shape, rig := t.load(system, test)
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -76,12 +86,18 @@ func (t terms) runOne(ctx context.Context, system, test string, setup peer.Setup
 
 	var running bench.System
 	var err error
-	if system == tessel {
+	switch {
+	case system == baseline:
+		r.Figures, err = runBaseline(ctx, p.baselineBin, cores, shape, rig)
+		err = errors.Join(err, r.Err())
+	case system == tessel:
 		running, err = bench.StartTessel(ctx, shape, setup.Cores)
-	} else {
+	case shape.Action != bench.NoAction:
+		running, err = peer.StartOutbox(ctx, setup)
+	default:
 		running, err = peers[system](ctx, setup)
 	}
-	if err == nil {
+	if err == nil && running != nil {
 		runtime.GC()
 		before := writtenBytes()
 		r.Figures, err = bench.Measure(ctx, running, shape, rig)

@@ -28,6 +28,9 @@ type event struct {
 	subject  int
 	position uint64
 	payload  []byte
+	// call and key are as in bench.Append. A journal that carries the call out sets result.
+	call, result []byte
+	key          string
 }
 
 // journal is the part of a peer's client that differs from the others'.
@@ -108,7 +111,7 @@ func (o *owner) drain(lane int) {
 		}
 		err := o.save(lane, batch)
 		for i, e := range batch {
-			placed[i].done(bench.Answer{Position: e.position, Events: e.position, Err: err})
+			placed[i].done(bench.Answer{Position: e.position, Events: e.position, Result: e.result, Err: err})
 		}
 	}
 }
@@ -123,7 +126,7 @@ func (o *owner) place(requests []request) (batch []event, placed []request) {
 			continue
 		}
 		*position++
-		batch, placed = append(batch, event{r.Subject, *position, r.Payload}), append(placed, r)
+		batch, placed = append(batch, event{subject: r.Subject, position: *position, payload: r.Payload, call: r.Call, key: r.Key}), append(placed, r)
 	}
 	return batch, placed
 }

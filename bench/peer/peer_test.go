@@ -46,20 +46,20 @@ func requireFence(t *testing.T, system bench.System, makeStale func()) {
 	save := func(again bool, batch ...event) error {
 		return system.(journal).save(t.Context(), 0, batch, again)
 	}
-	require.NoError(t, save(false, event{0, 1, []byte("one")}, event{0, 2, []byte("two")}))
+	require.NoError(t, save(false, event{position: 1, payload: []byte("one")}, event{position: 2, payload: []byte("two")}))
 	makeStale()
-	require.ErrorIs(t, save(false, event{0, 1, []byte("stale")}), errFenced)
-	require.ErrorIs(t, save(true, event{0, 1, []byte("stale")}), errFenced)
+	require.ErrorIs(t, save(false, event{position: 1, payload: []byte("stale")}), errFenced)
+	require.ErrorIs(t, save(true, event{position: 1, payload: []byte("stale")}), errFenced)
 	if _, neverRetries := system.(*postgres); !neverRetries {
-		require.NoError(t, save(true, event{0, 1, []byte("one")}, event{0, 2, []byte("two")}))
+		require.NoError(t, save(true, event{position: 1, payload: []byte("one")}, event{position: 2, payload: []byte("two")}))
 	}
-	require.NoError(t, save(false, event{0, 3, []byte("three")}))
+	require.NoError(t, save(false, event{position: 3, payload: []byte("three")}))
 
 	var read []event
 	require.NoError(t, system.Read(t.Context(), 0, func(position uint64, payload []byte) {
-		read = append(read, event{0, position, slices.Clone(payload)})
+		read = append(read, event{position: position, payload: slices.Clone(payload)})
 	}))
-	require.Equal(t, []event{{0, 1, []byte("one")}, {0, 2, []byte("two")}, {0, 3, []byte("three")}}, read)
+	require.Equal(t, []event{{position: 1, payload: []byte("one")}, {position: 2, payload: []byte("two")}, {position: 3, payload: []byte("three")}}, read)
 }
 
 func TestPostgresRefusesAStaleOwner(t *testing.T) {

@@ -60,10 +60,14 @@ func StartPostgresHeads(ctx context.Context, setup Setup) (bench.System, error) 
 }
 
 func (p *postgres) start(ctx context.Context) error {
-	if err := p.startServers(ctx); err != nil {
+	return p.startWith(ctx, p, batching{lanes: postgresLanes, most: postgresBatch, timeout: patience})
+}
+
+func (p *postgres) startWith(ctx context.Context, j journal, b batching) error {
+	if err := p.startServers(ctx, b.lanes); err != nil {
 		return err
 	}
-	p.owner = newOwner(p, p.setup.Subjects, batching{lanes: postgresLanes, most: postgresBatch, timeout: patience})
+	p.owner = newOwner(j, p.setup.Subjects, b)
 	_, err := p.pool.Exec(ctx, fmt.Sprintf(postgresSchema, p.setup.Subjects-1))
 	return err
 }
@@ -79,15 +83,25 @@ func (p *postgres) DiskBytes() (int64, error) {
 	return local.FolderBytes(tables...)
 }
 
-func (p *postgres) save(ctx context.Context, _ int, batch []event, _ bool) error {
-	subjects, positions, payloads := make([]int32, len(batch)), make([]int64, len(batch)), make([][]byte, len(batch))
+func columns(batch []event) (subjects []int32, positions []int64, payloads [][]byte) {
+	subjects, positions, payloads = make([]int32, len(batch)), make([]int64, len(batch)), make([][]byte, len(batch))
 	for i, e := range batch {
 		subjects[i], positions[i], payloads[i] = int32(e.subject), int64(e.position), e.payload
 	}
-	tag, err := p.pool.Exec(ctx, p.insert, subjects, positions, payloads)
+	return subjects, positions, payloads
+}
+
+func (p *postgres) save(ctx context.Context, _ int, batch []event, _ bool) error {
+	subjects, positions, payloads := columns(batch)
+	return p.exec(ctx, len(batch), p.insert, subjects, positions, payloads)
+}
+
+// exec runs a statement, as a transaction of its own, that must change so many rows.
+func (p *postgres) exec(ctx context.Context, rows int, statement string, arguments ...any) error {
+	tag, err := p.pool.Exec(ctx, statement, arguments...)
 	refusal, refused := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case refused && refusal.Code == uniqueViolation, err == nil && tag.RowsAffected() != int64(len(batch)):
+	case refused && refusal.Code == uniqueViolation, err == nil && tag.RowsAffected() != int64(rows):
 		return errFenced
 	case err != nil:
 		return fmt.Errorf("%w: %w", errFinal, err) // There is no other server to try.

@@ -51,7 +51,7 @@ func InstallPostgres(ctx context.Context) (bin string, remove func(), err error)
 	return filepath.Join(prefix, "bin"), remove, nil
 }
 
-func (p *postgres) startServers(ctx context.Context) error {
+func (p *postgres) startServers(ctx context.Context, connections int) error {
 	addresses, err := p.reserve()
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (p *postgres) startServers(ctx context.Context) error {
 	if err := p.serve(addresses[0]); err != nil {
 		return err
 	}
-	if p.pool, err = pgxpool.New(ctx, fmt.Sprintf("%s&pool_max_conns=%d", primary, postgresLanes)); err != nil {
+	if p.pool, err = pgxpool.New(ctx, fmt.Sprintf("%s&pool_max_conns=%d", primary, connections)); err != nil {
 		return err
 	}
 	p.cleanups = append(p.cleanups, p.pool.Close)
