@@ -16,8 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/crane"
@@ -78,8 +76,12 @@ func (s *site) fill(subjects, count int) {
 }
 
 func (s *site) serverCPU() (total time.Duration) {
+	processes := slices.Clone(s.others)
 	for _, server := range s.Servers {
-		usage, _ := server.Usage() // Zero on a system that gives no readings.
+		processes = append(processes, server.Process)
+	}
+	for _, process := range processes {
+		usage, _ := process.Usage() // Zero on a system that gives no readings.
 		total += usage.CPU
 	}
 	return total
@@ -134,13 +136,7 @@ func BenchmarkStream(b *testing.B) {
 func BenchmarkUnary(b *testing.B) {
 	data := eventOf(smallEvent)
 	withCallers(b, []int{256}, func(b *testing.B, s *site, callers int) {
-		var servers []tesselv1.SubjectsClient
-		for _, address := range s.Addresses() {
-			conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-			require.NoError(b, err)
-			defer conn.Close()
-			servers = append(servers, tesselv1.NewSubjectsClient(conn))
-		}
+		servers := s.stockClients()
 		s.measure(b, callers, func(n int) error {
 			_, err := servers[n%len(servers)].Send(b.Context(), binaryAppend(n%warm, data))
 			return err
@@ -165,8 +161,7 @@ func callHTTP(ctx context.Context, web *http.Client, method, url string, body []
 }
 
 func (s *site) measureHTTP(b *testing.B, callers int, method string, path func(n int) string, body []byte) {
-	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}}
-	defer web.CloseIdleConnections()
+	web := s.web(callers)
 	s.measure(b, callers, func(n int) error {
 		return callHTTP(b.Context(), web, method, "http://"+s.Servers[n%len(s.Servers)].API+path(n), body)
 	})

@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"strings"
 	"testing"
@@ -22,6 +23,8 @@ import (
 
 // patience bounds every wait. It is far above what any should take.
 const patience = time.Minute
+
+var withTLS = flag.Bool("tls", false, "start sites with mutual TLS, for the benchmarks")
 
 // TestMain lets the test binary play the tessel command, and a worker.
 func TestMain(m *testing.M) {
@@ -45,6 +48,8 @@ type site struct {
 	crane  *crane.Crane
 	client *client.Client
 	reader paging.Reader
+	// others are the processes whose CPU a benchmark counts with the servers'.
+	others []*local.Process
 }
 
 func startSite(t testing.TB) *site {
@@ -60,7 +65,7 @@ func startSite(t testing.TB) *site {
 func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
 	s := &site{t: t}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), local.Options{Targets: targets})
+	s.Cluster, err = local.Start(t.Context(), local.Options{Targets: targets, TLS: *withTLS})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, server := range s.Servers {
@@ -69,7 +74,7 @@ func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
 		require.NoError(t, s.Close())
 	})
 
-	s.client, err = client.New(s.Addresses())
+	s.client, err = client.New(s.Addresses(), client.WithCredential(s.Credential))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.client.Close()) })
 	s.reader = paging.Reader{API: s.client.API(), Timeout: patience}

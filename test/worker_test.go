@@ -72,7 +72,7 @@ func work(args []string) {
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(worker.Run(context.Background(), settings, kind))
+	log.Fatal(worker.Run(context.Background(), settings, kind, vehicles))
 }
 
 // servePads is a server's main function. Its arguments are: --config PATH.
@@ -84,7 +84,7 @@ func servePads(args []string) {
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(server.Run(context.Background(), settings, kind))
+	log.Fatal(server.Run(context.Background(), settings, kind, vehicles))
 }
 
 func askCrane(ctx context.Context, url, key, proof string) error {
