@@ -2,56 +2,48 @@ package peer
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"strconv"
 
 	"github.com/tessel-freight/tessel/internal/bench"
 	"github.com/tessel-freight/tessel/internal/builtin"
 )
 
-type outboxForm struct{ schema, open, settle string }
+// Nothing is updated: a commitment is columns of its event, and a settlement is a row of another table. That is half as fast again as
+// a table of commitments whose rows are updated. It has no index of what is open, which an owner would have to search for after a crash.
+const (
+	outboxLanes = 8
+	outboxBatch = 1000
 
-var outboxForms = map[string]outboxForm{
-	"update": {`
-CREATE TABLE outbox (position bigint, subject int, run int NOT NULL, body bytea NOT NULL, key text, answer bytea, PRIMARY KEY (subject, position)) WITH (fillfactor = 50);
-CREATE UNIQUE INDEX ON outbox (key) WHERE key IS NOT NULL`, `
-WITH batch AS (SELECT * FROM unnest($1::int[], $2::bigint[], $3::bytea[], $4::bytea[], $5::text[]) AS b (subject, position, payload, body, key)),
-e AS (INSERT INTO events (subject, position, payload) SELECT subject, position, payload FROM batch)
-INSERT INTO outbox (subject, position, run, body, key) SELECT subject, position, 1, body, nullif(key, '') FROM batch WHERE body IS NOT NULL`, `
-UPDATE outbox o SET answer = b.answer FROM unnest($1::int[], $2::bigint[], $3::bytea[]) AS b (subject, position, answer)
-WHERE o.subject = b.subject AND o.position = b.position AND o.run = 1 AND o.answer IS NULL`},
-	"append": {`
+	outboxSchema = `
 ALTER TABLE events ADD run int, ADD body bytea, ADD key text;
 CREATE UNIQUE INDEX ON events (key) WHERE key IS NOT NULL;
-CREATE TABLE settlements (position bigint, subject int, answer bytea NOT NULL, PRIMARY KEY (subject, position))`, `
+CREATE TABLE settlements (position bigint, subject int, answer bytea NOT NULL, PRIMARY KEY (subject, position))`
+
+	insertWithReleases = `
 INSERT INTO events (subject, position, payload, run, body, key)
 SELECT subject, position, payload, 1, body, nullif(key, '')
-FROM unnest($1::int[], $2::bigint[], $3::bytea[], $4::bytea[], $5::text[]) AS b (subject, position, payload, body, key)`,
-		`INSERT INTO settlements (subject, position, answer) SELECT * FROM unnest($1::int[], $2::bigint[], $3::bytea[])`},
-}
+FROM unnest($1::int[], $2::bigint[], $3::bytea[], $4::bytea[], $5::text[]) AS b (subject, position, payload, body, key)`
 
-func envInt(name string) int { n, _ := strconv.Atoi(os.Getenv(name)); return n }
+	insertSettlements = `INSERT INTO settlements (subject, position, answer) SELECT * FROM unnest($1::int[], $2::bigint[], $3::bytea[])`
+)
 
 // outbox keeps commitments in PostgreSQL. One transaction saves a batch's events and their releases to this owner.
 // The actions run once that is on two servers, and a second transaction saves what they answered.
 type outbox struct {
 	postgres
-	form    outboxForm
 	counter builtin.Counter
 }
 
 // StartOutbox is StartPostgres for a load with actions in the process.
 func StartOutbox(ctx context.Context, setup Setup) (bench.System, error) {
-	o := &outbox{form: outboxForms[os.Getenv("FORM")]}
+	o := new(outbox)
 	return o.open(ctx, setup, o)
 }
 
 func (o *outbox) start(ctx context.Context) error {
-	if err := o.startWith(ctx, o, batching{lanes: envInt("LANES"), most: envInt("BATCH"), timeout: patience}); err != nil {
+	if err := o.startWith(ctx, o, batching{lanes: outboxLanes, most: outboxBatch, timeout: patience}); err != nil {
 		return err
 	}
-	_, err := o.pool.Exec(ctx, o.form.schema)
+	_, err := o.pool.Exec(ctx, outboxSchema)
 	return err
 }
 
@@ -61,8 +53,8 @@ func (o *outbox) save(ctx context.Context, _ int, batch []event, _ bool) error {
 	for i, e := range batch {
 		bodies[i], keys[i] = e.call, e.key
 	}
-	if _, err := o.pool.Exec(ctx, o.form.open, subjects, positions, payloads, bodies, keys); err != nil {
-		return fmt.Errorf("%w: %w", errFinal, err)
+	if err := o.exec(ctx, len(batch), insertWithReleases, subjects, positions, payloads, bodies, keys); err != nil {
+		return err
 	}
 	subjects, positions = subjects[:0], positions[:0]
 	var answers [][]byte
@@ -75,5 +67,5 @@ func (o *outbox) save(ctx context.Context, _ int, batch []event, _ bool) error {
 	if len(answers) == 0 {
 		return nil
 	}
-	return o.exec(ctx, len(answers), o.form.settle, subjects, positions, answers)
+	return o.exec(ctx, len(answers), insertSettlements, subjects, positions, answers)
 }

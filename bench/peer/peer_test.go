@@ -68,6 +68,23 @@ func TestPostgresRefusesAStaleOwner(t *testing.T) {
 	t.Run("by head", func(t *testing.T) { requireFence(t, started(t, StartPostgresHeads, setup), func() {}) })
 }
 
+func TestTheOutboxStartsNoActionForAStaleOwnerOrAKeyThatIsTaken(t *testing.T) {
+	system := started(t, StartOutbox, Setup{Subjects: 2, PostgresBin: postgresBin(t)})
+	save := func(subject int, key string) (ran bool, _ error) {
+		batch := []event{{subject: subject, position: 1, payload: []byte("p"), call: []byte("c"), key: key}}
+		err := system.(journal).save(t.Context(), 0, batch, false)
+		return batch[0].result != nil, err
+	}
+	ran, err := save(0, "k")
+	require.NoError(t, err)
+	require.True(t, ran)
+	for subject, key := range []string{"another", "k"} {
+		ran, err = save(subject, key)
+		require.ErrorIs(t, err, errFenced)
+		require.False(t, ran)
+	}
+}
+
 func TestEtcdRefusesAStaleOwner(t *testing.T) {
 	requireFence(t, started(t, StartEtcd, Setup{Subjects: 1}), func() {})
 }
