@@ -28,7 +28,9 @@ type Target struct {
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
 	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
 	QuoteKey bool
-	// ReuseConnections sends a call on a connection that another has just used.
+	// ReuseConnections sends a call on a connection that another has just used, which saves most of its cost. It is off because
+	// a server that reloads closes such connections under calls, which are then in doubt. Turn it on for a busy target that can be
+	// checked or repeated (journal/reusing-connections.md).
 	ReuseConnections bool
 	// TryLater lists more statuses that the target gives only if it did nothing, and may do it later.
 	TryLater []int
