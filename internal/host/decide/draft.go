@@ -84,7 +84,10 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
 		d.newID, d.room = func() string { return d.host.NewID(d.step.Entry.Run) }, make([]byte, usualEntryBytes)
 	}
-	*d = Draft{view: view, host: host, now: now, newID: d.newID, room: d.room, calls: d.calls}
+	// Clearing in place is several times quicker than copying a literal.
+	newID, room, calls := d.newID, d.room, d.calls
+	*d = Draft{}
+	d.view, d.host, d.now, d.newID, d.room, d.calls = view, host, now, newID, room, calls
 	step := &d.step
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
