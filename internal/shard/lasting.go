@@ -1,21 +1,26 @@
 package shard
 
-// LastingTables lists the tables whose rows pile up as a shard ages, and are seldom changed or read again.
-const LastingTables = string(rune(keyedTable)) + string(rune(commitmentTable)) + string(rune(deniedTable)) +
-	string(rune(ownerTable)) + string(rune(openedTable)) + string(rune(requestTable))
+// Some rows pile up as a shard ages, and are seldom changed or read again. They come in groups: the
+// request ids of each generation, which are discarded together, and the rows that are kept for good.
+
+// LastingTables lists, in order, the tables that have such rows.
+const LastingTables = keptForGood + string(rune(requestTable))
+
+const keptForGood = string(rune(keyedTable)) + string(rune(commitmentTable)) + string(rune(deniedTable)) + string(rune(ownerTable)) + string(rune(openedTable))
 
 // SubjectTable is the first byte of the keys that [SubjectOf] takes.
 const SubjectTable = byte(subjectTable)
 
-// MaxGroupBytes bounds what GroupOf returns.
+// MaxGroupBytes bounds a group's name.
 const MaxGroupBytes = 1 + numberBytes
 
-// GroupOf returns nil for a row that does not pile up. For one that does, it returns the start of its key that
-// it has in common with the rest of its table, or with the other request ids of its generation, which are discarded together.
+var forGood = []byte{'*'}
+
+// GroupOf names a row's group, or returns nil for a row that does not pile up. The name must not be changed.
 func GroupOf(key []byte) []byte {
 	switch table(key[0]) {
 	case keyedTable, commitmentTable, deniedTable, ownerTable, openedTable:
-		return key[:1]
+		return forGood
 	case requestTable:
 		// A lane has no subject, and its row is written again and again.
 		if len(key) > MaxGroupBytes && key[MaxGroupBytes] != 0 {
@@ -26,7 +31,16 @@ func GroupOf(key []byte) []byte {
 	return nil
 }
 
-// LookedUp reports whether a group's rows are ever asked for by key. The others are only scanned.
-func LookedUp(group string) bool {
-	return table(group[0]) != keyedTable && table(group[0]) != openedTable
+// Prefixes lists what the keys of a group start with.
+func Prefixes(group string) (prefixes []string) {
+	if group != string(forGood) {
+		return []string{group}
+	}
+	for i := range len(keptForGood) {
+		prefixes = append(prefixes, keptForGood[i:i+1])
+	}
+	return prefixes
 }
+
+// LookedUp reports whether the rows of a lasting table are ever asked for by key. The others are only scanned.
+func LookedUp(letter byte) bool { return table(letter) != keyedTable && table(letter) != openedTable }

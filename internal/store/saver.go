@@ -117,13 +117,23 @@ func (w *saver) runs(set tier.Set, table *recent.Table) tier.Set {
 			if string(group) != name {
 				finish()
 				name = string(group)
-				run = set.NewWriter(name, table.Keys(letter), w.draft.set)
+				run = set.NewWriter(name, lookedUp(table, name), w.draft.set)
 			}
 			run.Add(tier.Row(row))
 		}
 	}
 	finish()
 	return set
+}
+
+// lookedUp is the most keys that the filter of a group's next run may have to take.
+func lookedUp(table *recent.Table, group string) (keys int) {
+	for _, prefix := range shard.Prefixes(group) {
+		if shard.LookedUp(prefix[0]) {
+			keys += table.Keys(prefix[0])
+		}
+	}
+	return keys
 }
 
 // plainRows yields, in order, the rows that go neither in a head nor in a run.

@@ -8,7 +8,7 @@ import (
 )
 
 // filter is a Bloom filter that keeps each key's bits in one cache line, one in each of its eight words.
-// It passes about one absent key in a thousand. An empty one passes all.
+// It passes about one absent key in a thousand.
 type filter []byte
 
 const (
@@ -36,9 +36,6 @@ func (f filter) add(hash uint64) {
 }
 
 func (f filter) mayHave(hash uint64) bool {
-	if len(f) == 0 {
-		return true
-	}
 	line, picks, all := f.line(hash), spread(hash), uint64(1)
 	for i := 0; i < lineBytes; i, picks = i+8, picks<<6 {
 		all &= binary.LittleEndian.Uint64(line[i:]) >> (picks >> 58)

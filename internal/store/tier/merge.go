@@ -87,11 +87,11 @@ func (m *Merge) Write(s Set, db Database, out Output) (err error) {
 	}
 	add := plainWriter(s.plain, out)
 	if !m.toPlain {
-		var rows int64
+		var keys int64
 		for _, r := range m.runs {
-			rows += r.rows
+			keys += r.keys
 		}
-		w := newWriter(m.runs[0].prefix, m.name, rows, out.Set)
+		w := newWriter(m.runs[0].prefix, m.name, keys, out.Set)
 		add = w.Add
 		defer func() { m.merged = w.Finish() }()
 	}

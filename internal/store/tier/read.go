@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // Database is Pebble at one moment.
@@ -26,12 +27,10 @@ type Finder struct {
 func (f *Finder) Find(db Database, g *Group, key []byte) (*Row, error) {
 	hash := hashOf(key)
 	for _, r := range g.runs {
-		if len(r.filter) > 0 {
-			prefetch.Value(r.filter.line(hash))
-		}
+		prefetch.Value(r.filter.line(hash))
 	}
 	for _, r := range slices.Backward(g.runs) {
-		if !r.filter.mayHave(hash) {
+		if !r.filter.mayHave(hash) && shard.LookedUp(key[0]) {
 			continue
 		}
 		if row, err := f.findIn(db, r, key); row != nil || err != nil {
@@ -194,7 +193,9 @@ func (s Set) Reaches(from, to []byte) bool {
 }
 
 func (g *Group) reaches(from, to []byte) bool {
-	return len(g.runs) > 0 && g.name < string(to) && string(from[:min(len(from), len(g.name))]) <= g.name
+	return len(g.runs) > 0 && slices.ContainsFunc(g.prefixes, func(prefix string) bool {
+		return prefix < string(to) && string(from[:min(len(from), len(prefix))]) <= prefix
+	})
 }
 
 // Scan visits the rows from one key up to another, of the runs and of the plain rows under them, until visit returns false.

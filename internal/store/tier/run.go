@@ -22,7 +22,7 @@ import (
 const (
 	blockPart  = 'b' // a block's last key → the block
 	filterPart = 'f' // an offset → the filter from there on
-	headerPart = 'h' // → the length of its group's name, its rows, their bytes, and the size of its filter
+	headerPart = 'h' // → the length of its group's name, the keys in its filter, the size of its blocks, and the size of its filter
 )
 
 const (
@@ -37,8 +37,9 @@ var errDamaged = fmt.Errorf("%w: a sorted run of rows cannot be read", shard.Err
 // Run is some rows of one group, in order. It never changes.
 type Run struct {
 	// prefix is its area, its group's name filled up with zeros, and its id.
-	prefix      []byte
-	rows, bytes int64
+	prefix []byte
+	// keys counts those in the filter, and bytes is the size of the blocks.
+	keys, bytes int64
 	filter      filter
 }
 
@@ -69,13 +70,9 @@ type Writer struct {
 
 const waitingHashes = 32
 
-// newWriter starts a run of at most so many rows, which set is to store.
-func newWriter(prefix []byte, group string, rows int64, set func(key, value []byte)) *Writer {
-	w := &Writer{run: &Run{prefix: prefix}, nameBytes: len(group), set: set, block: make([]byte, 0, blockBytes)}
-	if shard.LookedUp(group) {
-		w.run.filter = newFilter(rows)
-	}
-	return w
+// newWriter starts a run whose filter takes at most so many keys. set is to store it.
+func newWriter(prefix []byte, group string, keys int64, set func(key, value []byte)) *Writer {
+	return &Writer{run: &Run{prefix: prefix, filter: newFilter(keys)}, nameBytes: len(group), set: set, block: make([]byte, 0, blockBytes)}
 }
 
 // Add takes rows in the order of their keys. In a block each has three varints: how much of the last key it
@@ -91,8 +88,8 @@ func (w *Writer) Add(row Row) {
 	w.block = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(shared)), uint64(len(row.Key)-shared)), uint64(size))
 	w.block = append(append(w.block, row.Key[shared:]...), row.Value...)
 	w.last = append(w.last[:0], row.Key...)
-	w.run.rows++
-	if len(w.run.filter) > 0 {
+	if shard.LookedUp(row.Key[0]) {
+		w.run.keys++
 		hash := hashOf(row.Key)
 		prefetch.Value(w.run.filter.line(hash))
 		if w.hashes = append(w.hashes, hash); len(w.hashes) == waitingHashes {
@@ -135,7 +132,7 @@ func (w *Writer) Finish() *Run {
 	for at := 0; at < len(r.filter); at += filterPieceBytes {
 		w.set(r.key(filterPart, binary.BigEndian.AppendUint64(nil, uint64(at))), r.filter[at:min(at+filterPieceBytes, len(r.filter))])
 	}
-	header, _ := binary.Append(nil, binary.BigEndian, [headerFields]int64{int64(w.nameBytes), r.rows, r.bytes, int64(len(r.filter))})
+	header, _ := binary.Append(nil, binary.BigEndian, [headerFields]int64{int64(w.nameBytes), r.keys, r.bytes, int64(len(r.filter))})
 	w.set(r.key(headerPart, nil), header)
 	return r
 }
@@ -159,10 +156,10 @@ func readRun(iter *pebble.Iterator, areaBytes int) (group string, _ *Run, _ erro
 		return "", nil, errDamaged
 	}
 	_, err := binary.Decode(iter.Value(), binary.BigEndian, &header)
-	if err != nil || header[0] < 1 || header[0] > shard.MaxGroupBytes || header[3] != int64(len(r.filter)) || len(r.filter)%lineBytes != 0 {
+	if err != nil || header[0] < 1 || header[0] > shard.MaxGroupBytes || header[3] != int64(len(r.filter)) || len(r.filter) == 0 || len(r.filter)%lineBytes != 0 {
 		return "", nil, errDamaged
 	}
-	r.rows, r.bytes, r.filter = header[1], header[2], slices.Clone(r.filter)
+	r.keys, r.bytes, r.filter = header[1], header[2], slices.Clone(r.filter)
 	return string(r.prefix[areaBytes:][:header[0]]), r, nil
 }
 

@@ -19,7 +19,8 @@ type Set struct {
 
 // Group has the rows for which [shard.GroupOf] gives one name.
 type Group struct {
-	name string
+	name     string
+	prefixes []string
 	// runs has the oldest first.
 	runs []*Run
 	// Plain says that it may have plain rows too, which are older than all its runs.
@@ -52,7 +53,7 @@ func Load(db Database, area, plain []byte) (Set, error) {
 				continue
 			}
 			s = s.edit(name, func(g *Group) { g.Plain = true })
-			iter.SeekGE(end(append(slices.Clip(plain), name...)))
+			iter.SeekGE(end(iter.Key()[:len(plain)+len(shard.Prefixes(name)[0])]))
 		}
 	}
 	return s, iter.Error()
@@ -84,7 +85,7 @@ func (s Set) Group(name string) *Group {
 // edit returns a set in which a copy of one group is changed.
 func (s Set) edit(name string, change func(*Group)) Set {
 	old := s.Group(name)
-	g := &Group{name, slices.Clone(old.runs), old.Plain}
+	g := &Group{name, shard.Prefixes(name), slices.Clone(old.runs), old.Plain}
 	change(g)
 	s.groups = append(slices.DeleteFunc(slices.Clone(s.groups), func(g *Group) bool { return g == old }), g)
 	return s
@@ -95,19 +96,19 @@ func (s Set) With(name string, r *Run) Set {
 	return s.edit(name, func(g *Group) { g.runs = append(g.runs, r) })
 }
 
-// NewWriter starts a group's next run, of at most so many rows, which set is to store.
-func (s Set) NewWriter(name string, rows int, set func(key, value []byte)) *Writer {
+// NewWriter starts a group's next run, in which at most so many rows are looked up. set is to store it.
+func (s Set) NewWriter(name string, keys int, set func(key, value []byte)) *Writer {
 	id := uint64(1)
 	if runs := s.Group(name).runs; len(runs) > 0 {
 		id += runs[len(runs)-1].id()
 	}
-	return newWriter(binary.BigEndian.AppendUint64(groupPrefix(s.area, name), id), name, int64(rows), set)
+	return newWriter(binary.BigEndian.AppendUint64(groupPrefix(s.area, name), id), name, int64(keys), set)
 }
 
 // Without returns a set without the groups that lie wholly between two keys, and the spans of Pebble's keys that their runs take.
 func (s Set) Without(from, to []byte) (_ Set, spans []pebble.KeyRange) {
 	s.groups = slices.DeleteFunc(slices.Clone(s.groups), func(g *Group) bool {
-		within := string(from) <= g.name && bytes.Compare(end([]byte(g.name)), to) <= 0
+		within := string(from) <= g.prefixes[0] && bytes.Compare(end([]byte(g.prefixes[len(g.prefixes)-1])), to) <= 0
 		if within && len(g.runs) > 0 {
 			spans = append(spans, spanOf(g.runs))
 		}

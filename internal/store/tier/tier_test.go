@@ -12,7 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/shard"
 )
+
+var group = string(shard.GroupOf([]byte("k")))
 
 // rig is a set of runs, and the rows that it must show.
 type rig struct {
@@ -61,16 +65,16 @@ func (r *rig) Set(key, value []byte) { require.NoError(r, r.db.Set(key, value, p
 func (r *rig) Delete(key []byte)     { require.NoError(r, r.db.Delete(key, pebble.NoSync)) }
 func (r *rig) Err() error            { return nil }
 
-// checkpoint writes rows of one table as a run. An empty value deletes its row.
-func (r *rig) checkpoint(table string, rows map[string]string) {
-	w := r.set.NewWriter(table, len(rows), r.Set)
+// checkpoint writes rows as a run. An empty value deletes its row.
+func (r *rig) checkpoint(rows map[string]string) {
+	w := r.set.NewWriter(group, len(rows), r.Set)
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
 		w.Add(Row{[]byte(key), []byte(rows[key]), rows[key] == ""})
 		if r.rows[key] = rows[key]; rows[key] == "" {
 			delete(r.rows, key)
 		}
 	}
-	r.set = r.set.With(table, w.Finish())
+	r.set = r.set.With(group, w.Finish())
 	r.refresh()
 }
 
@@ -83,7 +87,7 @@ func (r *rig) merge(filterRoom int64) (rows int64) {
 		require.NoError(r, m.Write(r.set, r, r))
 		r.refresh()
 		for _, run := range m.runs {
-			rows += run.rows
+			rows += run.keys
 		}
 		var current bool
 		r.set, current = r.set.After(m)
@@ -93,7 +97,7 @@ func (r *rig) merge(filterRoom int64) (rows int64) {
 }
 
 func (r *rig) get(key string) string {
-	g := r.set.Group(key[:1])
+	g := r.set.Group(group)
 	row, err := new(Finder).Find(r, g, []byte(key))
 	require.NoError(r, err)
 	if row != nil {
@@ -122,11 +126,11 @@ func TestRunsAndPlainRowsReadAsOneMap(t *testing.T) {
 		r.refresh()
 		r.load()
 		for round := range 80 {
-			table, rows := tables[random.IntN(2)], map[string]string{}
+			rows := map[string]string{}
 			for range 1 + random.IntN(60) {
-				rows[key(table)] = strings.Repeat(fmt.Sprint(round), random.IntN(4)<<(random.IntN(20)/19*12+random.IntN(2)*6)%20_000)
+				rows[key(tables[random.IntN(2)])] = strings.Repeat(fmt.Sprint(round), random.IntN(4)<<(random.IntN(20)/19*12+random.IntN(2)*6)%20_000)
 			}
-			r.checkpoint(table, rows)
+			r.checkpoint(rows)
 			if r.merge(1500 << (seed / 2 * 10)); round%7 == 0 {
 				r.load()
 			}
@@ -147,7 +151,7 @@ func TestRunsAndPlainRowsReadAsOneMap(t *testing.T) {
 			}))
 			require.Equal(t, want, got)
 		}
-		require.Equal(t, seed < 2, r.set.Group("c").Plain, "only filters that outgrow their room make rows plain")
+		require.Equal(t, seed != 2, r.set.Group(group).Plain, "only old rows, or filters that outgrow their room, make a group plain")
 	}
 }
 
@@ -160,9 +164,9 @@ func TestANewKeyCostsNoReadAndARowIsSeldomRewritten(t *testing.T) {
 			next++
 			rows[fmt.Sprint("k", next*7919%1_000_003)] = strings.Repeat("x", leastBytes/each)
 		}
-		r.checkpoint("k", rows)
+		r.checkpoint(rows)
 		rewritten += r.merge(1 << 30)
-		require.Less(t, len(r.set.Group("k").runs), 2*fanout)
+		require.Less(t, len(r.set.Group(group).runs), 2*fanout)
 	}
 	require.LessOrEqual(t, rewritten, int64(2*checkpoints*each))
 	r.reads = 0
@@ -176,18 +180,18 @@ func TestLargeRunsAreLeftAloneUntilThereAreMany(t *testing.T) {
 	s := Set{area: []byte("a")}
 	for id := range uint64(mostLarge + 1) {
 		require.Nil(t, s.NextMerge(1))
-		s = s.With("o", &Run{prefix: binary.BigEndian.AppendUint64(nil, id), bytes: largeBytes})
+		s = s.With(group, &Run{prefix: binary.BigEndian.AppendUint64(nil, id), bytes: largeBytes})
 	}
 	m := s.NextMerge(1)
 	require.True(t, m.toPlain)
-	require.Equal(t, s.Group("o").runs[:1], m.runs)
+	require.Equal(t, s.Group(group).runs[:1], m.runs)
 }
 
 func TestARunWithoutItsWholeFilterIsRefused(t *testing.T) {
 	for _, part := range []byte{filterPart, headerPart} {
 		r := newRig(t)
-		r.checkpoint("k", map[string]string{"key": "value"})
-		run := r.set.Group("k").runs[0]
+		r.checkpoint(map[string]string{"key": "value"})
+		run := r.set.Group(group).runs[0]
 		require.NoError(t, r.db.DeleteRange(run.key(part, nil), run.key(part+1, nil), pebble.NoSync))
 		_, err := Load(r, []byte("a"), []byte("r"))
 		require.ErrorIs(t, err, errDamaged)
