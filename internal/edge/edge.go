@@ -175,10 +175,10 @@ func (t *Tractor) serve(site string, connections int) error {
 }
 
 // sync runs an uploader, a steward and a learner of ids for as long as each session lasts.
-func (t *Tractor) sync(ctx context.Context) {
+func (t *Tractor) sync(life context.Context) {
 	st := &steward{Tractor: t, tidyDue: true}
-	for session := t.uplink.Await(ctx); session != nil; session = t.uplink.Await(ctx) {
-		ctx, cancel := context.WithCancel(ctx)
+	for session := t.uplink.Await(life); session != nil && life.Err() == nil; {
+		ctx, cancel := context.WithCancel(life)
 		stop := context.AfterFunc(session.Context(), cancel)
 		t.ledger.setOnline(true)
 		t.ledger.learnDue.Ring()
@@ -190,8 +190,12 @@ func (t *Tractor) sync(ctx context.Context) {
 			<-ctx.Done()
 		}
 		others.Wait()
-		t.ledger.setOnline(false)
 		stop()
+		// A change of links is no reason to give up on the steps that wait to be saved.
+		if session = t.uplink.Current(); session == nil || life.Err() != nil {
+			t.ledger.setOnline(false)
+			session = t.uplink.Await(life)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestBusyTractorsFollowTheirLeaderAndStayHeard(t *testing.T) {
@@ -53,5 +54,23 @@ func TestABacklogIsUploadedAfterAReturnToTheLeadersLink(t *testing.T) {
 			tr.awaitHolding()
 		}
 		require.Equal(t, want, tr.events())
+	})
+}
+
+func TestATractorLeavesAServerThatTheSiteSuspects(t *testing.T) {
+	inYard(t, 22, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		load := y.StartLoad(24, 40*time.Millisecond)
+		for step := range 120 {
+			tr.record(tesselv1.Status_SAVED, fmt.Sprint("e", step))
+			time.Sleep(100 * time.Millisecond)
+		}
+		site := y.AwaitHealth()
+		require.Equal(t, site.Shards[0].Leader, site.Tractors[0].Server)
+		y.Net.CutBoth(site.Shards[0].Leader, fault.Anyone)
+		cut := time.Now()
+		tr.record(tesselv1.Status_SAVED, "after")
+		require.Less(t, time.Since(cut), 80*time.Millisecond) // The time is fake, so it counts waits and rounds.
+		load.Verify()
 	})
 }

@@ -45,6 +45,8 @@ type site struct {
 	mu         sync.Mutex
 	index      uint64
 	nodes      []*node
+	// following has the hosts that hear of each batch.
+	following []*node
 }
 
 func run(t *testing.T, test func(*testing.T, *site)) {
@@ -83,6 +85,9 @@ func (s *site) apply(commands ...*pb.Command) []*pb.Result {
 	s.index++
 	applied, err := s.shard.Apply([]*pb.Batch{batch}, store.Mark{Index: s.index, Term: 1})
 	assert.NoError(s.t, err)
+	for _, n := range s.following {
+		n.Follow(0, batch.Commands, applied.Results[0])
+	}
 	s.wake(applied.Stirred)
 	if applied.RunEnded {
 		s.sweep()

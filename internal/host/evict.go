@@ -103,6 +103,9 @@ func (t *table) sweep() bool {
 		if a == nil || a.idle && a.idleSince > since && a.run == t.run.Load() && !t.host.overBudget() {
 			return false
 		}
+		if a.idle && a.run != t.run.Load() {
+			a.standBy()
+		}
 		t.evict(a)
 	}
 	return true

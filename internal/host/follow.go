@@ -142,7 +142,9 @@ func (f *follower) followStep(t *table, step *pb.Step, now time.Duration) {
 		if hosted = h.kindOf(step.Subject); exists || hosted == nil || h.standbyRoom() < h.memory.Bytes/16 {
 			return
 		}
-		s = t.standbys.add(id)
+		if s = t.standbys.add(id); s == nil {
+			return
+		}
 	}
 	// It has no view while the kind's code runs, so it is dropped unless that returns well.
 	defer t.standbys.release(id, s)

@@ -49,6 +49,7 @@ type incarnation struct {
 func (a *incarnation) takeTurn(m mail, kit *kit) ending {
 	a.kit, a.draft = kit, &kit.draft
 	if a.run != 0 && a.run != a.table.run.Load() {
+		a.standBy()
 		a.fence()
 		a.loseIfFenced()
 	}

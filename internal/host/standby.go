@@ -45,14 +45,17 @@ func (s *standbys) claim(id fingerprint.Print) (_ *standby, exists bool) {
 	return *found, true
 }
 
-// add returns a new standby, claimed. Only the follower adds.
+// add returns a new standby, claimed, or nil if the subject has one.
 func (s *standbys) add(id fingerprint.Print) *standby {
-	added := new(standby)
-	added.claimed.Store(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	*s.all.Add(id) = added
-	return added
+	place := s.all.Add(id)
+	if *place != nil {
+		return nil
+	}
+	*place = new(standby)
+	(*place).claimed.Store(true)
+	return *place
 }
 
 // release ends a claim. A standby that has no view any more is dropped. kept may be nil.
@@ -137,5 +140,17 @@ func (t *table) adopt(id string, from []byte, s *standby) {
 	if a := t.subjects.find(id); a != nil && a.idle && a.work == nil && a.view != nil && a.view.EndsAt(from) {
 		s.view, s.tail = a.view.Standby(), a.tail
 		t.evict(a)
+	}
+}
+
+// standBy keeps the state of a subject whose run has ended, since the subject may well come back. Its view must not be used again.
+func (a *incarnation) standBy() {
+	t, id := a.table, fingerprint.OfString(a.id)
+	if t.host.provisional != nil || a.view == nil || !a.view.Whole() {
+		return
+	}
+	if s := t.standbys.add(id); s != nil {
+		s.view, s.tail, s.steppedAt = a.view.Standby(), a.tail, time.Duration(t.host.sweptAt.Load())
+		t.standbys.release(id, s)
 	}
 }

@@ -39,7 +39,7 @@ type Options struct {
 	Cores [Size][]int
 	// TLS gives the servers credentials. The cluster must be new, and takes no workers or tractors.
 	TLS bool
-	// Prepare, if set, is each server's; see Process.
+	// Prepare, if set, is that of each process; see Process.
 	Prepare func(*exec.Cmd)
 }
 
@@ -66,13 +66,14 @@ type Cluster struct {
 	keys      *trust.Keys
 	tractors  []*Tractor
 	temporary bool
+	prepare   func(*exec.Cmd)
 	members   []config.Member
 	releases  []func()
 }
 
 // Start starts a cluster, and waits until it answers.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	c := &Cluster{temporary: options.Dir == ""}
+	c := &Cluster{temporary: options.Dir == "", prepare: options.Prepare}
 	if err := c.start(ctx, options); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -156,7 +157,7 @@ func (c *Cluster) addServer(i int, options Options) error {
 	if err != nil {
 		return err
 	}
-	process.Cores, process.Prepare = options.Cores[i], options.Prepare
+	process.Cores = options.Cores[i]
 	c.Servers = append(c.Servers, &Server{Process: process, API: api, Peer: settings.Servers[len(c.Servers)].Address, dataDir: settings.DataDir, keys: c.keys})
 	return nil
 }
@@ -179,7 +180,7 @@ func (c *Cluster) newProcess(name, command string, settings any) (*Process, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Process{Name: name, Args: []string{command, "--config", path}, LogPath: filepath.Join(c.Dir, name+".log")}, nil
+	return &Process{Name: name, Args: []string{command, "--config", path}, Prepare: c.prepare, LogPath: filepath.Join(c.Dir, name+".log")}, nil
 }
 
 // WriteWorkerConfig writes a worker's config in Dir, for any program to run with.

@@ -58,6 +58,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.awake += counted
+	workerBusy := m.cfg.Listener == nil && m.offeredToAny()
 	for _, p := range m.peers {
 		p.listen(counted)
 		if p.Suspect != p.suspicion.suspect {
@@ -72,6 +73,9 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 			fallen = append(fallen, *p)
 		}
 		if p.link != nil {
+			if workerBusy {
+				p.link.sentNow.Add(1)
+			}
 			p.link.keepAlive(elapsed)
 			brisk = brisk || p.link.pulse.brisk() || p.link.peerBrisk.Load()
 		}
@@ -86,6 +90,17 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 		m.news.Ring()
 	}
 	return fallen, brisk
+}
+
+// offeredToAny reports whether a frame was offered since the last tick. A worker that does so steadily makes
+// all its links brisk, since it takes two servers to fence it. The caller holds the lock.
+func (m *Mesh) offeredToAny() (offered bool) {
+	for _, p := range m.peers {
+		if p.link != nil {
+			offered = p.link.out.offered.Swap(false) || offered
+		}
+	}
+	return offered
 }
 
 // forgettable keeps a peer while one of its frames is in a handler, so that the
@@ -116,7 +131,10 @@ func (m *Mesh) markSilent(p *peer) {
 func (p *peer) listen(span time.Duration) {
 	l := p.link
 	if l == nil {
-		p.Silence += span
+		// Nobody dials a worker, so only a gap can show that its process has ended.
+		if p.Silence += span; p.wasBrisk && p.address == "" && !p.Silent {
+			p.suspicion.pass(min(span, tick), false)
+		}
 		return
 	}
 	if !l.waiting.Load() {
@@ -126,7 +144,7 @@ func (p *peer) listen(span time.Duration) {
 	p.Silence += span
 	l.deafWord.Add(-int64(span))
 	arrived := l.received.Swap(false)
-	if l.peerBrisk.Load() {
+	if p.wasBrisk = l.peerBrisk.Load(); p.wasBrisk {
 		// A late tick means that this process was held up, and its reader too.
 		p.suspicion.pass(min(span, briskTick), arrived)
 	} else if arrived {

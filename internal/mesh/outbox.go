@@ -26,6 +26,7 @@ const (
 type outbox struct {
 	ready     wait.Bell
 	wrote     atomic.Bool // since the last tick
+	offered   atomic.Bool // the same, for Offer
 	hasUrgent atomic.Bool
 	queued    atomic.Int64
 
@@ -83,6 +84,7 @@ func (o *outbox) offerTo(add func(frame), ch Channel, body []byte) bool {
 		return false
 	}
 	add(frame{kind: kindData, channel: ch, body: body})
+	o.offered.Store(true)
 	return true
 }
 

@@ -42,6 +42,7 @@ type peer struct {
 	flapping flapping
 
 	suspicion suspicion
+	wasBrisk  bool // its latest link was, at the last tick
 }
 
 // troubled reports whether a new link would be better than what there is.

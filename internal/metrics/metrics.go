@@ -53,6 +53,8 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("steps_total", "Steps that this server's subjects saved.", stats.StepsSaved)
 	out.counter("fenced_writes_total", "Steps refused because their epoch had ended.", stats.FencedWrites)
 	out.counter("loads_total", "Subjects restored from a snapshot and a tail.", stats.Loads)
+	out.counter("warm_loads_total", "The loads that started from a standby.", stats.WarmLoads)
+	out.gauge("subjects_standing_by", "Subjects that run elsewhere, and whose state this server keeps warm.", stats.Standbys)
 	out.counter("handler_failures_total", "Times that a handler on this server panicked, failed or hung.", stats.HandlerFailures)
 	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)

@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -42,4 +44,28 @@ func TestAShardIsNotHeldUpByAnHeirThatFailsAsItIsHandedOver(t *testing.T) {
 		t.Log(away)
 		require.Less(t, away, 300*time.Millisecond)
 	})
+}
+
+func TestABusyWorkerIsReplacedLongBeforeItIsSilent(t *testing.T) {
+	for name, hit := range map[string]func(*nodetest.Site){
+		"cut off": func(s *nodetest.Site) { s.Net.CutBoth("w1", fault.Anyone) },
+		"killed":  func(s *nodetest.Site) { s.Kill("w1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+				s.Adjust = func(cfg *node.Config) { cfg.Kinds = nil }
+				s.Found()
+				s.Adjust = func(cfg *node.Config) { cfg.DataDir = "" }
+				s.Start("w1", "w2")
+				time.Sleep(time.Second)
+				load := s.StartLoad(48, 40*time.Millisecond)
+				time.Sleep(12 * time.Second)
+				hit(s)
+				time.Sleep(time.Second)
+				require.Less(t, load.Verify(), 80*time.Millisecond)
+			})
+		})
+	}
 }

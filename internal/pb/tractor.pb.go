@@ -248,7 +248,11 @@ type Down struct {
 	// In the first message, unless the tractor is of the first release: the version that the link speaks.
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// The server's monotonic clock.
-	UptimeMs      uint64 `protobuf:"varint,12,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs uint64 `protobuf:"varint,12,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// In answer to a heartbeat that names no tractor: the server's name.
+	Server string `protobuf:"bytes,100,opt,name=server,proto3" json:"server,omitempty"`
+	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
+	Suspects      []string `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +355,20 @@ func (x *Down) GetUptimeMs() uint64 {
 		return x.UptimeMs
 	}
 	return 0
+}
+
+func (x *Down) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *Down) GetSuspects() []string {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
 }
 
 // TractorLink is how one lifetime of a tractor stands.
@@ -1257,7 +1275,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
 	"\bheard_ms\x18\n" +
 	" \x01(\x04R\aheardMsB\x06\n" +
-	"\x04call\"\xcf\x02\n" +
+	"\x04call\"\x83\x03\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1268,7 +1286,9 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
 	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
-	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\"\xa9\x03\n" +
+	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
+	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
+	"\bsuspects\x18e \x03(\tR\bsuspects\"\xa9\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +

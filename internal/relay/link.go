@@ -84,6 +84,8 @@ func (l *link) heartbeat(up *pb.Up) error {
 			l.budget.want(&l.account, false)
 		}
 		down.Leader = l.otherLeader()
+	} else {
+		down.Server = l.Roster.Name()
 	}
 	l.budget.want(&l.account, up.WantsCredit)
 	if up.Tag == 0 || down.Leader != "" {

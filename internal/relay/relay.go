@@ -67,6 +67,7 @@ func New(cfg Config) *Relay {
 	cfg.Fleet.OnWake(r.wake)
 	r.tasks.Go(r.report)
 	r.tasks.Go(r.beat)
+	r.tasks.Go(r.warn)
 	return r
 }
 

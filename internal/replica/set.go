@@ -125,7 +125,7 @@ func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
 // Peek answers from what a replica has applied, whether or not it leads. It returns nil if this server has none.
 func (s *Set) Peek(shard uint32, q *pb.Query) *pb.Answer {
 	if r := s.Get(shard); r != nil {
-		return r.state.Query(q)
+		return r.state.Peek(q)
 	}
 	return nil
 }

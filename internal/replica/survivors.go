@@ -21,7 +21,7 @@ const (
 // It judges anew at each load, since a process may fall silent some time before it ends.
 func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answer {
 	image := answer.GetImage()
-	if image.GetFallen() != nil && !r.Roster.Died(image.Fallen) {
+	if image.GetFallen() != nil && !r.mayHaveDied(image.Fallen) {
 		image.Fallen = nil
 	}
 	for _, trial := range image.GetTrials() {
@@ -46,6 +46,11 @@ func (r *Replica) hasAlibi(host *tesselv1.Host, trial *pb.Trial) bool {
 	member, heard := r.Roster.View().Heard[host.GetName()]
 	return slices.Contains(trial.Alibis, host.GetBoot()) ||
 		heard && slices.Contains(trial.Marking, host.GetBoot()) && !slices.Contains(member.DiedOnTrial, host.GetBoot())
+}
+
+// mayHaveDied counts a worker that is a suspect, since its end would show no sooner than its silence.
+func (r *Replica) mayHaveDied(host *tesselv1.Host) bool {
+	return r.Roster.Died(host) || host.Class == tesselv1.HostClass_WORKER && r.Roster.View().Suspect(host.Name)
 }
 
 // awaitFate returns once a host has died or is well again, or has had the time to.

@@ -2,64 +2,79 @@ package shard
 
 import (
 	"errors"
-	"strings"
+	"maps"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // keptEndedRuns is far more than a failover involves.
-const keptEndedRuns = 256
+const keptEndedRuns = 64
 
-// memo is what a machine keeps in memory so that a subject can change hands with no read of the disk. A query's view has none.
-type memo struct {
-	// ended has some of the runs that have ended, as their rows are.
+// Memo is what a machine keeps in memory so that a subject can change hands with few reads of the disk, or none.
+// A copy holds for the tables as they were when it was made, and is safe for concurrent use.
+type Memo struct {
+	// ended has some of the runs that have ended. Neither it nor its rows are ever changed.
 	ended map[uint64]*pb.RunRow
-	// trials counts each subject's rows in trialTable.
-	trials   map[string]int
+	// trials counts the rows of trialTable, by a hash of their subjects. Copies share it, so they may miss a trial that has ended since.
+	trials   *[4096]atomic.Int32
 	restored *pb.Restoration
 }
 
+// Memo returns a copy.
+func (m *Machine) Memo() Memo { return *m.memo }
+
+// Query is the package's, but reads less.
+func (k Memo) Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables, &k, q) }
+
 func (m *Machine) loadMemo() {
-	kept := &memo{ended: map[uint64]*pb.RunRow{}, trials: map[string]int{}, restored: m.restoration()}
+	kept := &Memo{trials: new([4096]atomic.Int32), restored: m.restoration()}
 	m.scanUnder(trialTable.key(), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)
-		kept.countTrial(subject, 1)
+		kept.trialsOf(subject).Add(1)
 		return true
 	})
 	m.memo = kept
 }
 
-func (k *memo) countTrial(subject string, change int) {
-	if count := k.trials[subject] + change; count > 0 {
-		k.trials[strings.Clone(subject)] = count
-	} else {
-		delete(k.trials, subject)
-	}
+func (k *Memo) trialsOf(subject string) *atomic.Int32 {
+	return &k.trials[xxhash.Sum64String(subject)>>32%uint64(len(k.trials))]
 }
 
 // mayBeOnTrial is false only if the subject surely has no trial.
-func (v *view) mayBeOnTrial(subject string) bool { return v.memo == nil || v.memo.trials[subject] > 0 }
+func (v *view) mayBeOnTrial(subject string) bool {
+	return v.memo == nil || v.memo.trialsOf(subject).Load() > 0
+}
 
-// endedRun returns nil unless the run has ended.
-func (v *view) endedRun(id uint64) *pb.RunRow {
-	if v.memo != nil && v.memo.ended[id] != nil {
-		return v.memo.ended[id]
+// keptRun returns a run that has ended, if it is in memory. k may be nil.
+func (k *Memo) keptRun(id uint64) *pb.RunRow {
+	if k == nil {
+		return nil
 	}
+	return k.ended[id]
+}
+
+// readEnded returns nil unless the run has ended.
+func (v *view) readEnded(id uint64) *pb.RunRow {
 	run := read[pb.RunRow](v, endedRunTable.key().number(id))
-	if v.memo != nil && run != nil {
+	if run != nil && v.live != nil {
 		v.memo.keepEnded(id, run)
 	}
 	return run
 }
 
-func (k *memo) keepEnded(id uint64, run *pb.RunRow) {
-	if len(k.ended) >= keptEndedRuns {
-		clear(k.ended)
+func (k *Memo) keepEnded(id uint64, run *pb.RunRow) {
+	ended := map[uint64]*pb.RunRow{}
+	if len(k.ended) < keptEndedRuns {
+		maps.Copy(ended, k.ended)
 	}
-	k.ended[id] = run
+	ended[id], k.ended = run, ended
 }
 
+// writeEnded keeps the row, which must not be changed afterwards.
 func (m *Machine) writeEnded(id uint64, run *pb.RunRow) {
 	m.write(endedRunTable.key().number(id), run)
 	m.memo.keepEnded(id, run)

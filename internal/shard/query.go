@@ -23,8 +23,14 @@ const (
 
 // Query answers a query. An error is a failure of the tables; a query that
 // cannot be answered gets a refusal as its answer.
-func Query(tables Reader, q *pb.Query) (answer *pb.Answer, err error) {
-	err = guard(func() { answer = newView(tables).answer(q) })
+func Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables, nil, q) }
+
+func query(tables Reader, memo *Memo, q *pb.Query) (answer *pb.Answer, err error) {
+	err = guard(func() {
+		v := newView(tables)
+		v.memo = memo
+		answer = v.answer(q)
+	})
 	return answer, err
 }
 

@@ -37,11 +37,14 @@ func (v *view) run(id uint64) *pb.RunRow {
 		return nil
 	}
 	run := v.live[id]
-	if v.live == nil {
+	if run == nil {
+		run = v.memo.keptRun(id)
+	}
+	if run == nil && v.live == nil {
 		run = read[pb.RunRow](v, liveRunTable.key().number(id))
 	}
 	if run == nil {
-		run = v.endedRun(id)
+		run = v.readEnded(id)
 	}
 	return run
 }
@@ -70,6 +73,7 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 	case !run.GetEnded():
 		m.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
 	case f.Stopped && !run.Stopped:
+		run = run.CloneVT()
 		run.Stopped = true
 		m.writeEnded(f.Run, run)
 	}

@@ -40,12 +40,12 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		t.InboxFloor, t.Hosts, t.Marking = h.InboxFloor, latest(last.GetHosts(), t.Hosts), latest(last.GetMarking(), t.Marking)
 		m.write(trialKey(t), t)
 		if last == nil {
-			m.memo.countTrial(t.Subject, 1)
+			m.memo.trialsOf(t.Subject).Add(1)
 		}
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
-		m.memo.countTrial(t.Subject, -1)
+		m.memo.trialsOf(t.Subject).Add(-1)
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
 		last.Marking, last.Alibis = nil, nil

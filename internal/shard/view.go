@@ -48,7 +48,7 @@ type view struct {
 	lanes   *cache[lane]
 	key     []byte
 	history history
-	memo    *memo
+	memo    *Memo
 }
 
 func newView(tables Reader) *view {

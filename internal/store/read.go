@@ -89,13 +89,19 @@ func (s *Shard) Excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, err
 // Query answers from what has been applied, whatever relaxed and wait_ms say.
 // A store that has failed or closed refuses as unavailable, since another replica may answer.
 func (s *Shard) Query(q *pb.Query) *pb.Answer {
+	// These are what a successor asks, thousands at a time.
+	if q.GetLoad().GetAfter() != 0 || q.GetOutcome().GetSequence() != 0 {
+		if cached := recall(s, func(m *shard.Machine) *pb.Answer { return m.CachedQuery(q) }); cached != nil {
+			return cached
+		}
+	}
 	ctx := s.store.ended
 	if q.GetDescribe() != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, describeTime)
 		defer cancel()
 	}
-	answer, err := readWithin(ctx, s, func(r shard.Reader) (*pb.Answer, error) { return shard.Query(r, q) })
+	answer, err := s.query(ctx, q, s.unpin)
 	if refusal.Is(err, refusal.Unavailable) {
 		return shard.Refused(refusal.From(err))
 	}
@@ -106,6 +112,29 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 		description.Shard = s.id
 	}
 	return answer
+}
+
+// Peek is Query for one who can do without an answer, and gets nil instead of a refusal. Damage that it meets does not fail
+// the store: every follower would meet the same, and stop a shard that its leader still serves.
+func (s *Shard) Peek(q *pb.Query) *pb.Answer {
+	ctx, cancel := context.WithTimeout(s.store.ended, describeTime)
+	defer cancel()
+	answer, _ := s.query(ctx, q, func(now *state, d *disk, outcome error) error { return errors.Join(outcome, s.unpin(now, d, nil)) })
+	return answer
+}
+
+// query ends its read with unpin.
+func (s *Shard) query(ctx context.Context, q *pb.Query, unpin func(*state, *disk, error) error) (*pb.Answer, error) {
+	now, d, err := s.pin()
+	if err != nil {
+		return nil, err
+	}
+	d.ctx = ctx
+	answer, err := now.memo.Query(now.active.Over(now.frozen.Over(d)), q)
+	if err = unpin(now, d, err); err != nil {
+		return nil, err
+	}
+	return answer, nil
 }
 
 // Authority says who may write a subject's journal.

@@ -58,6 +58,7 @@ type state struct {
 	live      []*pb.Run
 	nextDue   int64
 	nextRetry uint64
+	memo      shard.Memo
 	anyDue    bool
 	// headBytes is what the machine's cached heads take.
 	headBytes int
@@ -113,7 +114,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 
 func (s *Shard) summarize(next *state, mark Mark) {
 	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
-	next.rules = s.machine.Rules()
+	next.rules, next.memo = s.machine.Rules(), s.machine.Memo()
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextRetry = s.machine.NextRetry()

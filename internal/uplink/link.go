@@ -1,8 +1,10 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +26,8 @@ type link struct {
 	// The rest is guarded by client.mu.
 	// wire is set before the link is lively.
 	wire *Wire
+	// server is its name, once it has said.
+	server string
 	// lively says that the server has spoken and has not fallen silent since.
 	lively, everLively bool
 	// introduced says that the server has been told the tractor's code.
@@ -141,6 +145,11 @@ func (l *link) receive(down *pb.Down) {
 	}
 	l.lively, l.everLively, l.owed, l.owedBytes, l.quiet = true, true, false, 0, 0
 	l.uptimeMS = max(l.uptimeMS, down.UptimeMs)
+	l.server = cmp.Or(down.Server, l.server)
+	if s := c.session; s != nil && s.link != l && s.link.lively && slices.Contains(down.Suspects, s.link.server) {
+		s.link.lively = false
+		s.link.send(new(pb.Up)) // Its answer ends a false alarm.
+	}
 	c.choose()
 	var done func(*pb.Down)
 	if l.inUse() {

@@ -55,6 +55,7 @@ func (v *View) End() (position uint64, hash []byte) {
 }
 
 // EndsAt reports whether the state is exactly that of the journal up to the entry with this hash.
-func (v *View) EndsAt(hash []byte) bool {
-	return string(hash) == string(v.hash[:]) && v.state != nil && !v.spoiled
-}
+func (v *View) EndsAt(hash []byte) bool { return string(hash) == string(v.hash[:]) && v.Whole() }
+
+// Whole reports whether the view has a state, and that holds nothing but its entries' events.
+func (v *View) Whole() bool { return v.state != nil && !v.spoiled }
