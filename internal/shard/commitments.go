@@ -182,7 +182,11 @@ const floorProbes = 16
 
 // raiseUnsettledFloor spares later scans the deleted rows of settled commitments.
 func (m *Machine) raiseUnsettledFloor(h *head) {
-	for probes := 0; probes < floorProbes && h.UnsettledItems > 0 && h.UnsettledFloor < h.Opened; probes++ {
+	if h.UnsettledItems == 0 {
+		h.UnsettledFloor = h.Opened
+		return
+	}
+	for probes := 0; probes < floorProbes && h.UnsettledFloor < h.Opened; probes++ {
 		if _, unsettled := m.get(unsettledTable.of(h.subject).number(h.UnsettledFloor + 1)); unsettled {
 			return
 		}

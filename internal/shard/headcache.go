@@ -33,11 +33,10 @@ func (r *shortRow) fits() bool { return int(r.size) <= len(r.bytes) }
 type heads struct {
 	cached *cache[tip]
 	// A command has one copy of each head. Most need only the first, whose memory is reused.
-	first     head
-	firstRow  pb.SubjectRow
-	snapshots [keptSnapshots + 1]uint64
-	others    map[string]*head
-	names     strings.Builder
+	first    head
+	firstRow pb.SubjectRow
+	others   map[string]*head
+	names    strings.Builder
 }
 
 // namesBytes is the size of one allocation for many subjects' names.
@@ -60,7 +59,6 @@ func (hs *heads) take(subject string, print fingerprint.Print) (h *head, fresh b
 		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
 	case hs.first.SubjectRow == nil:
 		hs.firstRow = pb.SubjectRow{}
-		hs.firstRow.Snapshots = hs.snapshots[:0]
 		h = &hs.first
 		*h = head{}
 		h.SubjectRow, h.subject = &hs.firstRow, hs.clone(subject)

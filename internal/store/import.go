@@ -189,6 +189,7 @@ func (in *intake) install(saved checkpoint, t *tape.Tape) error {
 		if err != nil {
 			return err
 		}
+		in.store.mergeDue.Ring()
 		return errors.Join(old.tape.Delete(), in.slipTape(before).Delete())
 	})
 	if errors.Is(err, ErrClosed) {

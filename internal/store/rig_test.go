@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -147,6 +148,10 @@ func (r *rig) keys() (count int) {
 
 // files gives the size of each file of a tape or of slips, and of each draft.
 func (r *rig) files() map[string]int64 {
+	// A merge has a draft of its own, and so may one that an import has made pointless.
+	require.Eventually(r, func() bool {
+		return r.store.ended.Err() != nil || r.state.Load().runs.NextMerge(r.store.filterRoom()) == nil && !r.merging.Load()
+	}, time.Minute, time.Millisecond)
 	fs, sizes := r.store.config.FS, make(map[string]int64)
 	for _, folder := range []string{tapesDir, slipsDir, draftsDir} {
 		names, err := fs.List(fs.PathJoin(dir, folder))

@@ -118,7 +118,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	}
 	s := &Store{
 		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
-		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile},
+		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile, Spares: new(tape.Spares)},
 		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.slipFile},
 		memory: memory{bound: b.recent, crowded: wait.NewBell()},
 
@@ -175,6 +175,7 @@ func (s *Store) withShard(id uint32, use func(*Shard) error) error {
 	}
 	delete(s.found, id)
 	s.list(func() { s.shards[id] = opened })
+	s.mergeDue.Ring()
 	return use(opened)
 }
 

@@ -39,6 +39,7 @@ type Folder struct {
 	Dir string
 	// FileBytes is the size of each file of a tape but the last.
 	FileBytes int64
+	Spares    *Spares
 }
 
 // Front says where a tape begins.
@@ -82,7 +83,8 @@ func (f Folder) Sweep(used map[ID]Extent) error {
 	}
 	for _, name := range names {
 		_, foreign := fmt.Sscanf(name, namePattern, new(uint32), new(uint64), new(int64))
-		if path := f.FS.PathJoin(f.Dir, name); foreign == nil && !wanted[path] {
+		_, noSpare := fmt.Sscanf(name, sparePattern, new(int))
+		if path := f.FS.PathJoin(f.Dir, name); noSpare == nil || foreign == nil && !wanted[path] {
 			err = errors.Join(err, f.FS.Remove(path))
 		}
 	}
@@ -146,7 +148,7 @@ func (t *Tape) Release() (err error) {
 	number, _, _ := t.locate(t.front.Start)
 	if next := t.successor.Load(); next != nil {
 		for kept, _, _ := t.locate(next.front.Start); number < kept; number++ {
-			err = errors.Join(err, t.folder.FS.Remove(t.folder.path(t.ID, number)))
+			err = errors.Join(err, t.folder.retire(t.folder.path(t.ID, number)))
 		}
 		return errors.Join(err, next.Release())
 	}

@@ -71,8 +71,13 @@ func (w *Writer) writePending() {
 // write starts a piece on its way, once the one before has reached the disk.
 func (w *Writer) write(piece []byte, number, offset int64) (err error) {
 	folder := w.tape.folder
-	if w.file == nil {
-		file, err := folder.FS.OpenReadWrite(folder.path(w.tape.ID, number), vfs.WriteCategoryUnspecified)
+	if path := folder.path(w.tape.ID, number); w.file == nil {
+		if offset == 0 {
+			if err := folder.reuse(path); err != nil {
+				return err
+			}
+		}
+		file, err := folder.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
