@@ -35,6 +35,7 @@ type Client struct {
 	running sync.WaitGroup
 	lanes   lane.Pool
 	revoked revocations
+	unsure  unsureIDs
 	// rescheduled tells the watcher that the next retry is sooner than it thought.
 	rescheduled wait.Bell
 

@@ -1,6 +1,12 @@
 package client
 
 import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/lane"
 	"github.com/tessel-freight/tessel/internal/refusal"
 )
@@ -34,4 +40,49 @@ func (c *Client) followEra(k *call, l *link) {
 		c.giveUp(k)
 	}
 	k.era = l.era
+}
+
+// mostUnsure is how many ids each of the two generations of unsureIDs holds.
+const mostUnsure = 1 << 17
+
+// unsureIDs has the site's era for callers' own ids whose outcome was unknown. A retry tells the server, in case the site has been restored since.
+type unsureIDs struct {
+	any           atomic.Bool
+	mu            sync.Mutex
+	recent, older map[fingerprint.Print]int64
+}
+
+func unsureKey(req *tesselv1.SendRequest) fingerprint.Print {
+	return fingerprint.OfString(req.Subject + " " + req.RequestId)
+}
+
+func (u *unsureIDs) add(body []byte, era uint64) {
+	var req tesselv1.SendRequest
+	if req.UnmarshalVTUnsafe(body) != nil || req.Sequence != 0 {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.recent == nil || len(u.recent) >= mostUnsure {
+		u.recent, u.older = map[fingerprint.Print]int64{}, u.recent
+	}
+	// An era is the time of its restore, so it dates a request well enough.
+	u.recent[unsureKey(&req)] = cmp.Or(req.FirstSentUnixMs, int64(era))
+	u.any.Store(true)
+}
+
+// dated returns the request, or a copy that says when it was first sent.
+func (u *unsureIDs) dated(req *tesselv1.SendRequest) *tesselv1.SendRequest {
+	if !u.any.Load() || req.GetRequestId() == "" || req.Sequence != 0 || req.FirstSentUnixMs != 0 {
+		return req
+	}
+	key := unsureKey(req)
+	u.mu.Lock()
+	first := cmp.Or(u.recent[key], u.older[key])
+	u.mu.Unlock()
+	if first != 0 {
+		req = req.CloneVT()
+		req.FirstSentUnixMs = first
+	}
+	return req
 }

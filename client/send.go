@@ -101,7 +101,7 @@ func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped er
 		deadline = time.Now().Add(defaultTimeout + settle.Bound(req))
 	}
 	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
-	k.body, k.to, k.named = encode(req), destinationOf(req.GetSubject()), req.GetRequestId() != "" || req.GetSequence() != 0
+	k.body, k.to, k.named = encode(c.unsure.dated(req)), destinationOf(req.GetSubject()), req.GetRequestId() != "" || req.GetSequence() != 0
 	k.beginAwaiting()
 	if refused := c.admit(k, stopped); refused != nil {
 		c.mu.Lock()
@@ -123,6 +123,7 @@ func encode(req *tesselv1.SendRequest) []byte {
 	fixed := tesselv1.SendRequest{
 		Subject: req.GetSubject(), Command: req.GetCommand(), Data: req.GetData(),
 		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
+		FirstSentUnixMs: req.GetFirstSentUnixMs(),
 	}
 	body, _ := fixed.MarshalVT() // It cannot fail.
 	return body
@@ -277,6 +278,9 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	}
 	if k.lane.Sequence != 0 && !c.lanes.Finish(k.lane, receipt) {
 		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
+	}
+	if k.named && k.era != 0 && receipt.Status == tesselv1.Status_UNKNOWN {
+		c.unsure.add(k.body, k.era)
 	}
 	k.last, k.over = receipt, true
 	c.inFlight.Add(-1)

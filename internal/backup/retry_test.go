@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,8 @@ func TestARetryAcrossARestoreDoesNotRunAgain(t *testing.T) {
 		s.Restore(file)
 		s.Net.HealAll()
 		require.Contains(t, (<-stillTrying).Refusal.GetReason(), "restored")
+		_, err = caller.Send(t.Context(), named)
+		require.ErrorContains(t, err, "restored from a backup", "the client remembers that this id may have run")
 		receipt, err := caller.Send(t.Context(), kept)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, receipt.Position, "the backup has its first result")
@@ -57,5 +60,47 @@ func TestARetryAcrossARestoreDoesNotRunAgain(t *testing.T) {
 			_, err = caller.Send(t.Context(), nodetest.Append(subject, "new"))
 			require.NoError(t, err, "new requests of the same client run")
 		}
+	})
+}
+
+func TestARetryUnderACallersOwnIDDoesNotRunAgainIfItsAgeIsKnown(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found()
+		dated := func(subject string) []*tesselv1.SendRequest {
+			now, ulid := time.Now().UnixMilli(), []byte("0000000000ZZZZZZZZZZZZZZZZ")
+			for i := range 10 {
+				ulid[i] = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[now>>(45-5*i)&31]
+			}
+			requests := []*tesselv1.SendRequest{nodetest.Append(subject, "e"), nodetest.Append(subject, "e"), nodetest.Append(subject, "e")}
+			requests[0].RequestId = fmt.Sprintf("%08x-%04x-7abc-8def-0123456789ab", now>>16, now&0xffff)
+			requests[1].RequestId = string(ulid)
+			requests[2].RequestId, requests[2].FirstSentUnixMs = "job-1", now
+			return requests
+		}
+		sendAll := func(requests []*tesselv1.SendRequest) {
+			for i, request := range requests {
+				receipt, err := y.client.Send(t.Context(), request)
+				require.NoError(t, err)
+				require.EqualValues(t, i+1, receipt.Position)
+			}
+		}
+		kept := dated("yard/log/kept")
+		sendAll(kept)
+		file := y.Backup()
+		lost := dated("yard/log/lost")
+		sendAll(lost)
+		time.Sleep(time.Second)
+
+		y.Restore(file)
+		sendAll(kept)
+		for _, request := range lost {
+			_, err := y.Client().Send(t.Context(), request)
+			require.ErrorContains(t, err, "restored from a backup", request.RequestId)
+		}
+		require.Empty(t, nodetest.Events(t, y.client, "yard/log/lost"))
+		sendAll(dated("yard/log/new"))
+		// The caller knows better than the id, which was made long before it was used.
+		lost[0].FirstSentUnixMs = time.Now().UnixMilli()
+		sendAll(lost[:1])
 	})
 }
