@@ -12,6 +12,7 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/archive/s3"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/launch"
 	"github.com/tessel-freight/tessel/internal/launch/hosted"
@@ -45,6 +46,12 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	own := node.Config{
 		DataDir: cfg.DataDir, Rack: cfg.Rack, Others: map[string]node.OtherSite{},
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
+	}
+	if cfg.Archive != "" {
+		if own.Archive, err = s3.Open(ctx, cfg.Archive); err != nil {
+			return err
+		}
+		own.LocalHistoryBytes, own.ContinuousBackup = int64(cfg.LocalHistoryMiB)<<20, cfg.ContinuousBackup
 	}
 	for name, site := range cfg.Sites {
 		own.Others[name] = node.OtherSite{Servers: launch.Members(site.Servers), Contacts: launch.Members(site.Contacts), Shards: site.Shards, Host: site.Host}

@@ -32,12 +32,12 @@ func sender(i int) string   { return fmt.Sprint("yard/clerk/from", i) }
 func receiver(i int) string { return fmt.Sprint("yard/clerk/to", i) }
 
 // chatter has each sender tell its receiver of one job after another. Two receivers want each key.
-func (y *yard) chatter() (stop func()) {
+func (y *yard) chatterEvery(pause time.Duration) (stop func()) {
 	load := wait.NewGroup()
 	y.T.Cleanup(load.Stop)
 	for i := range pairs {
 		load.Go(func(ctx context.Context) {
-			for n := 0; wait.Sleep(ctx, 25*time.Millisecond); n++ {
+			for n := 0; wait.Sleep(ctx, pause); n++ {
 				note, job := fmt.Sprint(n), fmt.Sprint(i/2, "-", n)
 				_, _, _ = y.obey.Send(ctx, y.client, sender(i), order{Note: note, To: receiver(i), Then: &order{Note: note, Job: job, Key: job}})
 			}
@@ -75,7 +75,7 @@ func TestABackupUnderLoadIsAConsistentCut(t *testing.T) {
 				adjust := y.Adjust
 				y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Env.Net = slowDials{cfg.Env.Net, &slow} }
 				y.found()
-				stop := y.chatter()
+				stop := y.chatterEvery(25 * time.Millisecond)
 				time.Sleep(100 * time.Millisecond)
 				saved := y.journal(sender(0))
 				slow.Store(true)

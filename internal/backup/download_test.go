@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,9 +32,11 @@ func (b breaking) Recv() (*tesselv1.BackupPiece, error) {
 }
 
 func TestAnInterruptedBackupBlamesNoServer(t *testing.T) {
-	ctx, interrupt := context.WithCancel(t.Context())
-	_, err := backup.Download(ctx, breaking{first: func() {}}, time.Hour, 0, io.Discard)
-	require.ErrorContains(t, err, "its server was lost")
-	_, err = backup.Download(ctx, breaking{first: interrupt}, time.Hour, 0, io.Discard)
-	require.ErrorIs(t, err, context.Canceled)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		_, err := backup.Download(ctx, breaking{first: func() {}}, time.Hour, 0, io.Discard)
+		require.ErrorContains(t, err, "its server was lost")
+		_, err = backup.Download(ctx, breaking{first: interrupt}, time.Hour, 0, io.Discard)
+		require.ErrorIs(t, err, context.Canceled)
+	})
 }

@@ -70,7 +70,7 @@ func TestABadRestoreSaysWhyAndLeavesNothing(t *testing.T) {
 			change func(*node.Config)
 		}{
 			"not a Tessel backup":                             {file: []byte("a shopping list, and a long one")},
-			"format 3, and this version reads formats 1 to 2": {file: with(17, 3)},
+			"format 4, and this version reads formats 1 to 3": {file: with(17, 4)},
 			"cut short":                 {file: file[:len(file)-1]},
 			"fails its checksum":        {file: with(len(file)-30, ^file[len(file)-30])},
 			"something follows its end": {file: slices.Concat(file, file)},

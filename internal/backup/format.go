@@ -1,10 +1,11 @@
 // Package backup takes, checks and restores backups of a site. A backup is one
-// stream: a manifest, and then a copy of each shard, all from one consistent cut.
+// stream: a copy of each shard's live state, and its log from there up to a cut at which
+// all shards agree. In a file the sealed segments follow. An archive has those already.
 package backup
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,17 +13,21 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tessel-freight/tessel/internal/consensus"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // A backup is the magic, the format (4 bytes) and then sections: the manifest, and
-// one for each shard. A section is a run of frames that ends with an empty one. A frame
+// records. A section is a run of frames that ends with an empty one. A frame
 // is a length (4), a payload, and the XXH64 (8) of all before it but earlier checksums.
 const (
 	magic = "tessel backup\n"
-	// format is 2 since the copies may hold rows that the first release would misread. The layout is the same.
-	format     = 2
+	// Before format 3, each section after the manifest was a whole shard.
+	format     = 3
 	frameBytes = 256 << 10
+	// mostMessageBytes is above the largest entry of a log.
+	mostMessageBytes = 2 * consensus.MaxProposal
 )
 
 // Why a stream cannot be used as a backup.
@@ -46,7 +51,15 @@ func (w *frameWriter) begin(manifest *pb.Manifest) error {
 	if _, err := io.MultiWriter(w.sum, w.to).Write(binary.BigEndian.AppendUint32([]byte(magic), format)); err != nil {
 		return err
 	}
-	return w.section(bytes.NewReader(pb.Encode(manifest)))
+	return w.send(pb.Encode(manifest))
+}
+
+// send writes a message as a section.
+func (w *frameWriter) send(encoded []byte) error {
+	if _, err := w.Write(encoded); err != nil {
+		return err
+	}
+	return w.emit(nil)
 }
 
 // Write writes frames of a section.
@@ -65,18 +78,6 @@ func (w *frameWriter) emit(payload []byte) error {
 	w.frame = binary.BigEndian.AppendUint64(w.frame, w.sum.Sum64())
 	_, err := w.to.Write(w.frame)
 	return err
-}
-
-// section ends the section only if all of it could be read.
-func (w *frameWriter) section(from io.Reader) error {
-	full := bufio.NewWriterSize(w, frameBytes)
-	if _, err := full.ReadFrom(from); err != nil {
-		return err
-	}
-	if err := full.Flush(); err != nil {
-		return err
-	}
-	return w.emit(nil)
 }
 
 // frameReader reads one section after another, and gives io.EOF at the end of each.
@@ -156,15 +157,28 @@ func (r *frameReader) begin() (*pb.Manifest, error) {
 		return nil, fmt.Errorf("%w: it has format %d, and this version reads formats 1 to %d", ErrFormat, found, format)
 	}
 	_, _ = r.sum.Write(header)
-	encoded, err := io.ReadAll(io.LimitReader(r, frameBytes))
-	if err != nil {
+	manifest := new(pb.Manifest)
+	if err := r.receive(manifest); err != nil {
 		return nil, err
 	}
-	manifest := new(pb.Manifest)
-	if manifest.UnmarshalVT(encoded) != nil || len(manifest.Copies) == 0 || manifest.Taken.CheckValid() != nil {
+	manifest.Shards = cmp.Or(uint32(len(manifest.Copies)), manifest.Shards)
+	if manifest.Shards == 0 || manifest.Shards > limits.Shards || manifest.Taken.CheckValid() != nil {
 		return nil, fmt.Errorf("%w: its manifest cannot be read", ErrDamaged)
 	}
-	return manifest, r.nextSection()
+	return manifest, nil
+}
+
+// receive reads a section that is a message, which may point into memory of its own.
+func (r *frameReader) receive(message interface{ UnmarshalVTUnsafe([]byte) error }) error {
+	var encoded bytes.Buffer
+	start := r.offset
+	if _, err := encoded.ReadFrom(io.LimitReader(r, mostMessageBytes)); err != nil {
+		return err
+	}
+	if r.err == nil || message.UnmarshalVTUnsafe(encoded.Bytes()) != nil {
+		return fmt.Errorf("%w: the section at byte %d cannot be read", ErrDamaged, start)
+	}
+	return r.nextSection()
 }
 
 // end follows the last section.

@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
@@ -13,46 +17,18 @@ import (
 	"github.com/tessel-freight/tessel/internal/replica"
 )
 
-// flushers is how many checkpoints a server writes at once for a backup.
-const flushers = 2
+// listedAtOnce is how many segments a report names.
+const listedAtOnce = 4096
 
-// line is the stream between the server that takes a backup and one that leads shards.
-// Each order, report and copy is a section.
-type line struct {
-	in  *frameReader
-	out *frameWriter
-}
-
-func newLine(conn io.ReadWriteCloser) *line {
-	return &line{newFrameReader(conn), newFrameWriter(conn)}
-}
-
-func (l *line) send(encoded []byte) error {
-	if _, err := l.out.Write(encoded); err != nil {
-		return err
-	}
-	return l.out.emit(nil)
-}
-
-func (l *line) receive(message interface{ UnmarshalVT([]byte) error }) error {
-	encoded, err := io.ReadAll(io.LimitReader(l.in, frameBytes))
-	if err != nil {
-		return err
-	}
-	return errors.Join(message.UnmarshalVT(encoded), l.in.nextSection())
-}
-
-// source is one server's part in one backup.
+// source is one server's end of a stream from one that takes a backup. Each order and report is a section.
 type source struct {
-	replicas *replica.Set
-	parts    map[uint32]*part
-}
-
-// part is one shard's.
-type part struct {
-	hold *replica.Hold
-	mark pb.CopyMark
-	copy io.ReadCloser
+	replicas   *replica.Set
+	in         *frameReader
+	out        *frameWriter
+	compressor *zstd.Encoder
+	holds      []*replica.Hold
+	// state is the copy that follows the last report.
+	state io.ReadCloser
 }
 
 // Serve takes over a stream from a server that takes a backup.
@@ -65,88 +41,132 @@ func (s *Service) Serve(conn io.ReadWriteCloser) {
 func (s *Service) serve(ctx context.Context, conn io.ReadWriteCloser) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	l, src := newLine(conn), &source{replicas: s.Replicas, parts: map[uint32]*part{}}
-	defer src.close(ctx)
-	defer cancel()
-	for order := new(pb.CutOrder); l.receive(order) == nil; order = new(pb.CutOrder) {
+	src := &source{replicas: s.Replicas, in: newFrameReader(conn), out: newFrameWriter(conn), compressor: newCompressor()}
+	defer func() {
+		cancel()
+		_ = src.resume(ctx) // Nobody asks whether the holds lasted.
+	}()
+	for order := new(pb.BackupOrder); src.in.receive(order) == nil; order = new(pb.BackupOrder) {
 		report, err := src.obey(ctx, order)
 		if err != nil {
-			report.Failure = err.Error()
+			report = &pb.BackupReport{Failure: err.Error()}
 		}
-		if l.send(pb.Encode(report)) != nil || err != nil {
-			return
+		if err = errors.Join(err, src.out.send(pb.Encode(report))); src.state != nil {
+			err = errors.Join(err, src.sendState())
 		}
-		if order.Stage == pb.CutStage_SEND && src.send(l, order.Shards) != nil {
+		if err != nil {
 			return
 		}
 	}
 }
 
-func (src *source) obey(ctx context.Context, order *pb.CutOrder) (*pb.CutReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, stageTime)
+func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTime)
 	defer cancel()
-	var work errgroup.Group
-	if order.Stage == pb.CutStage_FLUSH {
-		work.SetLimit(flushers)
-	}
-	report := new(pb.CutReport)
+	var replicas []*replica.Replica
 	for _, shard := range order.Shards {
-		if src.parts[shard] == nil {
-			src.parts[shard] = new(part)
+		r := src.replicas.Get(shard)
+		if r == nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, consensus.ErrNotLeader)
 		}
-		p := src.parts[shard]
-		if order.Stage == pb.CutStage_PIN {
-			report.Marks = append(report.Marks, &p.mark)
-		}
-		work.Go(func() error {
-			if err := p.advance(ctx, src.replicas.Get(shard), order.Stage); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			return nil
-		})
+		replicas = append(replicas, r)
 	}
-	return report, work.Wait()
-}
-
-func (p *part) advance(ctx context.Context, r *replica.Replica, stage pb.CutStage) (err error) {
-	switch {
-	case stage == pb.CutStage_SEND && p.copy != nil:
-		return nil
-	case r == nil:
-		return consensus.ErrNotLeader
-	case stage == pb.CutStage_FLUSH:
-		return r.Flush()
-	case stage == pb.CutStage_HOLD && p.hold == nil:
-		p.hold, err = r.Hold()
-		return err
-	case stage == pb.CutStage_PIN && p.hold != nil && p.copy == nil:
-		mark, pinned, err := p.hold.Export(ctx)
-		p.mark.Index, p.mark.Term, p.copy = mark.Index, mark.Term, pinned
-		return err
-	case stage == pb.CutStage_RESUME && p.hold != nil:
-		return p.hold.End(ctx)
+	if len(replicas) == 0 {
+		return nil, errors.New("the order names no shard")
+	}
+	report := new(pb.BackupReport)
+	switch order.Stage {
+	case pb.BackupOrder_HOLD:
+		return report, src.hold(replicas, min(time.Duration(order.HoldMs)*time.Millisecond, holdTimes.Last))
+	case pb.BackupOrder_PIN, pb.BackupOrder_REPORT:
+		return describe(ctx, replicas)
+	case pb.BackupOrder_RESUME:
+		return report, src.resume(ctx)
+	case pb.BackupOrder_SEND_STATE:
+		mark, state, err := replicas[0].State().Export()
+		src.state, report.Mark = state, &pb.CopyMark{Index: mark.Index, Term: mark.Term}
+		return report, err
+	case pb.BackupOrder_SEND_LOG:
+		return src.readLog(replicas[0], order)
+	case pb.BackupOrder_LIST_SEGMENTS:
+		all := replicas[0].State().Segments()
+		for i := order.Skip; i < uint64(len(all)) && len(report.Segments) < listedAtOnce; i++ {
+			report.Segments = append(report.Segments, all[i].Name())
+		}
+		return report, nil
 	default:
-		return fmt.Errorf("the order %s is out of turn", stage)
+		return nil, fmt.Errorf("the order %s is not known", order.Stage)
 	}
 }
 
-func (src *source) send(l *line, shards []uint32) error {
-	for _, shard := range shards {
-		if err := l.out.section(src.parts[shard].copy); err != nil {
+func (src *source) hold(replicas []*replica.Replica, atMost time.Duration) error {
+	for _, r := range replicas {
+		hold, err := r.Hold(atMost)
+		if err != nil {
 			return err
 		}
+		src.holds = append(src.holds, hold)
 	}
 	return nil
 }
 
-// close takes a context that has ended, since nobody asks whether the holds lasted.
-func (src *source) close(ended context.Context) {
-	for _, p := range src.parts {
-		if p.hold != nil {
-			_ = p.hold.End(ended)
+func (src *source) resume(ctx context.Context) error {
+	var ends errgroup.Group
+	for _, hold := range src.holds {
+		ends.Go(func() error { return hold.End(ctx) })
+	}
+	src.holds = nil
+	return ends.Wait()
+}
+
+// describe reports on shards that hold all that was saved before the call.
+func describe(ctx context.Context, replicas []*replica.Replica) (*pb.BackupReport, error) {
+	report := &pb.BackupReport{Shards: make([]*pb.ShardReport, len(replicas))}
+	var reads errgroup.Group
+	for i, r := range replicas {
+		reads.Go(func() error {
+			if err := r.Raft().Barrier(ctx); err != nil {
+				return err
+			}
+			state := r.State()
+			index := state.Mark().Index
+			archived, err := state.Archived()
+			report.Shards[i] = &pb.ShardReport{Index: index, Entries: state.Count(), Segments: uint64(len(state.Segments())), Archived: archived}
+			return err
+		})
+	}
+	return report, reads.Wait()
+}
+
+func (src *source) readLog(r *replica.Replica, order *pb.BackupOrder) (*pb.BackupReport, error) {
+	applied := r.State().Mark().Index
+	after := consensus.Mark{Index: order.After.GetIndex(), Term: order.After.GetTerm()}
+	report := &pb.BackupReport{Shards: []*pb.ShardReport{{Index: applied}}}
+	batches, reached, err := r.Raft().Committed(after, min(applied, cmp.Or(order.Through, applied)))
+	if errors.Is(err, consensus.ErrTrimmed) {
+		return report, nil
+	}
+	entries := pb.Encode(&pb.LogEntries{Batches: batches})
+	report.Log = &pb.LogPart{
+		After: after.Index, Through: &pb.CopyMark{Index: reached.Index, Term: reached.Term}, Data: src.compressor.EncodeAll(entries, nil), Bytes: uint64(len(entries)),
+	}
+	return report, err
+}
+
+// sendState sends the last part only if all of the copy could be read.
+func (src *source) sendState() error {
+	state, data := src.state, make([]byte, frameBytes)
+	src.state = nil
+	defer state.Close()
+	for last := false; !last; {
+		part := bytes.NewBuffer(data[:0])
+		_, err := io.CopyN(part, state, frameBytes-bytes.MinRead)
+		if last = errors.Is(err, io.EOF); err != nil && !last {
+			return err
 		}
-		if p.copy != nil {
-			p.copy.Close()
+		if err := src.out.send(pb.Encode(&pb.StatePart{Data: src.compressor.EncodeAll(part.Bytes(), nil), Last: last, Bytes: uint64(part.Len())})); err != nil {
+			return err
 		}
 	}
+	return nil
 }

@@ -1,25 +1,22 @@
 package backup
 
 import (
-	"cmp"
+	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"net"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/types/known/timestamppb"
-
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/archive"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
 	"github.com/tessel-freight/tessel/internal/replica"
 	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -27,22 +24,26 @@ import (
 const DefaultRate = 32
 
 const (
-	// A cut is spoilt if a leader changes during it, and is then tried again.
-	cutTries = 8
-	cutPause = time.Second
-	// stageTime bounds a stage of a cut, and stallTime a backup that neither reads nor writes.
-	stageTime = 30 * time.Second
-	stallTime = time.Minute
+	// stallTime bounds a backup that gets nowhere, or whose reader takes nothing.
+	stallTime  = time.Minute
+	pieceBytes = 1 << 20
 )
 
 // Config is a server, as backups need it.
 type Config struct {
 	Cluster, Site string
+	Shards        int
+	Map           func() *pb.SiteMap
 	Roster        *roster.Roster
 	Replicas      *replica.Set
 	// Dial opens a stream that another server passes to Serve.
-	Dial  func(ctx context.Context, server string) (io.ReadWriteCloser, error)
-	Clock env.Clock
+	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
+	// ReadSegment returns a sound copy from wherever there is one.
+	ReadSegment func(context.Context, segment.Info) ([]byte, error)
+	// Archive is nil if the site has none.
+	Archive archive.Store
+	Clock   env.Clock
+	Log     *slog.Logger
 }
 
 // Service takes backups, and gives this server's shards to those that others take.
@@ -50,6 +51,8 @@ type Service struct {
 	Config
 	tasks  *wait.Group
 	taking atomic.Bool
+	// standing is nil unless this server keeps the continuous backup.
+	standing atomic.Pointer[standing]
 }
 
 // New returns a service, which must be closed.
@@ -58,175 +61,148 @@ func New(cfg Config) *Service { return &Service{Config: cfg, tasks: wait.NewGrou
 // Close ends this server's part in every backup.
 func (s *Service) Close() { s.tasks.Stop() }
 
-// cut is a copy of every shard, pinned on its leader.
-type cut struct {
-	manifest *pb.Manifest
-	// leaders is indexed by shard.
-	leaders []*leader
-	all     map[string]*leader
-	// ctx ends when the copies are given up.
-	ctx   context.Context
-	close context.CancelFunc
-}
-
-type leader struct {
-	*line
-	name   string
-	shards []uint32
-}
-
-// Take writes a backup of the site. A server takes one at a time.
-func (s *Service) Take(ctx context.Context, to io.Writer, mibPerSecond uint32) error {
+// Take takes a backup of the site, or goes on with one. A server takes one at a time.
+func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send func(*tesselv1.BackupPiece) error) error {
+	var progress *pb.BackupProgress
+	if len(req.Resume) > 0 {
+		if progress = new(pb.BackupProgress); progress.UnmarshalVT(req.Resume) != nil || progress.Continuous || req.ToArchive != (len(progress.Parts) > 0) {
+			return errBadResume
+		}
+	}
+	if req.ToArchive && s.Archive == nil {
+		return refusal.New(refusal.Invalid, "this server's settings name no archive")
+	}
+	st, err := s.newStream(progress, req.MibPerSecond)
+	if err != nil {
+		return err
+	}
 	if s.taking.Swap(true) {
 		return refusal.New(refusal.Overloaded, "this server is taking a backup already")
 	}
-	finish := sync.OnceFunc(func() { s.taking.Store(false) })
-	defer finish()
-	c, err := s.cut(ctx)
-	for try := 1; err != nil && try < cutTries && wait.Sleep(ctx, cutPause); try++ {
-		c, err = s.cut(ctx)
-	}
-	if err != nil {
-		return refusal.New(refusal.Unavailable, "a backup needs every shard to keep its leader for a moment: %v", err)
-	}
-	defer c.close()
-	// A write to a reader that has stopped never returns, so the timer makes way for the next backup.
-	stalled := time.AfterFunc(stallTime, func() {
-		c.close()
-		finish()
+	ctx, cancel := context.WithCancel(ctx)
+	finish := sync.OnceFunc(func() {
+		cancel()
+		s.taking.Store(false)
 	})
-	defer stalled.Stop()
-	pace := rate.NewLimiter(rate.Limit(cmp.Or(mibPerSecond, DefaultRate))*(1<<20), 2*frameBytes)
-	if err := c.write(newFrameWriter(pacedWriter{c.ctx, to, pace, stalled})); err != nil {
+	defer finish()
+	defer st.hangUp()
+	watched := func(piece *tesselv1.BackupPiece) error {
+		// A write to a reader that has stopped never returns, so the timer makes way for the next backup.
+		defer time.AfterFunc(stallTime, finish).Stop()
+		err := send(piece)
+		if err != nil {
+			cancel()
+		}
+		return err
+	}
+	take := st.toFile
+	if req.ToArchive {
+		take = st.toArchive
+	}
+	if err := take(ctx, watched); err != nil {
 		return refusal.New(refusal.Unavailable, "the backup broke off: %v", err)
 	}
 	return nil
 }
 
-func (s *Service) cut(ctx context.Context) (*cut, error) {
-	view := s.Roster.View()
-	c := &cut{all: map[string]*leader{}, manifest: &pb.Manifest{
-		Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(s.Clock.Now()), Copies: make([]*pb.CopyMark, view.Shards()),
-	}}
-	c.ctx, c.close = context.WithCancel(ctx)
-	late := time.AfterFunc(stageTime, c.close)
-	defer late.Stop()
-	err := s.reachLeaders(c, view)
-	// Every shard is held before any is pinned, and pinned before any resumes.
-	for _, stage := range []pb.CutStage{pb.CutStage_FLUSH, pb.CutStage_HOLD, pb.CutStage_PIN, pb.CutStage_RESUME} {
-		if err == nil {
-			late.Reset(stageTime)
-			err = c.advance(stage)
-		}
-	}
-	if err != nil {
-		c.close()
-	}
-	return c, err
-}
-
-func (s *Service) reachLeaders(c *cut, view *roster.View) error {
-	for shard := range uint32(view.Shards()) {
-		name := view.Leaders[shard].Link.Name
-		if name == "" {
-			return fmt.Errorf("shard %d has no leader", shard)
-		}
-		if c.all[name] == nil {
-			conn, err := s.reach(c.ctx, name)
-			if err != nil {
+func (st *stream) toFile(ctx context.Context, send func(*tesselv1.BackupPiece) error) error {
+	st.deliver = func(ctx context.Context) error {
+		for st.unsent.Len() > 0 && ctx.Err() == nil {
+			piece := &tesselv1.BackupPiece{Data: bytes.Clone(st.unsent.Next(pieceBytes))}
+			if piece.Continued = st.unsent.Len() > 0; !piece.Continued {
+				piece.Resume = pb.Encode(st.saved())
+			}
+			if err := send(piece); err != nil {
 				return err
 			}
-			context.AfterFunc(c.ctx, func() { conn.Close() })
-			c.all[name] = &leader{line: newLine(conn), name: name}
 		}
-		c.all[name].shards = append(c.all[name].shards, shard)
-		c.leaders = append(c.leaders, c.all[name])
+		return ctx.Err()
 	}
-	return nil
-}
-
-func (s *Service) reach(ctx context.Context, server string) (io.ReadWriteCloser, error) {
-	if server != s.Roster.Name() {
-		return s.Dial(ctx, server)
+	if st.progress.Cut == nil {
+		if err := st.insist(ctx, st.reachCut); err != nil {
+			return err
+		}
 	}
-	near, far := net.Pipe()
-	s.Serve(far)
-	return near, nil
-}
-
-func (c *cut) advance(stage pb.CutStage) error {
-	var orders errgroup.Group
-	for _, l := range c.all {
-		orders.Go(func() error {
-			report, err := l.order(stage, l.shards...)
-			if err != nil || stage != pb.CutStage_PIN {
-				return err
-			}
-			if len(report.Marks) != len(l.shards) {
-				return fmt.Errorf("%s pinned %d of its %d shards", l.name, len(report.Marks), len(l.shards))
-			}
-			for i, shard := range l.shards {
-				c.manifest.Copies[shard] = report.Marks[i]
-			}
-			return nil
-		})
-	}
-	return orders.Wait()
-}
-
-func (l *leader) order(stage pb.CutStage, shards ...uint32) (*pb.CutReport, error) {
-	report := new(pb.CutReport)
-	err := l.send(pb.Encode(&pb.CutOrder{Stage: stage, Shards: shards}))
-	if err == nil {
-		err = l.receive(report)
-	}
-	if err == nil && report.Failure != "" {
-		err = errors.New(report.Failure)
-	}
-	return report, l.blame(err)
-}
-
-func (l *leader) blame(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, ErrCutShort):
-		return fmt.Errorf("%s hung up", l.name)
-	default:
-		return fmt.Errorf("%s: %w", l.name, err)
-	}
-}
-
-// write reads one shard at a time, so a backup keeps one core of one server busy at most.
-func (c *cut) write(w *frameWriter) error {
-	if err := w.begin(c.manifest); err != nil {
+	if err := st.insist(ctx, st.copySegments); err != nil || st.progress.Ended {
 		return err
 	}
-	for shard, l := range c.leaders {
-		if _, err := l.order(pb.CutStage_SEND, uint32(shard)); err != nil {
+	st.progress.Ended = true
+	return st.write(ctx, &pb.BackupRecord{Record: &pb.BackupRecord_End{End: true}})
+}
+
+// toArchive sends a piece whenever it has got further.
+func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece) error) error {
+	shelf := st.catalog()
+	tell := func() error { return send(&tesselv1.BackupPiece{Resume: pb.Encode(st.saved())}) }
+	st.deliver = func(ctx context.Context) error {
+		if stored, err := st.storePart(ctx); err != nil || !stored {
 			return err
 		}
-		if err := w.section(l.in); err != nil {
-			return l.blame(err)
-		}
-		if err := l.in.nextSection(); err != nil {
+		return tell()
+	}
+	if st.progress.Cut == nil {
+		if err := st.insist(ctx, st.reachStoredCut); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-type pacedWriter struct {
-	ctx     context.Context
-	to      io.Writer
-	pace    *rate.Limiter
-	stalled *time.Timer
-}
-
-func (w pacedWriter) Write(frame []byte) (int, error) {
-	if err := w.pace.WaitN(w.ctx, len(frame)); err != nil {
-		return 0, err
+	for before := uint64(0); ; {
+		var shards []*pb.ShardReport
+		if err := st.insist(ctx, func(ctx context.Context) (err error) {
+			shards, err = st.askAll(ctx, pb.BackupOrder_REPORT)
+			return err
+		}); err != nil {
+			return err
+		}
+		lacking := unarchived(st.progress.Cut, shards)
+		if lacking == 0 {
+			break
+		}
+		if lacking != before {
+			if err := tell(); err != nil {
+				return err
+			}
+		}
+		if before = lacking; !wait.Sleep(ctx, followEvery) {
+			return ctx.Err()
+		}
 	}
-	w.stalled.Reset(stallTime)
-	return w.to.Write(frame)
+	if err := st.insist(ctx, func(ctx context.Context) error { return shelf.publish(ctx, st.saved()) }); err != nil {
+		return err
+	}
+	if err := shelf.prune(ctx, st.progress, st.Clock.Now()); err != nil {
+		st.Log.Warn("could not delete what earlier backups left in the archive", "error", err)
+	}
+	return send(&tesselv1.BackupPiece{Name: pointOf(st.progress).String(), Taken: st.progress.Cut.Taken})
+}
+
+// unarchived counts the segments of a cut that the archive lacks, by a later report.
+func unarchived(cut *pb.Cut, now []*pb.ShardReport) (segments uint64) {
+	for shard, then := range cut.Shards {
+		segments += then.Segments - min(then.Segments, now[shard].GetArchived())
+	}
+	return segments
+}
+
+// partBytes is the size at which a stream's records become an object, if no cut comes first.
+const partBytes = 8 << 20
+
+// storePart puts what is unsent in the archive, if it is large or ends with a cut.
+func (st *stream) storePart(ctx context.Context) (stored bool, _ error) {
+	if st.unsent.Len() < partBytes && (st.unsent.Len() == 0 || !st.atCut) {
+		return false, nil
+	}
+	if err := st.catalog().addPart(ctx, st.progress, st.unsent.Bytes()); err != nil {
+		return false, err
+	}
+	st.unsent.Reset()
+	return true, nil
+}
+
+// reachStoredCut first stores what an earlier try could not, which bounds what is unsent.
+func (st *stream) reachStoredCut(ctx context.Context) error {
+	hadCut := st.atCut && st.unsent.Len() > 0
+	if err := st.deliver(ctx); err != nil || hadCut {
+		return err
+	}
+	return st.reachCut(ctx)
 }

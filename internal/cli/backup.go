@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessel-freight/tessel/internal/archive"
+	"github.com/tessel-freight/tessel/internal/archive/s3"
 	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/durable"
@@ -18,27 +21,37 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/show"
 	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 func backupCommand() *cobra.Command {
-	return group("backup", "Back up a running site, check a backup, or restore one", takeCommand(), verifyBackupCommand(), restoreCommand())
+	return group("backup", "Back up a running site, check a backup, or restore one",
+		takeCommand(), verifyBackupCommand(), restoreCommand(), listBackupsCommand(), deleteBackupCommand())
 }
 
 func takeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "take FILE", Short: "Write a backup of a running site to a new file", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "take [FILE]", Short: "Write a backup of a running site to a new file, or to its archive", Args: cobra.MaximumNArgs(1)}
 	rate := cmd.Flags().Uint32("rate", backup.DefaultRate, "MiB a second that the backup may read")
+	toArchive := cmd.Flags().Bool("to-archive", false, "write it to the site's archive, which has most of it already")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		if args[0] == "" || args[0] == "-" {
+		switch {
+		case *toArchive == (len(args) == 1) || !*toArchive && archive.IsAddress(args[0]):
+			return errors.New("a backup needs either the name of a file or --to-archive")
+		case !*toArchive && (args[0] == "" || args[0] == "-"):
 			return errors.New("a backup needs the name of a file, and cannot go to standard output")
 		}
 		return nil
 	}
-	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		var summary *pb.BackupSummary
-		err := durable.Create(args[0], 0o600, func(file io.Writer) (err error) {
-			summary, err = backup.Download(ctx, r.client.Admin(), r.Timeout, *rate, file)
-			return err
-		})
+		if *toArchive {
+			summary, err = backup.TakeToArchive(ctx, r.client.Admin(), r.Timeout, *rate)
+		} else {
+			err = durable.Create(args[0], 0o600, func(file io.Writer) (err error) {
+				summary, err = backup.Download(ctx, r.client.Admin(), r.Timeout, *rate, file)
+				return err
+			})
+		}
 		if err != nil {
 			return err
 		}
@@ -46,31 +59,91 @@ func takeCommand() *cobra.Command {
 	})
 }
 
-// readCommand completes a command that reads a backup, from a file or standard input, and says what was in it.
-func readCommand(cmd *cobra.Command, use func(context.Context, *backup.Reader) error) *cobra.Command {
+// openCatalog finds a site's backups in the archive at an address.
+type openCatalog func(ctx context.Context, address string) (backup.Catalog, error)
+
+// catalogFlags adds --cluster and --site.
+func catalogFlags(cmd *cobra.Command) openCatalog {
+	cluster, site := cmd.Flags().String("cluster", "", "with an archive: the cluster's name"), cmd.Flags().String("site", "", "with an archive: the site's name")
+	return func(ctx context.Context, address string) (backup.Catalog, error) {
+		if *cluster == "" || *site == "" {
+			return backup.Catalog{}, errors.New("an archive may hold many sites, so give --cluster and --site")
+		}
+		objects, err := s3.Open(ctx, address)
+		return backup.Catalog{Store: objects, Cluster: *cluster, Site: *site}, errors.Join(err, subject.CheckLabel("cluster", *cluster), subject.CheckLabel("site", *site))
+	}
+}
+
+// readCommand completes a command that reads a backup, from a file, standard input or an archive, and says what was in it.
+func readCommand(cmd *cobra.Command, catalog openCatalog, use func(context.Context, *backup.Reader) error) *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	name := cmd.Flags().String("backup", "", "with an archive: a name from tessel backup list (default: the newest)")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = action(func(cmd *cobra.Command, args []string) error {
-		from, _, err := openInput(cmd.Context(), args[0], cmd.InOrStdin())
+		ctx := cmd.Context()
+		read := func(reader *backup.Reader, err error) error {
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			if err := use(ctx, reader); err != nil {
+				return err
+			}
+			return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, reader.Summary, show.Backup)
+		}
+		if archive.IsAddress(args[0]) {
+			backups, err := catalog(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return read(backups.Open(ctx, *name))
+		}
+		if *name != "" {
+			return errors.New("--backup picks one from an archive, and a file holds only one")
+		}
+		from, _, err := openInput(ctx, args[0], cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
 		defer from.Close()
-		reader, err := backup.Open(cmd.Context(), from)
+		return read(backup.Open(ctx, from))
+	})
+	return cmd
+}
+
+func listBackupsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list ARCHIVE", Short: "List a site's backups in an archive, oldest first", Args: cobra.ExactArgs(1)}
+	catalog, asJSON := catalogFlags(cmd), cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = action(func(cmd *cobra.Command, args []string) error {
+		backups, err := catalog(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		if err := use(cmd.Context(), reader); err != nil {
+		list, err := backups.List(cmd.Context())
+		if err != nil {
 			return err
 		}
-		return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, reader.Summary, show.Backup)
+		return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, list, show.Backups)
+	})
+	return cmd
+}
+
+func deleteBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete ARCHIVE NAME", Short: "Delete a backup from an archive, and keep the site's history", Args: cobra.ExactArgs(2)}
+	catalog := catalogFlags(cmd)
+	cmd.RunE = action(func(cmd *cobra.Command, args []string) error {
+		backups, err := catalog(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return backups.Delete(cmd.Context(), args[1])
 	})
 	return cmd
 }
 
 func verifyBackupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify FILE", Short: "Check a backup's checksums and every hash chain, with no cluster"}
-	return readCommand(cmd, func(ctx context.Context, from *backup.Reader) error {
+	cmd := &cobra.Command{Use: "verify FILE|ARCHIVE", Short: "Check a backup's checksums and every hash chain, with no cluster"}
+	return readCommand(cmd, catalogFlags(cmd), func(ctx context.Context, from *backup.Reader) error {
 		dir, err := os.MkdirTemp("", "tessel-verify-")
 		if err != nil {
 			return err
@@ -86,20 +159,38 @@ func verifyBackupCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "restore FILE", Short: "Fill the empty data folder of one founder of a new site from a backup",
+		Use: "restore FILE|ARCHIVE", Short: "Fill the empty data folder of one founder of a new site from a backup",
 		Long: "Stop the earlier site's servers first. Run this on one server only, with the settings of its tessel serve.\n" +
 			"Then start it, and the site's other servers with empty data folders.",
 		Example: "  tessel backup restore yard.backup --config tessel.yaml --name s1",
 	}
 	source := settingsFlags(cmd, config.ServerSettings())
 	fromCluster := cmd.Flags().String("from-cluster", "", "the name of the backup's cluster, if the config has another")
-	return readCommand(cmd, func(ctx context.Context, from *backup.Reader) error {
-		s, err := config.LoadServer(source())
+	settings := sync.OnceValues(func() (config.Server, error) { return config.LoadServer(source()) })
+	// own is the site's archive. If the backup comes from there, its history stays where it is.
+	var own archive.Store
+	catalog := func(ctx context.Context, address string) (backup.Catalog, error) {
+		s, err := settings()
+		if err != nil {
+			return backup.Catalog{}, err
+		}
+		objects, err := s3.Open(ctx, address)
+		given, _ := archive.ParseAddress(address)
+		if set, _ := archive.ParseAddress(s.Archive); set == given {
+			own = objects
+		}
+		return backup.Catalog{Store: objects, Cluster: cmp.Or(*fromCluster, s.Cluster), Site: s.Site}, err
+	}
+	return readCommand(cmd, catalog, func(ctx context.Context, from *backup.Reader) error {
+		s, err := settings()
+		if err == nil && own == nil && s.Archive != "" {
+			own, err = s3.Open(ctx, s.Archive)
+		}
 		if err != nil {
 			return err
 		}
 		return node.Restore(ctx, node.Config{
-			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Env: env.Real(),
+			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
 		}, from, *fromCluster)
 	})
 }

@@ -67,6 +67,13 @@ type Server struct {
 	InsecureNetwork bool `yaml:"insecure_network"`
 	// Rack, if set, keeps a shard's replicas in different racks where that can be done.
 	Rack string `yaml:"rack,omitempty"`
+	// Archive is where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX.
+	Archive string `yaml:"archive,omitempty"`
+	// LocalHistoryMiB bounds the sealed history that stays on this server once it is archived. 0 keeps all.
+	LocalHistoryMiB int `yaml:"local_history_mib,omitempty"`
+	// ContinuousBackup keeps a backup in the archive that is seconds old. It is off because it uploads every step a second
+	// time, in many small calls. Turn it on wherever a site's disks could all be lost together. See journal/continuous-backup.md.
+	ContinuousBackup bool `yaml:"continuous_backup,omitempty"`
 	// Sites names the cluster's other sites, whose requests this server forwards.
 	Sites map[string]Site `yaml:"sites,omitempty"`
 	// Targets names the outside systems that the built-in kind may call.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -73,7 +72,7 @@ type Config struct {
 	// Uplink serves a tractor's link, and returns why it ended. It may be nil.
 	Uplink func(context.Context, *uplink.Wire) error
 	// Backup writes a backup of the site. It is nil on a tractor.
-	Backup func(ctx context.Context, to io.Writer, mibPerSecond uint32) error
+	Backup TakeBackup
 	// OnBoard is the subject of the tractor that this gateway is on, if it is on one.
 	OnBoard string
 	// Monitor may be nil.

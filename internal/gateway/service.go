@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"time"
 
@@ -29,7 +28,7 @@ type service struct {
 	feeds   load
 	crowd   *crowd
 	monitor *Monitor
-	backup  func(context.Context, io.Writer, uint32) error
+	backup  TakeBackup
 	keys    *trust.Keys
 	onBoard string
 	running *sync.WaitGroup

@@ -22,7 +22,8 @@ import (
 func (g *groups) offerBackups() {
 	cfg := &g.node.cfg
 	g.backups = backup.New(backup.Config{
-		Cluster: cfg.Cluster, Site: cfg.Site, Roster: g.node.roster, Replicas: g.shards, Clock: g.node.clock,
+		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
+		ReadSegment: g.readSegment, Archive: cfg.Archive, Clock: g.node.clock, Log: cfg.Log,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, true)
 		},
@@ -67,10 +68,10 @@ func (c *Config) fill(ctx context.Context, data *folder.Folder, from *backup.Rea
 	if err != nil {
 		return err
 	}
-	err = from.Restore(ctx, state, site, c.Env.Clock.Now)
+	err = from.Restore(ctx, state, c.Archive, site, c.Env.Clock.Now)
 	if err = cmp.Or(err, state.Close()); err != nil {
 		return err
 	}
-	site.Era = from.Summary.EpochFloor
+	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.Taken.AsTime().UnixMilli()
 	return control.Plant(data, site)
 }

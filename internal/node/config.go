@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tessel-freight/tessel/internal/archive"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/env/fdlimit"
 	"github.com/tessel-freight/tessel/internal/folder"
@@ -51,6 +52,10 @@ type Config struct {
 	CopyRate int
 	// CacheBytes bounds the awake subjects and the store's heads together. Zero leaves each its default.
 	CacheBytes int64
+	// Archive is nil unless the site has one. LocalHistoryBytes bounds the segments that stay here once they are in it; zero keeps all.
+	Archive           archive.Store
+	LocalHistoryBytes int64
+	ContinuousBackup  bool
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
 	DataDir               string
 	PeerListen, APIListen string

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/archiver"
 	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/control"
@@ -39,8 +40,10 @@ type groups struct {
 	shared *replica.Config
 
 	backups *backup.Service
-	twins   *twins.Guard
-	jury    *jury.Jury
+	// archiver is nil unless the site has an archive.
+	archiver *archiver.Archiver
+	twins    *twins.Guard
+	jury     *jury.Jury
 	// dissent is set once the other replicas have outvoted this server's.
 	dissent atomic.Pointer[string]
 }
@@ -52,6 +55,7 @@ func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
 	g.guardAgainstTwins()
 	g.compareReplicas()
 	g.offerBackups()
+	g.archiver = g.newArchiver()
 	g.node.mesh.Handle(roster.ShardClockChannel, func(from string, frame []byte) {
 		if answer := g.shards.HearClock(frame); answer != nil {
 			g.node.mesh.Send(from, roster.ShardClockChannel, answer)

@@ -50,6 +50,7 @@ func (n *lifetime) startServer() error {
 	n.parts.AddStop(tractors.Close)
 	slowness := n.watchSlowness()
 	n.run(n.groups)
+	n.keepArchive()
 	n.spawn(slowness.Run)
 	n.parts.AddStop(files.SetPatient())
 	return n.serveAPI(api, tractors)

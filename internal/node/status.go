@@ -91,6 +91,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 		status.Problems = append(status.Problems, outage)
 	}
 	view := n.roster.View()
+	n.reportArchive(status, m, view)
 	status.Code = codeInUse(view, n.fleet.Code())
 	status.Warnings = append(status.Warnings, codeWarnings(view, status.Tractors)...)
 	status.OtherSites = slices.Sorted(maps.Keys(n.cfg.Others))

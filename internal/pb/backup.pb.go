@@ -22,67 +22,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type CutStage int32
+type BackupOrder_Stage int32
 
 const (
-	CutStage_CUT_STAGE_UNSPECIFIED CutStage = 0
-	// Write a checkpoint now, so that the hold is short.
-	CutStage_FLUSH CutStage = 1
+	BackupOrder_STAGE_UNSPECIFIED BackupOrder_Stage = 0
 	// Carry no parcels.
-	CutStage_HOLD CutStage = 2
-	// Fix what the copies will hold.
-	CutStage_PIN CutStage = 3
+	BackupOrder_HOLD BackupOrder_Stage = 1
+	// Say how far each shard has come, with all that was saved before.
+	BackupOrder_PIN BackupOrder_Stage = 2
 	// Carry parcels again, and vouch that none was carried since the hold.
-	CutStage_RESUME CutStage = 4
-	// Send a copy. It follows the report.
-	CutStage_SEND CutStage = 5
+	BackupOrder_RESUME BackupOrder_Stage = 3
+	// Send a copy of the live state. It follows the report.
+	BackupOrder_SEND_STATE    BackupOrder_Stage = 4
+	BackupOrder_SEND_LOG      BackupOrder_Stage = 5
+	BackupOrder_LIST_SEGMENTS BackupOrder_Stage = 6
+	// As PIN, with no hold.
+	BackupOrder_REPORT BackupOrder_Stage = 7
 )
 
-// Enum value maps for CutStage.
+// Enum value maps for BackupOrder_Stage.
 var (
-	CutStage_name = map[int32]string{
-		0: "CUT_STAGE_UNSPECIFIED",
-		1: "FLUSH",
-		2: "HOLD",
-		3: "PIN",
-		4: "RESUME",
-		5: "SEND",
+	BackupOrder_Stage_name = map[int32]string{
+		0: "STAGE_UNSPECIFIED",
+		1: "HOLD",
+		2: "PIN",
+		3: "RESUME",
+		4: "SEND_STATE",
+		5: "SEND_LOG",
+		6: "LIST_SEGMENTS",
+		7: "REPORT",
 	}
-	CutStage_value = map[string]int32{
-		"CUT_STAGE_UNSPECIFIED": 0,
-		"FLUSH":                 1,
-		"HOLD":                  2,
-		"PIN":                   3,
-		"RESUME":                4,
-		"SEND":                  5,
+	BackupOrder_Stage_value = map[string]int32{
+		"STAGE_UNSPECIFIED": 0,
+		"HOLD":              1,
+		"PIN":               2,
+		"RESUME":            3,
+		"SEND_STATE":        4,
+		"SEND_LOG":          5,
+		"LIST_SEGMENTS":     6,
+		"REPORT":            7,
 	}
 )
 
-func (x CutStage) Enum() *CutStage {
-	p := new(CutStage)
+func (x BackupOrder_Stage) Enum() *BackupOrder_Stage {
+	p := new(BackupOrder_Stage)
 	*p = x
 	return p
 }
 
-func (x CutStage) String() string {
+func (x BackupOrder_Stage) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (CutStage) Descriptor() protoreflect.EnumDescriptor {
+func (BackupOrder_Stage) Descriptor() protoreflect.EnumDescriptor {
 	return file_tessel_cluster_backup_proto_enumTypes[0].Descriptor()
 }
 
-func (CutStage) Type() protoreflect.EnumType {
+func (BackupOrder_Stage) Type() protoreflect.EnumType {
 	return &file_tessel_cluster_backup_proto_enumTypes[0]
 }
 
-func (x CutStage) Number() protoreflect.EnumNumber {
+func (x BackupOrder_Stage) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use CutStage.Descriptor instead.
-func (CutStage) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use BackupOrder_Stage.Descriptor instead.
+func (BackupOrder_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Manifest begins a backup.
@@ -92,8 +98,9 @@ type Manifest struct {
 	Site    string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// All that was saved before this is in the backup.
 	Taken *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=taken,proto3" json:"taken,omitempty"`
-	// One for each shard, in order.
+	// In formats 1 and 2: one for each shard, in order.
 	Copies        []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Shards        uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +163,733 @@ func (x *Manifest) GetCopies() []*CopyMark {
 	return nil
 }
 
+func (x *Manifest) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+// BackupRecord is a section of a backup after its manifest.
+type BackupRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Types that are valid to be assigned to Record:
+	//
+	//	*BackupRecord_State
+	//	*BackupRecord_Log
+	//	*BackupRecord_Cut
+	//	*BackupRecord_Segment
+	//	*BackupRecord_End
+	Record        isBackupRecord_Record `protobuf_oneof:"record"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRecord) Reset() {
+	*x = BackupRecord{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRecord) ProtoMessage() {}
+
+func (x *BackupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
+func (*BackupRecord) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BackupRecord) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetRecord() isBackupRecord_Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetState() *StatePart {
+	if x != nil {
+		if x, ok := x.Record.(*BackupRecord_State); ok {
+			return x.State
+		}
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetLog() *LogPart {
+	if x != nil {
+		if x, ok := x.Record.(*BackupRecord_Log); ok {
+			return x.Log
+		}
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetCut() *Cut {
+	if x != nil {
+		if x, ok := x.Record.(*BackupRecord_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetSegment() *SegmentPart {
+	if x != nil {
+		if x, ok := x.Record.(*BackupRecord_Segment); ok {
+			return x.Segment
+		}
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetEnd() bool {
+	if x != nil {
+		if x, ok := x.Record.(*BackupRecord_End); ok {
+			return x.End
+		}
+	}
+	return false
+}
+
+type isBackupRecord_Record interface {
+	isBackupRecord_Record()
+}
+
+type BackupRecord_State struct {
+	State *StatePart `protobuf:"bytes,2,opt,name=state,proto3,oneof"`
+}
+
+type BackupRecord_Log struct {
+	Log *LogPart `protobuf:"bytes,3,opt,name=log,proto3,oneof"`
+}
+
+type BackupRecord_Cut struct {
+	Cut *Cut `protobuf:"bytes,4,opt,name=cut,proto3,oneof"`
+}
+
+type BackupRecord_Segment struct {
+	Segment *SegmentPart `protobuf:"bytes,5,opt,name=segment,proto3,oneof"`
+}
+
+type BackupRecord_End struct {
+	// A file's last record.
+	End bool `protobuf:"varint,6,opt,name=end,proto3,oneof"`
+}
+
+func (*BackupRecord_State) isBackupRecord_Record() {}
+
+func (*BackupRecord_Log) isBackupRecord_Record() {}
+
+func (*BackupRecord_Cut) isBackupRecord_Record() {}
+
+func (*BackupRecord_Segment) isBackupRecord_Record() {}
+
+func (*BackupRecord_End) isBackupRecord_Record() {}
+
+// StatePart is a part of a copy of a shard's live state.
+type StatePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set in a copy's first part. That replaces all that came earlier of the shard, whole or not.
+	Mark *CopyMark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Compressed with zstd.
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Last bool   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The size of the data without that.
+	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatePart) Reset() {
+	*x = StatePart{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatePart) ProtoMessage() {}
+
+func (x *StatePart) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatePart.ProtoReflect.Descriptor instead.
+func (*StatePart) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StatePart) GetMark() *CopyMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *StatePart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *StatePart) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *StatePart) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// LogPart is the next stretch of a shard's log.
+type LogPart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through *CopyMark              `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	// An encoded LogEntries, compressed with zstd, and its size without that.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPart) Reset() {
+	*x = LogPart{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPart) ProtoMessage() {}
+
+func (x *LogPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPart.ProtoReflect.Descriptor instead.
+func (*LogPart) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogPart) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LogPart) GetThrough() *CopyMark {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *LogPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *LogPart) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type LogEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an encoded Batch.
+	Batches       [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntries) Reset() {
+	*x = LogEntries{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntries) ProtoMessage() {}
+
+func (x *LogEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntries.ProtoReflect.Descriptor instead.
+func (*LogEntries) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogEntries) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// Cut says that the shards agree on every parcel, as the records before it leave them.
+type Cut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All that was saved before this is in the cut.
+	Taken         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=taken,proto3" json:"taken,omitempty"`
+	Shards        []*ShardReport         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Cut) GetTaken() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Cut) GetShards() []*ShardReport {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// ShardReport says how far a shard has come.
+type ShardReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// These are read a moment after the index.
+	Entries       uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	Segments      uint64 `protobuf:"varint,3,opt,name=segments,proto3" json:"segments,omitempty"`
+	Archived      uint64 `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardReport) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *ShardReport) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *ShardReport) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
+// SegmentPart is a part of the file of a sealed segment.
+type SegmentPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentPart) Reset() {
+	*x = SegmentPart{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentPart) ProtoMessage() {}
+
+func (x *SegmentPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentPart.ProtoReflect.Descriptor instead.
+func (*SegmentPart) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SegmentPart) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SegmentPart) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SegmentPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// BackupProgress is all that a server needs to go on with a backup that another began.
+type BackupProgress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SiteId      uint64                 `protobuf:"fixed64,1,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
+	BeganUnixMs int64                  `protobuf:"varint,2,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	// The state of the stream's checksum.
+	Checksum []byte `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// For each shard, how far its log has been written. Index and term are 0 if its live state has not.
+	Marks []*CopyMark `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The shards whose live state has been written whole.
+	Whole []bool `protobuf:"varint,5,rep,packed,name=whole,proto3" json:"whole,omitempty"`
+	// The latest.
+	Cut *Cut `protobuf:"bytes,6,opt,name=cut,proto3" json:"cut,omitempty"`
+	// In a file: the shard whose segments are being written, how many are done, and how much of the next.
+	Shard    uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
+	Segments uint64 `protobuf:"varint,8,opt,name=segments,proto3" json:"segments,omitempty"`
+	Offset   int64  `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
+	Ended    bool   `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`
+	// In an archive: the objects that hold the stream so far.
+	Parts      []*BackupPart `protobuf:"bytes,11,rep,name=parts,proto3" json:"parts,omitempty"`
+	Continuous bool          `protobuf:"varint,12,opt,name=continuous,proto3" json:"continuous,omitempty"`
+	// What has been written of each, before compression.
+	StateBytes    uint64 `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	LogBytes      uint64 `protobuf:"varint,14,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupProgress) Reset() {
+	*x = BackupProgress{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupProgress) ProtoMessage() {}
+
+func (x *BackupProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupProgress.ProtoReflect.Descriptor instead.
+func (*BackupProgress) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BackupProgress) GetSiteId() uint64 {
+	if x != nil {
+		return x.SiteId
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetMarks() []*CopyMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetWhole() []bool {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetCut() *Cut {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *BackupProgress) GetParts() []*BackupPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetContinuous() bool {
+	if x != nil {
+		return x.Continuous
+	}
+	return false
+}
+
+func (x *BackupProgress) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetLogBytes() uint64 {
+	if x != nil {
+		return x.LogBytes
+	}
+	return 0
+}
+
+type BackupPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart) Reset() {
+	*x = BackupPart{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart) ProtoMessage() {}
+
+func (x *BackupPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
+func (*BackupPart) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BackupPart) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *BackupPart) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // CopyMark says where in its shard's log a copy was made.
 type CopyMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -167,7 +901,7 @@ type CopyMark struct {
 
 func (x *CopyMark) Reset() {
 	*x = CopyMark{}
-	mi := &file_tessel_cluster_backup_proto_msgTypes[1]
+	mi := &file_tessel_cluster_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +913,7 @@ func (x *CopyMark) String() string {
 func (*CopyMark) ProtoMessage() {}
 
 func (x *CopyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_backup_proto_msgTypes[1]
+	mi := &file_tessel_cluster_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +926,7 @@ func (x *CopyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyMark.ProtoReflect.Descriptor instead.
 func (*CopyMark) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyMark) GetIndex() uint64 {
@@ -224,14 +958,21 @@ type BackupSummary struct {
 	Unsettled    uint64 `protobuf:"varint,8,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	HighestEpoch uint64 `protobuf:"varint,9,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// After a restore: every new epoch is above this.
-	EpochFloor    uint64 `protobuf:"varint,10,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	EpochFloor uint64 `protobuf:"varint,10,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// Of a backup in an archive.
+	Name string `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
+	// Every hash chain was checked.
+	Verified bool `protobuf:"varint,12,opt,name=verified,proto3" json:"verified,omitempty"`
+	// The site is known to have run until this later time, and to have saved this many entries that the backup lacks.
+	KnownUntil    *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
+	LostEntries   uint64                 `protobuf:"varint,14,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
 	*x = BackupSummary{}
-	mi := &file_tessel_cluster_backup_proto_msgTypes[2]
+	mi := &file_tessel_cluster_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +984,7 @@ func (x *BackupSummary) String() string {
 func (*BackupSummary) ProtoMessage() {}
 
 func (x *BackupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_backup_proto_msgTypes[2]
+	mi := &file_tessel_cluster_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +997,7 @@ func (x *BackupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSummary.ProtoReflect.Descriptor instead.
 func (*BackupSummary) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupSummary) GetCluster() string {
@@ -329,30 +1070,56 @@ func (x *BackupSummary) GetEpochFloor() uint64 {
 	return 0
 }
 
-// CutOrder is what the server that takes a backup asks of one that leads shards.
-type CutOrder struct {
+func (x *BackupSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupSummary) GetVerified() bool {
+	if x != nil {
+		return x.Verified
+	}
+	return false
+}
+
+func (x *BackupSummary) GetKnownUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KnownUntil
+	}
+	return nil
+}
+
+func (x *BackupSummary) GetLostEntries() uint64 {
+	if x != nil {
+		return x.LostEntries
+	}
+	return 0
+}
+
+type BackupList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         CutStage               `protobuf:"varint,1,opt,name=stage,proto3,enum=tessel.cluster.CutStage" json:"stage,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Backups       []*BackupSummary       `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CutOrder) Reset() {
-	*x = CutOrder{}
-	mi := &file_tessel_cluster_backup_proto_msgTypes[3]
+func (x *BackupList) Reset() {
+	*x = BackupList{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CutOrder) String() string {
+func (x *BackupList) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CutOrder) ProtoMessage() {}
+func (*BackupList) ProtoMessage() {}
 
-func (x *CutOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_backup_proto_msgTypes[3]
+func (x *BackupList) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,50 +1130,136 @@ func (x *CutOrder) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CutOrder.ProtoReflect.Descriptor instead.
-func (*CutOrder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{3}
+// Deprecated: Use BackupList.ProtoReflect.Descriptor instead.
+func (*BackupList) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *CutOrder) GetStage() CutStage {
+func (x *BackupList) GetBackups() []*BackupSummary {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+// BackupOrder is what the server that takes a backup asks of one that has shards.
+type BackupOrder struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stage  BackupOrder_Stage      `protobuf:"varint,1,opt,name=stage,proto3,enum=tessel.cluster.BackupOrder_Stage" json:"stage,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// For HOLD: how long it may last.
+	HoldMs uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// For SEND_LOG: where to begin, and the index at which to stop, or 0 for the end.
+	After   *CopyMark `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64    `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
+	// For LIST_SEGMENTS: how many to leave out.
+	Skip          uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupOrder) Reset() {
+	*x = BackupOrder{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupOrder) ProtoMessage() {}
+
+func (x *BackupOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupOrder.ProtoReflect.Descriptor instead.
+func (*BackupOrder) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BackupOrder) GetStage() BackupOrder_Stage {
 	if x != nil {
 		return x.Stage
 	}
-	return CutStage_CUT_STAGE_UNSPECIFIED
+	return BackupOrder_STAGE_UNSPECIFIED
 }
 
-func (x *CutOrder) GetShards() []uint32 {
+func (x *BackupOrder) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
 	}
 	return nil
 }
 
-// CutReport answers a CutOrder.
-type CutReport struct {
+func (x *BackupOrder) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *BackupOrder) GetAfter() *CopyMark {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *BackupOrder) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *BackupOrder) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+// BackupReport answers a BackupOrder.
+type BackupReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Failure string                 `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
-	// For PIN, in the order of the shards.
-	Marks         []*CopyMark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	// In the order of the shards.
+	Shards []*ShardReport `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// For SEND_STATE.
+	Mark *CopyMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// For SEND_LOG. Absent if the log no longer reaches back that far.
+	Log           *LogPart `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
+	Segments      []string `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CutReport) Reset() {
-	*x = CutReport{}
-	mi := &file_tessel_cluster_backup_proto_msgTypes[4]
+func (x *BackupReport) Reset() {
+	*x = BackupReport{}
+	mi := &file_tessel_cluster_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CutReport) String() string {
+func (x *BackupReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CutReport) ProtoMessage() {}
+func (*BackupReport) ProtoMessage() {}
 
-func (x *CutReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_backup_proto_msgTypes[4]
+func (x *BackupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,21 +1270,42 @@ func (x *CutReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CutReport.ProtoReflect.Descriptor instead.
-func (*CutReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
+func (*BackupReport) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_backup_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *CutReport) GetFailure() string {
+func (x *BackupReport) GetFailure() string {
 	if x != nil {
 		return x.Failure
 	}
 	return ""
 }
 
-func (x *CutReport) GetMarks() []*CopyMark {
+func (x *BackupReport) GetShards() []*ShardReport {
 	if x != nil {
-		return x.Marks
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *BackupReport) GetMark() *CopyMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *BackupReport) GetLog() *LogPart {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *BackupReport) GetSegments() []string {
+	if x != nil {
+		return x.Segments
 	}
 	return nil
 }
@@ -440,15 +1314,72 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9c\x01\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x120\n" +
-	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\"4\n" +
+	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\x12\x16\n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\"\x84\x02\n" +
+	"\fBackupRecord\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +
+	"\x03log\x18\x03 \x01(\v2\x17.tessel.cluster.LogPartH\x00R\x03log\x12'\n" +
+	"\x03cut\x18\x04 \x01(\v2\x13.tessel.cluster.CutH\x00R\x03cut\x127\n" +
+	"\asegment\x18\x05 \x01(\v2\x1b.tessel.cluster.SegmentPartH\x00R\asegment\x12\x12\n" +
+	"\x03end\x18\x06 \x01(\bH\x00R\x03endB\b\n" +
+	"\x06record\"w\n" +
+	"\tStatePart\x12,\n" +
+	"\x04mark\x18\x01 \x01(\v2\x18.tessel.cluster.CopyMarkR\x04mark\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"}\n" +
+	"\aLogPart\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
+	"\athrough\x18\x02 \x01(\v2\x18.tessel.cluster.CopyMarkR\athrough\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"&\n" +
+	"\n" +
+	"LogEntries\x12\x18\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
+	"\x03Cut\x120\n" +
+	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"u\n" +
+	"\vShardReport\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
+	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
+	"\barchived\x18\x04 \x01(\x04R\barchived\"M\n" +
+	"\vSegmentPart\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc6\x03\n" +
+	"\x0eBackupProgress\x12\x17\n" +
+	"\asite_id\x18\x01 \x01(\x06R\x06siteId\x12\"\n" +
+	"\rbegan_unix_ms\x18\x02 \x01(\x03R\vbeganUnixMs\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12.\n" +
+	"\x05marks\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x05marks\x12\x14\n" +
+	"\x05whole\x18\x05 \x03(\bR\x05whole\x12%\n" +
+	"\x03cut\x18\x06 \x01(\v2\x13.tessel.cluster.CutR\x03cut\x12\x14\n" +
+	"\x05shard\x18\a \x01(\rR\x05shard\x12\x1a\n" +
+	"\bsegments\x18\b \x01(\x04R\bsegments\x12\x16\n" +
+	"\x06offset\x18\t \x01(\x03R\x06offset\x12\x14\n" +
+	"\x05ended\x18\n" +
+	" \x01(\bR\x05ended\x120\n" +
+	"\x05parts\x18\v \x03(\v2\x1a.tessel.cluster.BackupPartR\x05parts\x12\x1e\n" +
+	"\n" +
+	"continuous\x18\f \x01(\bR\n" +
+	"continuous\x12\x1f\n" +
+	"\vstate_bytes\x18\r \x01(\x04R\n" +
+	"stateBytes\x12\x1b\n" +
+	"\tlog_bytes\x18\x0e \x01(\x04R\blogBytes\"6\n" +
+	"\n" +
+	"BackupPart\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"4\n" +
 	"\bCopyMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb7\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc7\x03\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -461,21 +1392,40 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\t \x01(\x04R\fhighestEpoch\x12\x1f\n" +
 	"\vepoch_floor\x18\n" +
 	" \x01(\x04R\n" +
-	"epochFloor\"R\n" +
-	"\bCutOrder\x12.\n" +
-	"\x05stage\x18\x01 \x01(\x0e2\x18.tessel.cluster.CutStageR\x05stage\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"U\n" +
-	"\tCutReport\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure\x12.\n" +
-	"\x05marks\x18\x02 \x03(\v2\x18.tessel.cluster.CopyMarkR\x05marks*Y\n" +
-	"\bCutStage\x12\x19\n" +
-	"\x15CUT_STAGE_UNSPECIFIED\x10\x00\x12\t\n" +
-	"\x05FLUSH\x10\x01\x12\b\n" +
-	"\x04HOLD\x10\x02\x12\a\n" +
-	"\x03PIN\x10\x03\x12\n" +
+	"epochFloor\x12\x12\n" +
+	"\x04name\x18\v \x01(\tR\x04name\x12\x1a\n" +
+	"\bverified\x18\f \x01(\bR\bverified\x12;\n" +
+	"\vknown_until\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"knownUntil\x12!\n" +
+	"\flost_entries\x18\x0e \x01(\x04R\vlostEntries\"E\n" +
 	"\n" +
-	"\x06RESUME\x10\x04\x12\b\n" +
-	"\x04SEND\x10\x05B.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"BackupList\x127\n" +
+	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +
+	"\vBackupOrder\x127\n" +
+	"\x05stage\x18\x01 \x01(\x0e2!.tessel.cluster.BackupOrder.StageR\x05stage\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x17\n" +
+	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\x12.\n" +
+	"\x05after\x18\x04 \x01(\v2\x18.tessel.cluster.CopyMarkR\x05after\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04skip\x18\x06 \x01(\x04R\x04skip\"z\n" +
+	"\x05Stage\x12\x15\n" +
+	"\x11STAGE_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04HOLD\x10\x01\x12\a\n" +
+	"\x03PIN\x10\x02\x12\n" +
+	"\n" +
+	"\x06RESUME\x10\x03\x12\x0e\n" +
+	"\n" +
+	"SEND_STATE\x10\x04\x12\f\n" +
+	"\bSEND_LOG\x10\x05\x12\x11\n" +
+	"\rLIST_SEGMENTS\x10\x06\x12\n" +
+	"\n" +
+	"\x06REPORT\x10\a\"\xd2\x01\n" +
+	"\fBackupReport\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\x123\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\x12,\n" +
+	"\x04mark\x18\x03 \x01(\v2\x18.tessel.cluster.CopyMarkR\x04mark\x12)\n" +
+	"\x03log\x18\x04 \x01(\v2\x17.tessel.cluster.LogPartR\x03log\x12\x1a\n" +
+	"\bsegments\x18\x05 \x03(\tR\bsegmentsB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_backup_proto_rawDescOnce sync.Once
@@ -490,27 +1440,53 @@ func file_tessel_cluster_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tessel_cluster_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tessel_cluster_backup_proto_goTypes = []any{
-	(CutStage)(0),                 // 0: tessel.cluster.CutStage
+	(BackupOrder_Stage)(0),        // 0: tessel.cluster.BackupOrder.Stage
 	(*Manifest)(nil),              // 1: tessel.cluster.Manifest
-	(*CopyMark)(nil),              // 2: tessel.cluster.CopyMark
-	(*BackupSummary)(nil),         // 3: tessel.cluster.BackupSummary
-	(*CutOrder)(nil),              // 4: tessel.cluster.CutOrder
-	(*CutReport)(nil),             // 5: tessel.cluster.CutReport
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*BackupRecord)(nil),          // 2: tessel.cluster.BackupRecord
+	(*StatePart)(nil),             // 3: tessel.cluster.StatePart
+	(*LogPart)(nil),               // 4: tessel.cluster.LogPart
+	(*LogEntries)(nil),            // 5: tessel.cluster.LogEntries
+	(*Cut)(nil),                   // 6: tessel.cluster.Cut
+	(*ShardReport)(nil),           // 7: tessel.cluster.ShardReport
+	(*SegmentPart)(nil),           // 8: tessel.cluster.SegmentPart
+	(*BackupProgress)(nil),        // 9: tessel.cluster.BackupProgress
+	(*BackupPart)(nil),            // 10: tessel.cluster.BackupPart
+	(*CopyMark)(nil),              // 11: tessel.cluster.CopyMark
+	(*BackupSummary)(nil),         // 12: tessel.cluster.BackupSummary
+	(*BackupList)(nil),            // 13: tessel.cluster.BackupList
+	(*BackupOrder)(nil),           // 14: tessel.cluster.BackupOrder
+	(*BackupReport)(nil),          // 15: tessel.cluster.BackupReport
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_tessel_cluster_backup_proto_depIdxs = []int32{
-	6, // 0: tessel.cluster.Manifest.taken:type_name -> google.protobuf.Timestamp
-	2, // 1: tessel.cluster.Manifest.copies:type_name -> tessel.cluster.CopyMark
-	6, // 2: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
-	0, // 3: tessel.cluster.CutOrder.stage:type_name -> tessel.cluster.CutStage
-	2, // 4: tessel.cluster.CutReport.marks:type_name -> tessel.cluster.CopyMark
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	16, // 0: tessel.cluster.Manifest.taken:type_name -> google.protobuf.Timestamp
+	11, // 1: tessel.cluster.Manifest.copies:type_name -> tessel.cluster.CopyMark
+	3,  // 2: tessel.cluster.BackupRecord.state:type_name -> tessel.cluster.StatePart
+	4,  // 3: tessel.cluster.BackupRecord.log:type_name -> tessel.cluster.LogPart
+	6,  // 4: tessel.cluster.BackupRecord.cut:type_name -> tessel.cluster.Cut
+	8,  // 5: tessel.cluster.BackupRecord.segment:type_name -> tessel.cluster.SegmentPart
+	11, // 6: tessel.cluster.StatePart.mark:type_name -> tessel.cluster.CopyMark
+	11, // 7: tessel.cluster.LogPart.through:type_name -> tessel.cluster.CopyMark
+	16, // 8: tessel.cluster.Cut.taken:type_name -> google.protobuf.Timestamp
+	7,  // 9: tessel.cluster.Cut.shards:type_name -> tessel.cluster.ShardReport
+	11, // 10: tessel.cluster.BackupProgress.marks:type_name -> tessel.cluster.CopyMark
+	6,  // 11: tessel.cluster.BackupProgress.cut:type_name -> tessel.cluster.Cut
+	10, // 12: tessel.cluster.BackupProgress.parts:type_name -> tessel.cluster.BackupPart
+	16, // 13: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
+	16, // 14: tessel.cluster.BackupSummary.known_until:type_name -> google.protobuf.Timestamp
+	12, // 15: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
+	0,  // 16: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
+	11, // 17: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
+	7,  // 18: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
+	11, // 19: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
+	4,  // 20: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_backup_proto_init() }
@@ -518,13 +1494,20 @@ func file_tessel_cluster_backup_proto_init() {
 	if File_tessel_cluster_backup_proto != nil {
 		return
 	}
+	file_tessel_cluster_backup_proto_msgTypes[1].OneofWrappers = []any{
+		(*BackupRecord_State)(nil),
+		(*BackupRecord_Log)(nil),
+		(*BackupRecord_Cut)(nil),
+		(*BackupRecord_Segment)(nil),
+		(*BackupRecord_End)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_backup_proto_rawDesc), len(file_tessel_cluster_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

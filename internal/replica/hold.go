@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"time"
 
@@ -11,11 +10,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
-// maxHold ends a hold whose backup has stalled.
-const maxHold = 5 * time.Second
-
 // Hold keeps a leader from carrying parcels, and from taking any off its queues. Steps go on.
-// Copies of all shards that are made while all are held agree on every parcel.
+// The states that all shards pass through while all are held agree on every parcel.
 type Hold struct {
 	replica *Replica
 	tenure  *tenure
@@ -23,11 +19,11 @@ type Hold struct {
 	lift    func()
 }
 
-// Flush writes a checkpoint, so that an Export soon after has little to write.
-func (r *Replica) Flush() error { return r.state.Flush() }
+// State is the replica's copy of its shard.
+func (r *Replica) State() *store.Shard { return r.state }
 
-// Hold begins a hold, which the caller must end.
-func (r *Replica) Hold() (*Hold, error) {
+// Hold begins a hold, which the caller must end. It lapses after a time, in case the backup has stalled.
+func (r *Replica) Hold(atMost time.Duration) (*Hold, error) {
 	t := r.tenure.Load()
 	if t == nil {
 		return nil, consensus.ErrNotLeader
@@ -37,15 +33,7 @@ func (r *Replica) Hold() (*Hold, error) {
 		t.holds.Add(-1)
 		t.outgoing.Ring()
 	})
-	return &Hold{replica: r, tenure: t, lapse: time.AfterFunc(maxHold, lift), lift: lift}, nil
-}
-
-// Export streams a copy with all that was saved before the call. The caller must close it.
-func (h *Hold) Export(ctx context.Context) (store.Mark, io.ReadCloser, error) {
-	if err := h.replica.group.Barrier(ctx); err != nil {
-		return store.Mark{}, nil, err
-	}
-	return h.replica.state.Export()
+	return &Hold{replica: r, tenure: t, lapse: time.AfterFunc(atMost, lift), lift: lift}, nil
 }
 
 // End ends the hold. It fails if a parcel may have been carried since the hold began.

@@ -5,7 +5,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pb"
 )
 
-// Census checks every journal of a shard against its hash chain, and adds what it finds to a summary.
+// Census adds a shard to a summary. For one that is to be verified, it checks every journal against its hash chain.
 // It stops with the first error that stop returns.
 func Census(tables Reader, sum *pb.BackupSummary, stop func() error) error {
 	return guard(func() {
@@ -14,7 +14,9 @@ func Census(tables Reader, sum *pb.BackupSummary, stop func() error) error {
 		v.scanUnder(nameTable.key(), func(subject, _ []byte) bool {
 			must(stop())
 			h := v.head(string(subject))
-			v.checkChain(h)
+			if sum.Verified {
+				v.checkChain(h)
+			}
 			sum.Subjects++
 			sum.Entries += h.position
 			sum.Unsettled += uint64(h.UnsettledItems)

@@ -31,6 +31,7 @@ func Site(status *tesselv1.SiteStatus) string {
 		}
 	}
 	s.add("set aside", aside...)
+	s.archive(status.Archive)
 	s.add("tractors", fleet(status.Tractors))
 	hostTable(&s, status.Hosts)
 	return s.text()

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/archive"
 	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // Backup takes a backup through the API.
@@ -35,10 +37,30 @@ func (s *Site) TryRestore(name string, file []byte) error {
 // a backup to the last of them, cuts its power, and waits until all is well.
 func (s *Site) Restore(file []byte) {
 	s.T.Helper()
+	s.replace(func(name string) error { return s.TryRestore(name, file) })
+}
+
+// RestoreFrom is Restore from a backup in an archive, or from the newest if the name is empty.
+func (s *Site) RestoreFrom(objects archive.Store, backupName string) (found *pb.BackupSummary) {
+	s.T.Helper()
+	s.replace(func(name string) error {
+		from, err := backup.Catalog{Store: objects, Cluster: "test", Site: s.Name}.Open(context.Background(), backupName)
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		found = from.Summary
+		return node.Restore(context.Background(), s.config(name), from, "")
+	})
+	return found
+}
+
+func (s *Site) replace(restore func(server string) error) {
+	s.T.Helper()
 	s.Kill(s.Servers()...)
 	clear(s.Disks)
 	name := s.Founders[len(s.Founders)-1].Name
-	require.NoError(s.T, s.TryRestore(name, file))
+	require.NoError(s.T, restore(name))
 	s.Disks[name] = s.Copy(name)
 	s.Found()
 }

@@ -48,6 +48,9 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 			if cancel(); failed == nil {
 				return nil
 			}
+			if mender, ok := source.(interface{ Suspect(Info, error) }); ok && errors.Is(failed, ErrDamaged) {
+				mender.Suspect(segment, failed)
+			}
 			err = fmt.Errorf("%w; %w", err, failed)
 		}
 	}

@@ -1,0 +1,196 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-freight/tessel/internal/archive"
+	"github.com/tessel-freight/tessel/internal/store/segment"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	// atOnce is how many shards a job works on. Each upload holds a segment in memory.
+	atOnce = 3
+	// turn is how many of a shard's segments a job takes before the next shard's.
+	turn = 8
+	// recordTime bounds the wait for a shard that has lost its leader. The next one uploads the segment again.
+	recordTime = 5 * time.Second
+)
+
+func (a *Archiver) eachShard(work func(shard uint32, s *survey) error) error {
+	var shards errgroup.Group
+	shards.SetLimit(atOnce)
+	for shard := range uint32(a.Shards) {
+		shards.Go(func() error {
+			if s := a.surveys[shard].Load(); s != nil {
+				return work(shard, s)
+			}
+			return nil
+		})
+	}
+	return shards.Wait()
+}
+
+func (a *Archiver) upload(ctx context.Context) error {
+	return a.eachShard(func(shard uint32, s *survey) error {
+		if s.archived == len(s.all) {
+			return nil
+		}
+		// The survey may be from before the last upload.
+		first, err := s.state.Archived()
+		for next := first; err == nil && next < min(uint64(len(s.all)), first+turn) && a.Leads(shard); next++ {
+			if err = a.put(ctx, s.all[next]); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, recordTime)
+			err = a.Record(ctx, shard, next+1)
+			cancel()
+		}
+		return nil //nolint:nilerr // A shard that cannot save is no fault of the archive's, and the status says so already.
+	})
+}
+
+func (a *Archiver) put(ctx context.Context, info segment.Info) error {
+	data, err := a.Read(ctx, info)
+	if err != nil {
+		return fmt.Errorf("%v has yet to be archived: %w", info, err)
+	}
+	return a.Put(ctx, info, data)
+}
+
+// drop goes from each shard's oldest copy on, and stops at the first that the archive cannot stand in for.
+func (a *Archiver) drop(ctx context.Context) error {
+	return a.eachShard(func(shard uint32, s *survey) error {
+		if s.evicted == 0 || s.dropped.Load() == int64(a.Local.Count(shard)) {
+			return nil
+		}
+		doomed := slices.DeleteFunc(a.Local.Of(shard), func(info segment.Info) bool { return !s.evicts(info) })
+		slices.SortFunc(doomed, func(a, b segment.Info) int {
+			return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Level, b.Level))
+		})
+		if len(doomed) == 0 {
+			// A replica that never had some segments must still take the subjects' tails from them.
+			if next := s.state.History().After(0, s.state.Kept(), 1); len(next) > 0 && s.evicts(next[0]) && !a.Local.Has(next[0]) {
+				return s.state.DropSegment(ctx, next[0])
+			}
+			s.dropped.Store(int64(a.Local.Count(shard)))
+		}
+		for _, info := range doomed[:min(len(doomed), turn)] {
+			if a.isBad(info) {
+				return nil
+			}
+			if err := a.Check(ctx, info); err != nil {
+				return a.judge(info, err)
+			}
+			if err := s.state.DropSegment(ctx, info); err != nil {
+				return fmt.Errorf("dropping %v: %w", info, err)
+			}
+		}
+		return nil
+	})
+}
+
+// mend looks at some of the bad objects. Another server or an operator may have mended one.
+func (a *Archiver) mend(ctx context.Context) error {
+	a.mu.Lock()
+	bad := slices.Collect(maps.Keys(a.bad))
+	a.mu.Unlock()
+	mended := len(bad) == 0
+	for _, info := range bad[:min(len(bad), atOnce*turn)] {
+		err := a.Check(ctx, info)
+		if archive.IsBad(err) {
+			data, lost := a.Read(ctx, info)
+			if lost != nil {
+				continue
+			}
+			err = a.Put(ctx, info, data)
+		}
+		if mended = mended || err == nil; a.judge(info, err) != nil {
+			return err
+		}
+	}
+	if !mended {
+		wait.Sleep(ctx, probeEvery)
+	}
+	return nil
+}
+
+const (
+	// probeEvery is how soon an archive that nothing else calls is found to be out of reach.
+	probeEvery = 5 * time.Second
+	// listEvery is how often a leader compares its shard's segments with the archive's listing.
+	listEvery = time.Hour
+	// scrubRate is the bytes a second that a server reads back for no other reason. Reads from a cloud are paid for.
+	scrubRate = 64 << 10
+)
+
+// auditor looks for objects that were lost or damaged after their upload.
+type auditor struct {
+	*Archiver
+	// listDue has an entry for each shard that was listed since this server began to lead it.
+	listDue            map[uint32]time.Duration
+	probeDue, scrubDue time.Duration
+}
+
+func (a *auditor) audit(ctx context.Context) error {
+	now := a.Clock.Uptime()
+	if now < a.probeDue {
+		return nil
+	}
+	if _, err := a.Store.Get(ctx, a.Site+"/probe", 0, 1); err != nil && !errors.Is(err, archive.ErrMissing) {
+		return err
+	}
+	var led []*survey
+	listDue := map[uint32]time.Duration{}
+	for shard := range uint32(a.Shards) {
+		s := a.surveys[shard].Load()
+		if s == nil || s.archived == 0 || !a.Leads(shard) {
+			continue
+		}
+		if led, listDue[shard] = append(led, s), a.listDue[shard]; now < listDue[shard] {
+			continue
+		}
+		if err := a.compareListing(ctx, shard, s); err != nil {
+			return err
+		}
+		listDue[shard] = now + listEvery
+	}
+	if a.listDue = listDue; len(led) > 0 && now >= a.scrubDue {
+		s := led[rand.N(len(led))]
+		info := s.all[rand.N(s.archived)]
+		if err := a.judge(info, a.Check(ctx, info)); err != nil {
+			return err
+		}
+		a.scrubDue = now + time.Duration(info.Bytes/scrubRate)*time.Second
+	}
+	a.probeDue = now + probeEvery
+	return nil
+}
+
+func (a *Archiver) compareListing(ctx context.Context, shard uint32, s *survey) error {
+	sizes := map[string]int64{}
+	for object, err := range a.Store.List(ctx, a.Folder(shard)) {
+		if err != nil {
+			return err
+		}
+		sizes[object.Name] = object.Size
+	}
+	for _, info := range s.all[:s.archived] {
+		switch size, found := sizes[info.Name()]; {
+		case !found:
+			_ = a.judge(info, fmt.Errorf("%s: %w", a.Name(info), archive.ErrMissing))
+		case size != info.Bytes:
+			_ = a.judge(info, fmt.Errorf("%s: %w: its size is wrong", a.Name(info), archive.ErrDamaged))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package archiver
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tessel-freight/tessel/internal/archive"
+	"github.com/tessel-freight/tessel/internal/store/segment"
+)
+
+// Segments is a site's sealed history in an archive. A segment's name has its hash, so sites that descend from one backup can share it.
+type Segments struct {
+	Store archive.Store
+	Site  string
+}
+
+// Folder holds a shard's segments.
+func (s Segments) Folder(shard uint32) string { return fmt.Sprintf("%s/segments/%d", s.Site, shard) }
+
+// Name is that of a segment's object.
+func (s Segments) Name(info segment.Info) string { return s.Folder(info.Shard) + "/" + info.Name() }
+
+// Put uploads a segment's file, and reads it back.
+func (s Segments) Put(ctx context.Context, info segment.Info, data []byte) error {
+	return archive.PutChecked(ctx, s.Store, s.Name(info), archive.Bytes(data), info.Hash)
+}
+
+// Check reads all of a segment's object, and compares its hash.
+func (s Segments) Check(ctx context.Context, info segment.Info) error {
+	return archive.Copy(ctx, s.Store, s.Name(info), info.Bytes, info.Hash, io.Discard)
+}
+
+// ReadAt is segment.Source's.
+func (s Segments) ReadAt(ctx context.Context, info segment.Info, p []byte, at int64) error {
+	data, err := s.Store.Get(ctx, s.Name(info), at, int64(len(p)))
+	if err == nil && copy(p, data) < len(p) {
+		err = fmt.Errorf("%s: %w: it is cut short", s.Name(info), archive.ErrDamaged)
+	}
+	return err
+}

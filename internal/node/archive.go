@@ -1,0 +1,141 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/archiver"
+	"github.com/tessel-freight/tessel/internal/backup"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/store/segment"
+	"github.com/tessel-freight/tessel/internal/wait"
+)
+
+const (
+	announceArchiveEvery = time.Second
+	// restoreIsNews is for how long the status tells of a restore.
+	restoreIsNews = 24 * time.Hour
+)
+
+// newArchiver returns nil if the server has no archive.
+func (g *groups) newArchiver() *archiver.Archiver {
+	n, cfg := g.node, &g.node.cfg
+	if cfg.Archive == nil {
+		return nil
+	}
+	return archiver.New(archiver.Config{
+		Segments: archiver.Segments{Store: cfg.Archive, Site: cfg.Site}, Limit: cfg.LocalHistoryBytes, Shards: cfg.Shards,
+		Local: g.state.Segments(), Read: g.readSegment, Clock: cfg.Env.Clock, Log: cfg.Log,
+		State: func(shard uint32) *store.Shard {
+			if r := g.shards.Get(shard); r != nil {
+				return r.State()
+			}
+			return nil
+		},
+		Leads: func(shard uint32) bool { return n.roster.View().Leaders[shard].Link.Name == cfg.Name },
+		Record: func(ctx context.Context, shard uint32, segments uint64) error {
+			result, err := n.router.Command(ctx, shard, &pb.Command{Command: &pb.Command_Archived{Archived: segments}})
+			if err == nil && result.Refusal != nil {
+				return result.Refusal
+			}
+			return err
+		},
+	})
+}
+
+func (g *groups) readSegment(ctx context.Context, info segment.Info) ([]byte, error) {
+	file, err := g.state.Fetch(ctx, info)
+	return file.Data, err
+}
+
+// keepArchive sets the archive's work going, if there is one.
+func (n *lifetime) keepArchive() {
+	g := n.groups
+	if g.archiver == nil {
+		return
+	}
+	n.spawn(g.archiver.Run)
+	if n.cfg.ContinuousBackup {
+		n.spawn(g.backups.KeepContinuous)
+	}
+	n.spawn(func(ctx context.Context) {
+		// The next server to keep the continuous backup may be unable to look up its time.
+		var backedUp time.Time
+		for ok := true; ok; ok = wait.Sleep(ctx, announceArchiveEvery) {
+			status := g.archiver.Status()
+			own, failure := g.backups.Standing()
+			if own.After(backedUp) {
+				backedUp = own
+			}
+			if status.ContinuousBackup = n.cfg.ContinuousBackup; !backedUp.IsZero() {
+				status.BackedUp = timestamppb.New(backedUp)
+			}
+			if failure != nil {
+				status.BackupFailure = failure.Error()
+			}
+			n.roster.Announce(func(p *pb.Presence) { p.Archive = status })
+		}
+	})
+}
+
+// reportArchive adds what the servers say of the archive, and of a recent restore.
+func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, view *roster.View) {
+	now := n.clock.Now()
+	if m.GetBackupUnixMs() != 0 && now.Sub(time.UnixMilli(int64(m.Era))) < restoreIsNews {
+		status.Warnings = append(status.Warnings, "the site was restored, and has lost all that was saved after "+time.UnixMilli(m.BackupUnixMs).UTC().Format(time.RFC3339))
+	}
+	problem := func(format string, args ...any) {
+		status.Problems = append(status.Problems, fmt.Sprintf(format, args...))
+	}
+	var without []string
+	for _, host := range status.Hosts {
+		own := view.Heard[host.Name].GetArchive()
+		if own == nil {
+			if host.Heard && host.Class == tesselv1.HostClass_SERVER && host.State != tesselv1.ServerState_REMOVED {
+				without = append(without, host.Name)
+			}
+			continue
+		}
+		status.Archive = cmp.Or(status.Archive, &tesselv1.ArchiveStatus{Address: own.Address, ContinuousBackup: own.ContinuousBackup})
+		all := status.Archive
+		if own.Address != all.Address || own.ContinuousBackup != all.ContinuousBackup {
+			status.Warnings = append(status.Warnings, host.Name+" has other settings for the archive than other servers")
+		}
+		if own.Failure != "" && all.Failure == "" {
+			all.Failure = host.Name + ": " + own.Failure
+		}
+		all.ArchivedSegments, all.WaitingSegments, all.BadObjects = all.ArchivedSegments+own.ArchivedSegments, all.WaitingSegments+own.WaitingSegments, all.BadObjects+own.BadObjects
+		all.BadObjectExample, all.BackupFailure = cmp.Or(all.BadObjectExample, own.BadObjectExample), cmp.Or(all.BackupFailure, own.BackupFailure)
+		if all.ContinuousBackup = all.ContinuousBackup || own.ContinuousBackup; own.BackedUp.AsTime().After(all.BackedUp.AsTime()) {
+			all.BackedUp = own.BackedUp
+		}
+	}
+	all := status.Archive
+	if all == nil {
+		return
+	}
+	for _, name := range without {
+		status.Warnings = append(status.Warnings, name+" has no archive in its settings, and other servers have")
+	}
+	if all.Failure != "" {
+		problem("the archive %s fails, so %d segments wait for it, no local copy is dropped, and dropped entries cannot be read: %s", all.Address, all.WaitingSegments, all.Failure)
+	}
+	if all.BadObjects > 0 {
+		problem("%d objects in the archive are missing or damaged, and no copy has mended them yet; for one, %s", all.BadObjects, all.BadObjectExample)
+	}
+	why := cmp.Or(all.BackupFailure, "it is under way")
+	switch age := now.Sub(all.BackedUp.AsTime()); {
+	case !all.ContinuousBackup:
+	case all.BackedUp == nil:
+		problem("no continuous backup is known yet: %s", why)
+	case age > backup.MostLoss:
+		problem("the continuous backup is %v old: %s", age.Round(time.Second), why)
+	}
+}
