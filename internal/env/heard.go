@@ -19,5 +19,8 @@ func (c HeardConn) Read(into []byte) (int, error) {
 	return n, err
 }
 
+// NetConn is for PacketsOf.
+func (c HeardConn) NetConn() net.Conn { return c.Conn }
+
 // WriteNow is for the function of that name.
 func (c HeardConn) WriteNow(data []byte) int { return WriteNow(c.Conn, data) }

@@ -49,7 +49,9 @@ type report struct {
 	RoundTrips score
 	// UsualFlush is the neighbour's own.
 	UsualFlush time.Duration
-	Load       load
+	// Loss is the share of its packets to this server that it repeats, if that matters. UsualLoss is the most on its other links.
+	Loss, UsualLoss float32
+	Load            load
 }
 
 // load is how much more work a server could take.
@@ -106,6 +108,8 @@ type spread struct{ shortest, longest time.Duration }
 type scores struct {
 	roundTrips, flushes score
 	load                load
+	// lossIn and usualLoss are as it reported them, and lossOut is lossIn for the other direction.
+	lossIn, lossOut, usualLoss float32
 	// age is the periods since the last report.
 	age int
 }
@@ -118,6 +122,8 @@ type judge struct {
 	pauses    history
 	probation Probation
 	reason    string
+	// shed says that the server has given up its work.
+	shed bool
 }
 
 func (j *judge) hear(from string, r report) {
@@ -130,8 +136,14 @@ func (j *judge) hear(from string, r report) {
 		j.neighbours[from] = s
 	}
 	s.age, s.load = 0, r.Load
-	s.roundTrips = r.RoundTrips
+	s.roundTrips, s.lossIn, s.usualLoss = r.RoundTrips, r.Loss, r.UsualLoss
 	s.flushes.add(j.flush, r.UsualFlush, slowFlush)
+}
+
+func (j *judge) noteLoss(to string, share float32) {
+	if s := j.neighbours[to]; s != nil {
+		s.lossOut = share
+	}
 }
 
 // endPeriod takes this server's mean flush and longest pause. One that is warming up has reason to be slow, and no work to give up.
@@ -147,10 +159,10 @@ func (j *judge) endPeriod(flush, pause time.Duration, warmingUp bool) {
 		found = j.finding()
 	}
 	j.probation.Pass(period, found != "")
-	// The first reason stays, since each change is news to the whole site.
+	// The reason for a drain stays, since each change is news to the whole site.
 	if !j.probation.Holds() {
 		j.reason = ""
-	} else if j.reason == "" {
+	} else if found != "" && !j.shed {
 		j.reason = found
 	}
 }
@@ -171,7 +183,25 @@ func (j *judge) finding() string {
 	case slowDisk:
 		return fmt.Sprint("its flushes take ", disk)
 	}
-	return ""
+	return j.loss()
+}
+
+// loss says how many packets are lost, if that is so on most links and on no others.
+func (j *judge) loss() string {
+	var shares []float32
+	for _, s := range j.neighbours {
+		if share := max(s.lossIn, s.lossOut); share > worseBy*s.usualLoss && (s.load < overloaded || j.shed) {
+			shares = append(shares, share)
+		}
+	}
+	if !j.most(len(shares)) {
+		return ""
+	}
+	return fmt.Sprintf("its links lose %.0f%% of their packets", 100*slices.Min(shares))
+}
+
+func (j *judge) most(neighbours int) bool {
+	return neighbours >= fewestNeighbours && 2*neighbours > len(j.neighbours)
 }
 
 // starved reports whether this server waited long for a CPU in each of the last periods. One stall shows in only one.
@@ -185,11 +215,11 @@ func (j *judge) majority(enough int32, of func(*scores) score) (score, bool) {
 	var slow []score
 	for _, s := range j.neighbours {
 		hasRoom := s.load == light || s.load == busy && of(s).Took >= farWorseBy*of(s).Usual
-		if of(s).Points >= enough && (hasRoom || j.probation.Holds()) {
+		if of(s).Points >= enough && (hasRoom || j.shed) {
 			slow = append(slow, of(s))
 		}
 	}
-	if len(slow) < fewestNeighbours || 2*len(slow) <= len(j.neighbours) {
+	if !j.most(len(slow)) {
 		return score{}, false
 	}
 	slices.SortFunc(slow, func(a, b score) int { return cmp.Compare(a.Took, b.Took) })

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/roster"
 )
@@ -64,7 +65,7 @@ func (w world) run(periods int) (time.Duration, string) {
 		for from := 1; from <= 2; from++ {
 			flushes[from].add(at(w.flush, from))
 			roundTripScores[from].add(at(w.link, 3-from), usual.usual(), slowRoundTrip)
-			j.hear(fmt.Sprint(from), report{roundTripScores[from], flushes[from].usual(), loadOf(at(w.cpu, from), at(w.pause, from), usual.usual())})
+			j.hear(fmt.Sprint(from), report{RoundTrips: roundTripScores[from], UsualFlush: flushes[from].usual(), Load: loadOf(at(w.cpu, from), at(w.pause, from), usual.usual())})
 		}
 		if j.endPeriod(at(w.flush, 0), at(w.pause, 0), false); j.reason != "" {
 			return time.Duration(p+1) * period, j.reason
@@ -145,6 +146,33 @@ func TestLatePacketsShowThroughTheNoiseOfBusyServers(t *testing.T) {
 	require.Zero(t, noisy)
 }
 
+func TestLostPacketsCountIfTheyLastAndOnlyThisServerLosesThem(t *testing.T) {
+	lossOf := func(repeats ...uint32) float32 {
+		var l losses
+		for _, n := range repeats {
+			l.add(env.Packets{Sent: l.total.Sent + 100, Repeated: l.total.Repeated + n})
+		}
+		return l.ifLossy()
+	}
+	require.Zero(t, lossOf(0, 50, 50, 0), "one outage")
+	require.Zero(t, lossOf(2, 2, 2, 2), "too few")
+	lossy := lossOf(10, 10, 0, 20)
+
+	finding := func(out1, out2 float32, said report) string {
+		var j judge
+		for name, out := range map[string]float32{"1": out1, "2": out2} {
+			j.hear(name, said)
+			j.noteLoss(name, out)
+		}
+		return j.finding()
+	}
+	require.Equal(t, "its links lose 10% of their packets", finding(lossy, lossy, report{UsualLoss: 0.01}))
+	require.Equal(t, "its links lose 10% of their packets", finding(0, 0, report{Loss: lossy}))
+	require.Empty(t, finding(lossy, 0, report{}), "one bad link")
+	require.Empty(t, finding(lossy, lossy, report{Loss: lossy, UsualLoss: lossy}), "a bad network")
+	require.Empty(t, finding(lossy, lossy, report{Load: overloaded}))
+}
+
 func TestProbationDoublesWithEachRelapseAndIsForgotten(t *testing.T) {
 	var p Probation
 	serve := func() (length time.Duration) {
@@ -160,12 +188,12 @@ func TestProbationDoublesWithEachRelapseAndIsForgotten(t *testing.T) {
 	require.Equal(t, minProbation, serve())
 }
 
-// viewOf has a server for each letter: w is well, d draining, s shed for slowness, l slow now with its work, and L slow now without.
+// viewOf has a server for each letter: w is well, d draining, s shed for slowness, b that and behind, l slow now with its work, and L slow now without.
 func viewOf(states string) *roster.View {
 	view := &roster.View{Heard: map[string]roster.Member{"worker": {Presence: &pb.Presence{Class: tesselv1.HostClass_WORKER, Draining: true}}}}
 	for i, state := range states {
-		p := &pb.Presence{Class: tesselv1.HostClass_SERVER, Draining: state != 'w' && state != 'l', Limping: state == 'l' || state == 'L'}
-		if state == 's' || state == 'L' {
+		p := &pb.Presence{Class: tesselv1.HostClass_SERVER, Draining: state != 'w' && state != 'l', Limping: state == 'l' || state == 'L', Behind: state == 'b'}
+		if state == 's' || state == 'L' || state == 'b' {
 			p.Status = &tesselv1.HostStatus{Slowness: "slow"}
 		}
 		view.Heard[fmt.Sprint(i)] = roster.Member{Presence: p}
@@ -177,7 +205,7 @@ func TestASiteSparesAThirdOfItsServersAtMost(t *testing.T) {
 	for states, want := range map[string]bool{
 		"www": true, "wsw": true, "wws": false, "wss": true, "ssw": false, "wwd": false, "wsd": false,
 		"wwwws": false, "wwwwws": true, "wwwwds": false,
-		"wsl": false, "wls": false, "wLl": true, "wll": true, "wwwwsl": false, "wswwwl": true,
+		"wsl": false, "wbl": true, "wls": false, "wLl": true, "wll": true, "wwwwsl": false, "wswwwl": true,
 	} {
 		require.Equal(t, want, canSpare("1", viewOf(states)), states)
 	}

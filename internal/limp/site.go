@@ -36,13 +36,13 @@ func neighboursOf(self string, view *roster.View) []string {
 }
 
 // canSpare reports whether the site can do without a server's work. Of two that gave theirs up at once, the lower name goes first.
-// One that is only on probation makes way for one that is slow now.
+// One that is only on probation, and has caught up, makes way for one that is slow now.
 func canSpare(self string, view *roster.View) bool {
 	all, ahead := servers(view), 0
 	sheds := func(name string) bool { return view.Heard[name].GetStatus().GetSlowness() != "" }
 	for _, name := range all {
 		yields := sheds(self) && sheds(name) && name > self
-		waits := view.Heard[name].Limping && !view.Heard[self].Limping
+		waits := view.Heard[name].Limping && !view.Heard[self].Limping && !view.Heard[self].Behind
 		if name != self && (view.Heard[name].Draining && !yields || waits) {
 			ahead++
 		}

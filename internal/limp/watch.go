@@ -66,6 +66,7 @@ type neighbour struct {
 	// shortests and longests are those of the last periods.
 	shortests, longests history
 	score               score
+	losses              losses
 }
 
 // message is a probe, its echo or a report.
@@ -201,7 +202,10 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 		if w.neighbours[name] = earlier[name]; earlier[name] == nil {
 			w.neighbours[name] = new(neighbour)
 		}
-		w.neighbours[name].endPeriod(time.Since(w.began))
+		n := w.neighbours[name]
+		n.endPeriod(time.Since(w.began))
+		n.losses.add(w.Mesh.Packets(name))
+		w.judge.noteLoss(name, n.losses.ifLossy())
 	}
 	w.flushes.add(flush)
 	if w.CPUTime != nil {
@@ -215,14 +219,26 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 		if took := (spread{n.shortests.latest(), n.longests.latest()}); took.longest > 0 {
 			usual := w.usualRoundTrips(name)
 			n.score.addRoundTrips(took, usual)
-			w.send(name, message{Kind: kindReport, Report: report{n.score, w.flushes.usual(), loadOf(w.cpu.usual(), w.judge.pauses.usual(), usual.longest)}})
+			w.send(name, message{Kind: kindReport, Report: report{
+				RoundTrips: n.score, UsualFlush: w.flushes.usual(), Loss: n.losses.ifLossy(), UsualLoss: w.usualLoss(name),
+				Load: loadOf(w.cpu.usual(), w.judge.pauses.usual(), usual.longest),
+			}})
 		}
 	}
 	verdict := Verdict{Limping: w.judge.probation.Fresh()}
-	if canSpare(self, view) {
+	if w.judge.shed = w.judge.reason != "" && canSpare(self, view); w.judge.shed {
 		verdict.Reason = w.judge.reason
 	}
 	return verdict
+}
+
+func (w *Watcher) usualLoss(except string) (most float32) {
+	for name, n := range w.neighbours {
+		if share, _ := n.losses.share(); name != except {
+			most = max(most, share)
+		}
+	}
+	return most
 }
 
 // usualRoundTrips has the medians over all neighbours but one, or zeros if there is no other.

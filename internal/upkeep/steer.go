@@ -138,13 +138,14 @@ func (s steering) couldLead(id consensus.NodeID) bool {
 }
 
 // urgentHeir returns whom to hand leadership to, if the leader is draining or is to be removed next.
-// That is the server that the map names, or else a warm one that leads the fewest shards.
+// That is the server that the map names if it is warm, or else a warm one that leads the fewest shards.
 func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
 	self, _ := s.member(s.status.Leader)
 	if !self.GetDraining() && (s.wanted(s.status.Leader) || len(s.status.Voters) <= len(s.place.Want)) {
 		return 0
 	}
-	if planned := consensus.NodeID(s.place.Leader); s.couldLead(planned) {
+	planned := consensus.NodeID(s.place.Leader)
+	if member, _ := s.member(planned); s.couldLead(planned) && warm(member) {
 		return planned
 	}
 	heirs := slices.DeleteFunc(convert[consensus.NodeID](s.place.Want), func(id consensus.NodeID) bool { return !s.couldLead(id) })

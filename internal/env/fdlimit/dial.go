@@ -42,6 +42,9 @@ type dialled struct {
 	release func()
 }
 
+// NetConn is for env.PacketsOf.
+func (d *dialled) NetConn() net.Conn { return d.Conn }
+
 // WriteNow is for env.WriteNow.
 func (d *dialled) WriteNow(data []byte) int { return env.WriteNow(d.Conn, data) }
 
