@@ -102,3 +102,18 @@ groups:
         for: 15m
         labels: {severity: page}
         annotations: {summary: "A quarter of the tractors of {{ $labels.site }} are silent"}
+      - alert: TesselArchiveFailing
+        expr: max by (site) (tessel_archive_failing) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The archive of {{ $labels.site }} is out of reach, or refuses calls"}
+      - alert: TesselArchiveObjectBad
+        expr: max by (site) (tessel_archive_objects_bad) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The archive of {{ $labels.site }} has lost history that no server can replace"}
+      - alert: TesselBackupBehind
+        expr: min by (site) (tessel_backup_age_seconds) > 30
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The continuous backup of {{ $labels.site }} is behind"}

@@ -86,3 +86,25 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: "Messages from east are not being delivered"}
+  - name: an archive fails, has lost an object, and holds up the backup
+    interval: 1m
+    input_series:
+      - {series: 'tessel_archive_failing{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_archive_objects_bad{site="east", instance="s1"}', values: 1+0x20}
+      - {series: 'tessel_backup_age_seconds{site="east", instance="s1"}', values: 90+0x20}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: TesselArchiveFailing
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "The archive of east is out of reach, or refuses calls"}
+      - eval_time: 11m
+        alertname: TesselArchiveObjectBad
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "The archive of east has lost history that no server can replace"}
+      - eval_time: 11m
+        alertname: TesselBackupBehind
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "The continuous backup of east is behind"}
