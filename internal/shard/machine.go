@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -63,8 +62,8 @@ type Machine struct {
 	firstRules     bool
 	rules          uint32
 	scratch, value []byte
-	pair           chain.Pair
-	spare          spares
+	// spare is nil between calls of Apply.
+	spare *spares
 	// restored is nil unless the shard comes from a backup.
 	restored *pb.Restoration
 }
@@ -91,8 +90,11 @@ func Open(tables Reader) (*Machine, error) {
 // and keeps about cacheBytes of rows in memory. After an error, neither the
 // machine nor what it wrote in this call may be used.
 func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
-	m.tables, m.out = tables, tables
-	defer func() { m.tables, m.out, m.applied, m.spare = nil, nil, Applied{}, spares{} }()
+	m.tables, m.out, m.spare = tables, tables, sparePool.Get().(*spares)
+	defer func() {
+		sparePool.Put(m.spare)
+		m.tables, m.out, m.applied, m.spare = nil, nil, Applied{}, nil
+	}()
 	err := guard(func() {
 		before := m.clock
 		m.applied.Results = make([][]*pb.Result, len(batches))
@@ -159,7 +161,7 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	}
 	switch c := next.command.Command.(type) {
 	case *pb.Command_Step:
-		return m.judge(&next.hashed, false)
+		return m.judge(&next.prepared, false)
 	case *pb.Command_Upload:
 		return m.upload(c.Upload)
 	case *pb.Command_Snapshot:

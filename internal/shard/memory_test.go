@@ -90,6 +90,8 @@ func (m *memory) Delete(key []byte) {
 	delete(m.rows, string(key))
 }
 
+func (*memory) Expect([]byte) {}
+
 func (m *memory) Discard(from, to []byte) {
 	for _, key := range slices.Clone(m.between(from, to)) {
 		m.Delete([]byte(key))

@@ -22,7 +22,7 @@ func NewMirror(subject string, image *pb.Image) *Mirror {
 	tables := new(mirrorTables)
 	m, err := Open(tables)
 	must(err)
-	m.tables, m.out = tables, tables
+	m.tables, m.out, m.spare = tables, tables, new(spares)
 	h := m.head(subject)
 	h.Epoch, h.PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()
 	if holder := image.Authority.GetHolder(); holder != nil {

@@ -53,6 +53,7 @@ func (t *mirrorTables) Delete(key []byte) {
 }
 
 func (*mirrorTables) Discard(_, _ []byte) {}
+func (*mirrorTables) Expect([]byte)       {}
 
 // The mirror never ends its one command, so its head stays in memory and the journal is never read.
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pb"
 )
@@ -9,14 +11,18 @@ import (
 // Fresh memory would cost a step more than its hash, in misses of the processor's cache.
 type spares struct {
 	window window
-	entry  entryDecoder
-	draft  draft
+	// entry is for entries that are not steps of a batch.
+	entry entryDecoder
+	draft draft
 
 	rows     stock[commitmentParts]
 	releases stock[tesselv1.Release]
 
 	request pb.RequestRow
 }
+
+// sparePool lets all shards use the few that are in the processor's cache.
+var sparePool = sync.Pool{New: func() any { return new(spares) }}
 
 // newDraft returns a draft that is good until the next, as are the rows in it.
 func (s *spares) newDraft() *draft {

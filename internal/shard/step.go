@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -37,18 +36,19 @@ type draft struct {
 
 // step judges a step that is not in a batch by itself.
 func (m *Machine) step(step *pb.Step, mayWait bool) *pb.Result {
-	s := hashedStep{Step: step, print: fingerprint.OfString(step.Subject)}
+	var s preparedStep
+	m.prepare(&s, step, &m.spare.entry)
 	if s.hashable() {
 		s.hash = chain.Next(*s.previous(), step.Entry)
 	}
 	return m.judge(&s, mayWait)
 }
 
-func (m *Machine) judge(step *hashedStep, mayWait bool) *pb.Result {
-	entry, refused := m.decodeStep(step)
-	if refused != nil {
+func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
+	if refused := m.checkForm(step); refused != nil {
 		return refuse(refused)
 	}
+	entry := step.entry
 	link := Link{Position: entry.Position, Hash: step.hash, Entry: step.Entry}
 	h := m.headOf(step.Subject, step.print)
 	if link.Position <= h.position {
@@ -154,20 +154,19 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.save(h)
 }
 
-func (m *Machine) decodeStep(step *hashedStep) (_ *tesselv1.Entry, refused *tesselv1.Refusal) {
+func (m *Machine) checkForm(step *preparedStep) (refused *tesselv1.Refusal) {
 	// A subject's id was checked before its first entry.
 	if !m.heads.exists(step.print) {
 		refused = checkSubject(step.Subject)
 	}
 	if refused = cmp.Or(refused, checkSize("the entry", len(step.Entry), limits.EntryBytes), checkLease(step.LeaseMs)); refused != nil {
-		return nil, refused
+		return refused
 	}
 	if !step.hashable() {
-		return nil, invalid("the previous hash has %d bytes", len(step.PreviousHash))
+		return invalid("the previous hash has %d bytes", len(step.PreviousHash))
 	}
-	entry, err := m.spare.entry.decode(step.Entry)
-	if err != nil {
-		return nil, invalid("the entry cannot be decoded: %v", err)
+	if step.undecodable != nil {
+		return invalid("the entry cannot be decoded: %v", step.undecodable)
 	}
-	return entry, checkEntry(entry)
+	return checkEntry(step.entry)
 }

@@ -54,4 +54,6 @@ type Tables interface {
 	Reader
 	RowWriter
 	JournalWriter
+	// Expect is a hint that a key will be looked up shortly.
+	Expect(key []byte)
 }

@@ -9,34 +9,38 @@ import (
 )
 
 // windowCommands is how many commands are decoded and hashed before the first of them is applied.
-// Neither needs the shard's state, and meanwhile their subjects' heads reach the processor's cache.
+// Neither needs the shard's state, and meanwhile the rows that they need reach the processor's cache.
 const windowCommands = 8
 
 type window struct {
 	commands [windowCommands]decoded
+	entries  [windowCommands]entryDecoder
 	list     [windowCommands]*decoded
+	pair     chain.Pair
 }
 
 // decoded is a command that points into its batch, so whatever is kept of it is copied.
 type decoded struct {
 	command pb.Command
 	refused *tesselv1.Refusal
-	// hashed is set if the command is a step.
-	hashed hashedStep
+	// prepared is set if the command is a step.
+	prepared preparedStep
 
 	asStep pb.Command_Step
 	step   pb.Step
 }
 
-// hashedStep is a step with the print of its subject, and its hash if it is hashable.
-type hashedStep struct {
+// preparedStep is a step with the print of its subject, its decoded entry, and its hash if it is hashable.
+type preparedStep struct {
 	*pb.Step
-	print fingerprint.Print
-	hash  chain.Hash
+	print       fingerprint.Print
+	hash        chain.Hash
+	entry       *tesselv1.Entry
+	undecodable error
 }
 
-func (s *hashedStep) hashable() bool        { return len(s.PreviousHash) == len(s.hash) }
-func (s *hashedStep) previous() *chain.Hash { return (*chain.Hash)(s.PreviousHash) }
+func (s *preparedStep) hashable() bool        { return len(s.PreviousHash) == len(s.hash) }
+func (s *preparedStep) previous() *chain.Hash { return (*chain.Hash)(s.PreviousHash) }
 
 // decodeAhead returns the first few of some commands, which are good until it is next called.
 func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
@@ -45,18 +49,21 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 	for i := range list {
 		list[i] = &w.commands[i]
 		m.decodeCommand(list[i], commands[i])
+		if step := list[i].command.GetStep(); step != nil {
+			m.prepare(&list[i].prepared, step, &w.entries[i])
+		}
 	}
-	var unpaired *hashedStep
+	var unpaired *preparedStep
 	for i, next := range list {
 		if i+windowCommands < len(commands) {
 			prefetch.Bytes(commands[i+windowCommands])
 		}
-		switch s := &next.hashed; {
+		switch s := &next.prepared; {
 		case s.Step == nil || !s.hashable():
 		case unpaired == nil:
 			unpaired = s
 		default:
-			unpaired.hash, s.hash = m.pair.Next(unpaired.previous(), unpaired.Entry, s.previous(), s.Entry)
+			unpaired.hash, s.hash = w.pair.Next(unpaired.previous(), unpaired.Entry, s.previous(), s.Entry)
 			unpaired = nil
 		}
 	}
@@ -80,10 +87,21 @@ func (m *Machine) decodeCommand(d *decoded, encoded []byte) {
 	}
 	if err := d.command.UnmarshalVTUnsafe(encoded); err != nil {
 		d.refused = invalid("the command cannot be decoded: %v", err)
+		d.command.Command = nil
+	}
+}
+
+// prepare decodes a step's entry, and starts to fetch what its check will look up.
+func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder) {
+	s.Step, s.print = step, fingerprint.OfString(step.Subject)
+	m.heads.cached.rows.Expect(s.print)
+	if s.entry, s.undecodable = decoder.decode(step.Entry); s.undecodable != nil {
 		return
 	}
-	if step := d.command.GetStep(); step != nil {
-		d.hashed.Step, d.hashed.print = step, fingerprint.OfString(step.Subject)
-		m.heads.cached.rows.Expect(d.hashed.print)
+	if id := s.entry.Request.GetId(); id != nil && id.Sequence == 0 {
+		m.out.Expect(m.lend(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name)))
+	}
+	if changes := s.entry.Commitments; len(changes) > 0 {
+		m.out.Expect(m.lend(keyRoom().commitment(step.Subject, changes[0].Id)))
 	}
 }

@@ -123,6 +123,12 @@ func (d *disk) Passed() int { return d.passed }
 
 func (d *disk) rowKey(dst, key []byte) []byte { return append(rowArea.of(dst, d.tape.Shard), key...) }
 
+func (d *disk) Expect(key []byte) {
+	if name := shard.GroupOf(key); name != nil {
+		d.runs.Group(string(name)).Expect(key)
+	}
+}
+
 func (d *disk) Get(key []byte) ([]byte, bool, error) {
 	if subject, ok := shard.SubjectOf(key); ok {
 		h, err := d.readHead(string(subject))

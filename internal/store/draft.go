@@ -1,13 +1,13 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -52,9 +52,33 @@ func (d *draft) ready(bytes int) bool {
 	if d.compressed {
 		options.Compression = sstable.FastestCompression
 	}
-	d.paths, d.writer = append(d.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	d.paths, d.writer = append(d.paths, path), sstable.NewWriter(&tableFile{file, bufio.NewWriterSize(file, writeBytes)}, options)
 	return true
 }
+
+// writeBytes is how much of a table goes to its file at a time. With Pebble's own 4 KiB the calls cost more than the bytes.
+const writeBytes = 64 << 10
+
+// tableFile is what Pebble writes a table to.
+type tableFile struct {
+	file   vfs.File
+	buffer *bufio.Writer
+}
+
+func (t *tableFile) Write(p []byte) error {
+	_, err := t.buffer.Write(p)
+	return err
+}
+
+func (t *tableFile) Finish() error {
+	err := t.buffer.Flush()
+	if err == nil {
+		err = t.file.Sync()
+	}
+	return errors.Join(err, t.file.Close())
+}
+
+func (t *tableFile) Abort() { _ = t.file.Close() }
 
 func (d *draft) set(key, value []byte) {
 	if d.ready(len(key) + len(value)) {

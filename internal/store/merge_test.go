@@ -40,7 +40,7 @@ func TestIDsAreRememberedThroughMergesAndPowerCuts(t *testing.T) {
 		var cutting atomic.Bool
 		var mu sync.Mutex
 		fs, bounds := vfs.NewCrashableMem(), roomy
-		bounds.filters = 1200
+		bounds.filters = 1400
 		r, w := openRig(t, errorfs.Wrap(lockedLinks{fs, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()

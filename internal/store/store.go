@@ -39,7 +39,7 @@ const (
 	recentBytes = 112 << 20
 	cacheBytes  = 120 << 20
 	slipBytes   = 48 << 20
-	// leastFilterBytes holds the filters of 32 million keys.
+	// leastFilterBytes holds the filters of 25 million keys.
 	leastFilterBytes = 64 << 20
 )
 

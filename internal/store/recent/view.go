@@ -14,6 +14,8 @@ type Reader interface {
 	shard.Reader
 	// Passed counts the deleted and replaced rows that its scans have stepped over.
 	Passed() int
+	// Expect is a hint that a key will be looked up shortly.
+	Expect(key []byte)
 }
 
 // View is a table as it stood at one moment. The zero View is of no table.
@@ -110,6 +112,14 @@ func (l *layer) Get(key []byte) ([]byte, bool, error) {
 	default:
 		return bytes.Clone(value), value != nil, nil
 	}
+}
+
+// Expect leaves a view's index alone unless it is the writer's, since that may change.
+func (l *layer) Expect(key []byte) {
+	if l.limit == everything && l.Table.rows[key[0]] != nil {
+		l.Table.rows[key[0]].newest.Expect(fingerprint.Of(key))
+	}
+	l.below.Expect(key)
 }
 
 // lastEntry returns the newest of a subject's entries that the view sees, or nil.

@@ -8,12 +8,12 @@ import (
 )
 
 // filter is a Bloom filter that keeps each key's bits in one cache line, one in each of its eight words.
-// It passes about one absent key in a thousand.
+// It passes about one absent key in 5,000.
 type filter []byte
 
 const (
 	lineBytes   = 64
-	keysPerLine = 32
+	keysPerLine = 24
 )
 
 func newFilter(keys int64) filter { return make(filter, (keys/keysPerLine+1)*lineBytes) }

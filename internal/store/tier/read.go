@@ -17,6 +17,14 @@ type Database interface {
 	Points() (*pebble.Iterator, error)
 }
 
+// Expect starts to fetch what Find will need of the filters.
+func (g *Group) Expect(key []byte) {
+	hash := hashOf(key)
+	for _, r := range g.runs {
+		prefetch.Value(r.filter.line(hash))
+	}
+}
+
 // Finder looks rows up. Its zero value is ready.
 type Finder struct {
 	key   []byte
@@ -26,9 +34,6 @@ type Finder struct {
 // Find returns the newest row with a key in a group's runs, or nil. It is good until the database's iterator moves.
 func (f *Finder) Find(db Database, g *Group, key []byte) (*Row, error) {
 	hash := hashOf(key)
-	for _, r := range g.runs {
-		prefetch.Value(r.filter.line(hash))
-	}
 	for _, r := range slices.Backward(g.runs) {
 		if !r.filter.mayHave(hash) && shard.LookedUp(key[0]) {
 			continue
