@@ -22,10 +22,28 @@ Two tests of restores then failed, on requests that were new. In one, the client
 any link tells, and gives a new id to a request that cannot have run. Both still failed at times, since their restores take no time: the client sent down a link to a dead server of the earlier site, and heard nothing. It
 cannot know that the request did not run, so `UNKNOWN` is right. Those tests now use a new client.
 
-## What remains
+## A caller's own id
 
-An id of the caller's own says nothing of its age. The Go client stops its own retries of one when the era changes, but a later call is new. So are retries on board a tractor, and ids
-that a client made while it had no link to the subject's site.
+Such an id says nothing of its age, and the restored site has no record of it. Only writing each id outside the site before its receipt would close that, at the price of an archive's
+round trip on every step, and of stopping whenever the archive does. Treating every unknown id as an echo for two days would put all new work in doubt.
 
-Messages that another site delivered after the backup are still lost. Their senders would have to keep them, send them again on seeing a new era, and hold later ones back
-meanwhile. That is a second log of all traffic between sites, which a continuous backup would make needless.
+So the caller's word, first set aside above, was added beside the era: `first_sent_unix_ms`. A UUIDv7 or a ULID gives it unasked, and the Go client remembers the era of each id that ended `UNKNOWN`.
+The comparison allows no slack for clocks. A minute's would refuse every new request in the minute after a restore.
+
+An undated id that another process retries still runs as new. So do retries on board a tractor, and ids that a client made while it had no link to the subject's site.
+
+## Messages between sites
+
+A message that a site took after its backup was lost, and one whose receipt had not come back ran again as new. The earlier guess was that a continuous backup would make a remedy needless.
+It only shortens the window.
+
+| Option | Why not |
+| --- | --- |
+| The receiver acknowledges only what is backed up | Queues would move once in seconds, and stop with the archive. |
+| Treat all that waits for a restored site as echoes | Messages written during the outage cannot have run, and would each need a ruling. |
+| Keep deliveries for a time | The time must outlast the outage, and the size has no bound. |
+| **Keep the last 4 MiB, and log when each parcel first sets out** | Chosen. It costs one more save on the sender's site. |
+
+The receiver takes parcels only for its own era. Otherwise a new one could overtake the resent ones, and its mark would make them look like repeats.
+
+What the earlier site sent from its lost seconds stays with the receivers, and a restored site's echo may send it again. Holding every message until it is backed up would end that, at the first option's price.

@@ -59,7 +59,11 @@ func (a *Archiver) upload(ctx context.Context) error {
 	})
 }
 
+// put leaves a sound object alone, since an earlier leader may have had it recorded, and a bad write could spoil it.
 func (a *Archiver) put(ctx context.Context, info segment.Info) error {
+	if err := a.Check(ctx, info); !archive.IsBad(err) {
+		return err
+	}
 	data, err := a.Read(ctx, info)
 	if err != nil {
 		return fmt.Errorf("%v has yet to be archived: %w", info, err)

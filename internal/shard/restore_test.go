@@ -153,7 +153,7 @@ func (f forged) Links(subject string, after uint64, visit func(shard.Link) bool)
 }
 
 func TestACensusChecksEveryChain(t *testing.T) {
-	r, sum, goOn := newRig(t), new(pb.BackupSummary), func() error { return nil }
+	r, sum, goOn := newRig(t), &pb.BackupSummary{Verified: true}, func() error { return nil }
 	released(r)
 	r.ok(r.begin(other, runA))
 	require.NoError(t, shard.Census(r.tables, sum, goOn))

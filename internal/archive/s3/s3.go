@@ -59,7 +59,7 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 		// Not every server takes the SDK's trailing checksums, and each object is read back and hashed anyway.
 		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
-			// Once the SDK's quota of retries is spent, its errors speak of that and hide their cause.
+			// An outage would spend the SDK's quota of retries at once, and readers would then get a single attempt.
 			r.MaxBackoff, r.RateLimiter = retryPause, ratelimit.None
 		})
 	})
