@@ -185,7 +185,7 @@ func (f *follower) warm(t *table, id string, s *standby, view *decide.View) *dec
 	}
 	if hosted := f.host.kindOf(id); kind.CannotRead(hosted.code, image.Forms) != "" {
 		return nil
-	} else if !image.Continues {
+	} else if image.After == 0 {
 		view, s.tail = newStandbyView(hosted, id, image), tailAfter(image.Snapshot)
 	}
 	for _, saved := range image.Tail {

@@ -29,6 +29,10 @@ func (l *load) fetch() error {
 		if l.image = answer.GetImage(); l.image == nil {
 			return refusal.New(refusal.Internal, "the shard gave no image of %s", a.id)
 		}
+		if after := l.image.After; after != 0 && after != ask.After {
+			l.image = nil
+			return refusal.New(refusal.Unavailable, "the shard's image of %s goes on from entry %d, which this host does not have", a.id, after)
+		}
 		l.clock = a.readShardClock(answer.Validity)
 		if !l.usable() {
 			return nil
@@ -46,7 +50,7 @@ func (l *load) fetch() error {
 		if a.kind.code != nil {
 			l.view.MarkNewForms(forms)
 		}
-		if l.image.Continues && ask.After == l.image.Position {
+		if l.image.After != 0 && l.image.After == l.image.Position {
 			return nil // None of the kind's code runs, so it needs no trial.
 		}
 		if ask.SnapshotBefore == 0 {
@@ -57,8 +61,8 @@ func (l *load) fetch() error {
 			defer endTrial()
 			defer a.table.host.watchRestore(a.id)()
 		}
-		if l.image.Continues {
-			return l.replay(ask.After)
+		if l.image.After != 0 {
+			return l.replay(l.image.After)
 		}
 		snapshot := l.image.Snapshot
 		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
@@ -76,7 +80,7 @@ func (l *load) fetch() error {
 func (l *load) start(warm *standby) kind.Forms {
 	forms := kind.Forms(l.image.Forms)
 	l.tail = tailAfter(l.image.Snapshot)
-	if l.image.Continues {
+	if l.image.After != 0 {
 		l.a.table.host.warmLoads.Add(1)
 		l.tail = warm.tail
 		if known := l.view.Continue(warm.view); len(forms) == 0 {

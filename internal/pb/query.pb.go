@@ -952,8 +952,8 @@ type Image struct {
 	Trials []*Trial       `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
 	// The newest version of each event that the journal is known to hold.
 	Forms []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
-	// The tail starts where Load.after says, and there is no snapshot. If the tail is empty, forms is left out.
-	Continues     bool `protobuf:"varint,100,opt,name=continues,proto3" json:"continues,omitempty"`
+	// If not 0, it is Load.after: the tail starts there, and there is no snapshot. If the tail is empty, forms is left out.
+	After         uint64 `protobuf:"varint,100,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,11 +1086,11 @@ func (x *Image) GetForms() []*tesselv1.Form {
 	return nil
 }
 
-func (x *Image) GetContinues() bool {
+func (x *Image) GetAfter() uint64 {
 	if x != nil {
-		return x.Continues
+		return x.After
 	}
-	return false
+	return 0
 }
 
 // Authority says who may write a subject's journal.
@@ -2153,7 +2153,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
 	"after_hash\x18e \x01(\fR\tafterHash\x12\x1f\n" +
 	"\vevents_only\x18f \x01(\bR\n" +
-	"eventsOnly\"\xd6\x04\n" +
+	"eventsOnly\"\xce\x04\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2170,8 +2170,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"epochFloor\x12'\n" +
 	"\x06fallen\x184 \x01(\v2\x0f.tessel.v1.HostR\x06fallen\x12-\n" +
 	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12%\n" +
-	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x1c\n" +
-	"\tcontinues\x18d \x01(\bR\tcontinues\"\x86\x01\n" +
+	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
+	"\x05after\x18d \x01(\x04R\x05after\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +

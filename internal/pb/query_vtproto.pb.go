@@ -587,7 +587,7 @@ func (m *Image) CloneVT() *Image {
 	r.QuietMs = m.QuietMs
 	r.Takeover = m.Takeover
 	r.EpochFloor = m.EpochFloor
-	r.Continues = m.Continues
+	r.After = m.After
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2490,13 +2490,8 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Continues {
-		i--
-		if m.Continues {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.After != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -4507,8 +4502,8 @@ func (m *Image) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Continues {
-		n += 3
+	if m.After != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.After))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7739,9 +7734,9 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
 			}
-			var v int
+			m.After = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7751,12 +7746,11 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.After |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Continues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12787,9 +12781,9 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
 			}
-			var v int
+			m.After = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12799,12 +12793,11 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.After |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Continues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

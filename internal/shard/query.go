@@ -179,14 +179,15 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	image := &pb.Image{
 		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
-		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(), Continues: v.continues(h, q),
+		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
 	}
-	after := q.After
-	if !image.Continues {
+	if v.continues(h, q) {
+		image.After = q.After
+	} else {
 		image.Snapshot = v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64))
-		after = image.Snapshot.GetPosition()
 	}
-	if !image.Continues || after < h.position {
+	after := max(image.After, image.Snapshot.GetPosition())
+	if image.After == 0 || after < h.position {
 		image.Forms = v.forms(h.subject)
 	}
 	v.noteRestoration(h, image)

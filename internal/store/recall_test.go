@@ -23,7 +23,7 @@ func TestAWarmSuccessorIsAnsweredFromMemory(t *testing.T) {
 	r.switching.Lock() // No read of the tables can begin.
 	defer r.switching.Unlock()
 	answer := r.Query(load)
-	require.True(t, answer.GetImage().Continues)
+	require.Equal(t, w.position, answer.GetImage().After)
 	require.Equal(t, fromDisk.String(), answer.String())
 	authority, err := r.Authority(job)
 	require.NoError(t, err)
