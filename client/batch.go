@@ -8,20 +8,10 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/apiwire"
 	"github.com/tessel-freight/tessel/internal/prefetch"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
-const (
-	// A link with busyLink requests unanswered leaves sendGap between batches. Its server
-	// is letting work gather anyway, and each batch costs that server several wake-ups.
-	busyLink = 16
-	sendGap  = 150 * time.Microsecond
-)
-
-// write sends whatever has gathered since it last sent. An idle link adds no wait.
+// write sends whatever has gathered since it last sent. So batching adds no wait.
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
-	pauser := wait.NewPauser()
-	defer pauser.Close()
 	var w batcher
 	for {
 		select {
@@ -29,15 +19,12 @@ func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 		case <-l.ctx.Done():
 			return
 		}
-		pause := c.nextBatch(l, &w)
+		c.nextBatch(l, &w)
 		// If sending fails, the reader learns why.
 		if len(w.taken) > 0 && stream.SendMsg(w.sorted()) != nil {
 			return
 		}
 		w.reset()
-		if pause {
-			pauser.Pause(sendGap)
-		}
 	}
 }
 
@@ -74,16 +61,14 @@ func (w *batcher) reset() {
 	w.taken, w.keys, w.batch.Requests = w.taken[:0], w.keys[:0], w.batch.Requests[:0]
 }
 
-func (c *Client) nextBatch(l *link, w *batcher) (pause bool) {
+func (c *Client) nextBatch(l *link, w *batcher) {
 	c.mu.Lock()
 	defer c.unlock()
-	busy := l.sent.Len() >= busyLink
 	c.takeQueued(l, w)
 	w.batch.HeardMs = l.uptimeMS
 	if l.queue.Len() > 0 {
 		l.ready.Ring()
 	}
-	return busy && l.queue.Len() == 0
 }
 
 // takeQueued takes a batch of calls that still have time, the oldest first. If the oldest has
