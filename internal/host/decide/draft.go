@@ -84,10 +84,7 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
 		d.newID, d.room = func() string { return d.host.NewID(d.step.Entry.Run) }, make([]byte, usualEntryBytes)
 	}
-	// Clearing in place is several times quicker than copying a literal.
-	newID, room, calls := d.newID, d.room, d.calls
-	*d = Draft{}
-	d.view, d.host, d.now, d.newID, d.room, d.calls = view, host, now, newID, room, calls
+	*d = Draft{view: view, host: host, now: now, newID: d.newID, room: d.room, calls: d.calls}
 	step := &d.step
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
