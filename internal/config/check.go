@@ -59,7 +59,7 @@ func (s Server) Complete() (Server, error) {
 
 	var badTargets error
 	s.Targets, badTargets = completeTargets(s.Targets)
-	return s, errors.Join(append(mistakes, badTargets, s.checkArchive())...)
+	return s, errors.Join(append(mistakes, badTargets, s.checkArchive(), s.checkHistory())...)
 }
 
 func completeTargets(targets map[string]Target) (_ map[string]Target, mistakes error) {

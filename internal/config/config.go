@@ -67,6 +67,10 @@ type Server struct {
 	InsecureNetwork bool `yaml:"insecure_network"`
 	// Rack, if set, keeps a shard's replicas in different racks where that can be done.
 	Rack string `yaml:"rack,omitempty"`
+	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere. 0 means 15 minutes.
+	HistoryWait time.Duration `yaml:"history_wait,omitempty"`
+	// SegmentKiB is how much of a shard's entries is sealed at a time. 0 means 24 MiB.
+	SegmentKiB int `yaml:"segment_kib,omitempty"`
 	// Archive is where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX.
 	Archive string `yaml:"archive,omitempty"`
 	// LocalHistoryMiB bounds the sealed history that stays on this server once it is archived. 0 keeps all.

@@ -48,7 +48,7 @@ func (p *Process) settings() []Setting {
 }
 
 func (s *Server) settings() []Setting {
-	return append(append(s.Process.settings(), s.archiveSettings()...),
+	return append(slices.Concat(s.Process.settings(), s.historySettings(), s.archiveSettings()),
 		text("data_dir", "the folder for this server's data", &s.DataDir),
 		text("peer_listen", "where to listen for servers and workers", &s.PeerListen),
 		text("peer_advertise", "the peer address that other servers are told", &s.PeerAdvertise),

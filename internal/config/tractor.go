@@ -108,10 +108,7 @@ func (t *Tractor) settings() []Setting {
 		text("api_listen", "where to listen for on-board software (default "+DefaultTractorAPI+")", &t.APIListen),
 		apiHosts(&t.APIHosts),
 		insecureNetwork(&t.InsecureNetwork),
-		{Key: "lease", Help: "how long it keeps its subject without reaching the site (default 30m)", set: func(v string) (err error) {
-			t.Lease, err = time.ParseDuration(v)
-			return err
-		}},
+		duration("lease", "how long it keeps its subject without reaching the site (default 30m)", &t.Lease),
 		number("spool_mib", "how much it may record before it syncs (default 256)", &t.SpoolMiB),
 		logLevel(&t.LogLevel),
 	}, tlsSettings(&t.Credential, &t.Revocations)...)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/env"
@@ -32,8 +33,10 @@ type Config struct {
 	Folder *folder.Folder
 	Maps   *sitemap.Keeper
 	Roster *roster.Roster
-	Clock  env.Clock
-	Log    *slog.Logger
+	// HistoryWait is as in placement.Survey.
+	HistoryWait time.Duration
+	Clock       env.Clock
+	Log         *slog.Logger
 }
 
 // Replica is this server's copy of the control group.

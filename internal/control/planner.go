@@ -75,6 +75,7 @@ func (r *Replica) run(ctx context.Context) {
 			if !leads {
 				continue
 			}
+			survey.HistoryWait = r.HistoryWait
 			if next := placement.Plan(current, survey); next != nil {
 				r.propose(ctx, next)
 			}
@@ -138,7 +139,7 @@ func (s *sightings) survey(m *pb.SiteMap, view *roster.View, now time.Duration) 
 			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(),
 			// A slow server's copy is better than none, so it still takes replicas.
 			Unwell:  member.GetDraining() && member.GetStatus().GetSlowness() == "" || member.GetStatus().GetTrouble() != "",
-			Drained: member.GetStatus().GetSafeToStop(),
+			Drained: member.GetStatus().GetSafeToStop(), History: member.GetHistory(),
 		}
 	}
 	for _, server := range m.Servers {

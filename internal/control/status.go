@@ -36,6 +36,7 @@ func Status(m *pb.SiteMap, view *roster.View, missing []string, tractors []*tess
 		}
 		status.Stalled = status.Stalled.Plus(host.Stalled)
 		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
+		status.Problems = append(status.Problems, describeRepair(m, host, view.Heard[host.Name].GetHistory())...)
 		status.Problems = append(status.Problems, clockProblems(host.Name, view.Heard[host.Name].Presence)...)
 	}
 	for _, tractor := range tractors {

@@ -25,7 +25,7 @@ func (g *groups) offerBackups() {
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
 		ReadSegment: g.readSegment, Archive: cfg.Archive, Clock: g.node.clock, Log: cfg.Log,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
-			return g.transport().connect(ctx, server, true)
+			return g.transport().connect(ctx, server, forBackup)
 		},
 	})
 }
@@ -64,7 +64,7 @@ func (c *Config) fill(ctx context.Context, data *folder.Folder, from *backup.Rea
 	if err != nil {
 		return err
 	}
-	state, err := store.Open(store.Config{FS: files, Dir: data.Path(storeFolder), Site: c.Site})
+	state, err := store.Open(store.Config{FS: files, Dir: data.Path(storeFolder), SegmentDir: data.Path(segmentFolder), Site: c.Site})
 	if err != nil {
 		return err
 	}

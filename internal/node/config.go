@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/archive"
 	"github.com/tessel-freight/tessel/internal/env"
@@ -50,6 +51,10 @@ type Config struct {
 	LogBudget int64
 	// CopyRate is how many bytes a second a server spends on copies of shards. Zero means the default.
 	CopyRate int
+	// SegmentBytes is how many bytes of a shard's entries are sealed at a time. Zero means the default.
+	SegmentBytes int64
+	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere. Zero means the default.
+	HistoryWait time.Duration
 	// CacheBytes bounds the awake subjects and the store's heads together. Zero leaves each its default.
 	CacheBytes int64
 	// Archive is nil unless the site has one. LocalHistoryBytes bounds the segments that stay here once they are in it; zero keeps all.

@@ -16,7 +16,9 @@ import (
 
 const (
 	storeFolder = "store"
-	logFolder   = "log"
+	// segmentFolder is outside the store, and stays when that is set aside.
+	segmentFolder = "segments"
+	logFolder     = "log"
 	// maxSetAside bounds the damaged stores that a server keeps, and the damaged
 	// logs. It deletes none, so past that it stops: the disk is not to be trusted.
 	maxSetAside = 3
@@ -58,12 +60,16 @@ func (n *lifetime) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, er
 		return nil, err
 	}
 	_, heads := n.cfg.cacheShares()
-	state, err := store.Open(store.Config{FS: files, Dir: data.Path(storeFolder), Site: n.cfg.Site, CacheBytes: heads, Log: n.cfg.Log, Fatal: func(err error) {
-		if store.Damaged(err) {
-			err = fmt.Errorf("%w: %w", errDamagedStore, err)
-		}
-		n.failed.Report(err)
-	}})
+	state, err := store.Open(store.Config{
+		FS: files, Dir: data.Path(storeFolder), SegmentDir: data.Path(segmentFolder), Site: n.cfg.Site,
+		CacheBytes: heads, SegmentBytes: n.cfg.SegmentBytes, Log: n.cfg.Log,
+		Fatal: func(err error) {
+			if store.Damaged(err) {
+				err = fmt.Errorf("%w: %w", errDamagedStore, err)
+			}
+			n.failed.Report(err)
+		},
+	})
 	if err != nil {
 		// A store that did not open may have reported that as fatal too.
 		select {

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"sync/atomic"
 	"time"
@@ -16,8 +18,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/control"
 	"github.com/tessel-freight/tessel/internal/disk"
 	"github.com/tessel-freight/tessel/internal/folder"
+	"github.com/tessel-freight/tessel/internal/history"
 	"github.com/tessel-freight/tessel/internal/jury"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/placement"
 	"github.com/tessel-freight/tessel/internal/replica"
 	"github.com/tessel-freight/tessel/internal/roster"
 	"github.com/tessel-freight/tessel/internal/store"
@@ -42,6 +46,7 @@ type groups struct {
 	backups *backup.Service
 	// archiver is nil unless the site has an archive.
 	archiver *archiver.Archiver
+	history  *history.Keeper
 	twins    *twins.Guard
 	jury     *jury.Jury
 	// dissent is set once the other replicas have outvoted this server's.
@@ -56,12 +61,13 @@ func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
 	g.compareReplicas()
 	g.offerBackups()
 	g.archiver = g.newArchiver()
+	g.keepHistory()
 	g.node.mesh.Handle(roster.ShardClockChannel, func(from string, frame []byte) {
 		if answer := g.shards.HearClock(frame); answer != nil {
 			g.node.mesh.Send(from, roster.ShardClockChannel, answer)
 		}
 	})
-	g.transport().deliverTo(&g.engine, g.backups.Serve)
+	g.transport().deliverTo(&g.engine, map[purpose]func(io.ReadWriteCloser){forBackup: g.backups.Serve, forSegments: g.history.Serve})
 }
 
 func (g *groups) transport() raftTransport { return raftTransport{g.node.mesh, g.node.maps, g.twins} }
@@ -84,7 +90,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
-		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested,
+		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Imported: g.history.Survey,
 		AskClock: func(to consensus.NodeID, frame []byte) bool {
 			return n.mesh.Send(g.transport().name(to), roster.ShardClockChannel, frame)
 		},
@@ -104,6 +110,7 @@ func (g *groups) servers() (ids []consensus.NodeID) {
 
 func (g *groups) close() error {
 	g.backups.Close()
+	g.history.Close()
 	g.shards.Close()
 	g.stopControl()
 	if engine := g.engine.Load(); engine != nil {
@@ -123,11 +130,13 @@ func (g *groups) Start(group uint32, founders []consensus.NodeID) error {
 		return err
 	}
 	if !g.isControl(group) {
+		defer g.history.Survey()
 		return g.shards.Add(g.shared, group, founders)
 	}
 	r, err := control.Start(control.Config{
 		Group: group, Self: g.shared.Self, Engine: g.shared.Engine, Folder: g.data,
 		Maps: g.node.maps, Roster: g.shared.Roster, Clock: g.shared.Clock, Log: g.shared.Log,
+		HistoryWait: cmp.Or(g.node.cfg.HistoryWait, placement.HistoryWait),
 	}, founders)
 	g.control.Store(r)
 	return err

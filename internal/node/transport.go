@@ -19,10 +19,17 @@ const siteIDBytes = 8
 
 // preface opens a stream between two servers.
 type preface struct {
-	SiteID uint64
-	// Backup says that the stream is not Raft's.
-	Backup bool
+	SiteID  uint64
+	Purpose purpose
 }
+
+type purpose uint8
+
+const (
+	forRaft purpose = iota
+	forBackup
+	forSegments
+)
 
 // raftTransport carries Raft over the mesh, which knows servers by name. Each
 // frame ends with the site's id, so a disk from another cluster is never believed.
@@ -51,15 +58,15 @@ func (t raftTransport) Send(to consensus.NodeID, frame []byte) {
 }
 
 func (t raftTransport) Dial(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {
-	return bulk.Dial(ctx, func(ctx context.Context) (io.ReadWriteCloser, error) { return t.connect(ctx, t.name(to), false) })
+	return bulk.Dial(ctx, func(ctx context.Context) (io.ReadWriteCloser, error) { return t.connect(ctx, t.name(to), forRaft) })
 }
 
-func (t raftTransport) connect(ctx context.Context, to string, backup bool) (io.ReadWriteCloser, error) {
+func (t raftTransport) connect(ctx context.Context, to string, why purpose) (io.ReadWriteCloser, error) {
 	stream, err := t.mesh.Dial(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	if err := binary.Write(stream, binary.LittleEndian, preface{t.maps.Map().GetSiteId(), backup}); err != nil {
+	if err := binary.Write(stream, binary.LittleEndian, preface{t.maps.Map().GetSiteId(), why}); err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
 	return stream, nil
@@ -78,7 +85,7 @@ func (t raftTransport) sender(name string, siteID uint64) consensus.NodeID {
 }
 
 // deliverTo passes what other servers send to the engine, once there is one.
-func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine], serveBackup func(io.ReadWriteCloser)) {
+func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine], others map[purpose]func(io.ReadWriteCloser)) {
 	t.mesh.Handle(roster.RaftChannel, func(from string, frame []byte) {
 		e, end := engine.Load(), len(frame)-siteIDBytes
 		if e == nil || end < 0 {
@@ -100,8 +107,8 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine], serve
 		switch e, id := engine.Load(), t.sender(from, opening.SiteID); {
 		case err != nil || e == nil || id == 0:
 			conn.Close()
-		case opening.Backup:
-			serveBackup(conn)
+		case others[opening.Purpose] != nil:
+			others[opening.Purpose](conn)
 		default:
 			streams.Accept(conn, func(stream io.ReadWriteCloser) { e.ServeStream(id, stream) })
 		}

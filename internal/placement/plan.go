@@ -22,7 +22,7 @@ const (
 	// MaxServers bounds the servers that a site has ever had.
 	MaxServers = 1000
 
-	// RepairAfter is how long a server may be silent before its replicas are
+	// RepairAfter is how long a server may be silent before its replicas' live state is
 	// rebuilt elsewhere. A restart is quicker than a copy, so it gets its chance first.
 	RepairAfter = 30 * time.Second
 	// steadyAfter is how long a server must be heard before it is given replicas.
@@ -41,6 +41,7 @@ type Sighting struct {
 	// Unwell says that it should be given nothing more.
 	Unwell  bool
 	Drained bool
+	History *pb.HistoryReport
 }
 
 // Survey is what the planner knows of the site.
@@ -48,6 +49,8 @@ type Survey struct {
 	Servers map[string]Sighting
 	// Leaders has the report of each group's leader, or nil.
 	Leaders []*pb.GroupReport
+	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere.
+	HistoryWait time.Duration
 }
 
 // Found returns a new site's first map.
@@ -82,10 +85,12 @@ func Plan(current *pb.SiteMap, survey Survey) *pb.SiteMap {
 		p := planner{m, survey}
 		p.admit()
 		p.finishMoves()
+		p.finishHistory()
 		p.retire()
 		for moved := true; moved; {
-			moved = p.moving() < p.maxMoving() && p.repair() || p.moving() < p.maxBalancing() && p.balanceReplicas()
+			moved = p.moving() < p.maxMoving() && (p.repair() || p.callOff()) || p.mayBalance() && p.balanceReplicas()
 		}
+		p.chooseWaits()
 		p.replaceLeaders()
 		p.balanceLeaders()
 	})
@@ -143,5 +148,5 @@ func (p planner) finishMoves() {
 }
 
 func (p planner) keepsAny(id uint64) bool {
-	return slices.ContainsFunc(p.Groups, func(group *pb.Placement) bool { return group.Keeps(id) })
+	return slices.ContainsFunc(p.Groups, func(group *pb.Placement) bool { return group.HoldsHistory(id) })
 }

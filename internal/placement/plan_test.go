@@ -19,6 +19,8 @@ import (
 type site struct {
 	m      *pb.SiteMap
 	survey Survey
+	// lacking names the servers whose history has not arrived.
+	lacking map[string]bool
 }
 
 func found(servers, groups int) *site {
@@ -40,13 +42,29 @@ func (s *site) add() string {
 	return name
 }
 
+func (s *site) reportHistory() {
+	for name, seen := range s.survey.Servers {
+		if seen.History = nil; seen.Heard {
+			seen.History = &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{}}
+			for i, group := range s.m.Groups {
+				seen.History.Shards[uint32(i)] = &pb.ShardHistory{Since: group.Since}
+				if s.lacking[name] && len(group.Formers) > 0 {
+					seen.History.Shards[uint32(i)].Missing = 1
+				}
+			}
+		}
+		s.survey.Servers[name] = seen
+	}
+}
+
 // settle returns how many maps it took.
 func (s *site) settle(t require.TestingT) (plans int) {
 	for ; ; plans++ {
 		require.Less(t, plans, 500, "the plans never come to rest")
 		for i, group := range s.m.Groups {
-			s.survey.Leaders[i].Reached = group.Since
+			s.survey.Leaders[i].Reached, s.survey.Leaders[i].Copies = group.Since, Copies
 		}
+		s.reportHistory()
 		next := Plan(s.m, s.survey)
 		if next == nil {
 			return plans

@@ -33,7 +33,7 @@ func (p planner) repair() bool {
 // evens out the servers. It leaves alone a group with a replica away.
 func (p planner) balanceReplicas() bool {
 	return p.take(func(m move) bool {
-		whole := !m.group.Moving() && !slices.ContainsFunc(m.group.Want, func(id uint64) bool { return !p.sighting(id).Heard })
+		whole := !m.group.Moving() && len(m.group.Formers) == 0 && !slices.ContainsFunc(m.group.Want, func(id uint64) bool { return !p.sighting(id).Heard })
 		return whole && (m.racks < 0 || m.racks == 0 && m.spread < 0)
 	})
 }
@@ -76,9 +76,7 @@ func (p planner) take(allowed func(move) bool) bool {
 		}
 	}
 	if group := best.group; group != nil {
-		group.Want[slices.Index(group.Want, best.from)] = best.to
-		group.Leaving = append(slices.DeleteFunc(group.Leaving, func(id uint64) bool { return id == best.to }), best.from)
-		group.Since = p.Version
+		p.replace(group, best.from, best.to)
 	}
 	return best.group != nil
 }

@@ -34,12 +34,17 @@ type saves struct {
 	mu           sync.Mutex
 	gauge        pace.Gauge
 	backlogUntil time.Duration
+	// A repair may last for days, so it has a gauge of its own.
+	besideRepair        pace.Gauge
+	repairUntil, lastAt time.Duration
 }
 
 func (s *saves) add(began, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gauge.Add(now-began, now < s.backlogUntil)
+	s.besideRepair.Add(now-began, now < s.repairUntil)
+	s.lastAt = now
 }
 
 // besideBacklog reads the gauge, and notes that saves are not usual for now.

@@ -27,7 +27,7 @@ type comparison struct {
 func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
 	for wait.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
 		var slice *pb.Slice
-		if r.state.Inspect(func(tables shard.Reader) (err error) {
+		if r.state.InspectLive(func(tables shard.Reader) (err error) {
 			slice, err = shard.NextSlice(tables, r.comparison.bookmark.Load())
 			return err
 		}) != nil {
@@ -50,7 +50,7 @@ func (r *Replica) digest(index uint64, slice *pb.Slice) {
 		defer r.comparison.busy.Store(false)
 		defer viewed()
 		var digest *pb.Digest
-		if r.state.Inspect(func(tables shard.Reader) (err error) {
+		if r.state.InspectLive(func(tables shard.Reader) (err error) {
 			viewed()
 			digest, err = shard.Digest(tables, slice)
 			return err

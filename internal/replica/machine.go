@@ -89,6 +89,9 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 	for i, entry := range entries {
 		if entry.Waiter != nil {
 			p := entry.Waiter.(*proposal)
+			if applied.Lacking {
+				m.supplyLacks(p)
+			}
 			p.finish(applied.Results[i])
 			if len(p.submissions) > 0 {
 				m.saves.add(p.since, m.Clock.Uptime())
@@ -143,5 +146,8 @@ func (m machine) Export() (consensus.Mark, io.ReadCloser, error) {
 
 func (m machine) Import(mark consensus.Mark, data io.Reader) error {
 	defer func() { m.watch.set(m.state.Mark().Index, m.state.Clock()) }()
+	if m.Imported != nil {
+		defer m.Imported()
+	}
 	return m.state.Import(store.Mark(mark), data)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,6 +21,9 @@ type submission struct {
 	commands [][]byte
 	bytes    int
 	done     func([]*pb.Result)
+	// Only the leader itself submits these.
+	seal     *pb.Segment
+	excerpts []*pb.Excerpt
 }
 
 // proposal is the submissions of one Raft entry, or those that wait for one.
@@ -58,6 +62,10 @@ func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 		r.tasks.Go(func(context.Context) { s.done([]*pb.Result{}) })
 		return true
 	}
+	return r.queueUp(t, s)
+}
+
+func (r *Replica) queueUp(t *tenure, s submission) bool {
 	r.mu.Lock()
 	if r.tenure.Load() != t || r.queuedBytes > maxQueuedBytes {
 		r.mu.Unlock()
@@ -125,10 +133,12 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	r.mu.Unlock()
 
 	commands := make([][]byte, 0, count)
+	var seal *pb.Segment
+	var excerpts []*pb.Excerpt
 	for _, s := range p.submissions {
-		commands = append(commands, s.commands...)
+		commands, seal, excerpts = append(commands, s.commands...), cmp.Or(seal, s.seal), append(excerpts, s.excerpts...)
 	}
-	if tick := t.tick.Swap(false); count == 0 && !tick {
+	if tick := t.tick.Swap(false); taken == 0 && !tick {
 		return nil, nil
 	}
 	return pb.Encode(&pb.Batch{
@@ -139,5 +149,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		MostAlarms: new(t.mostAlarms.Swap(0)),
 		OutageMs:   t.takeOutage(),
 		Commands:   commands,
+		Seal:       seal,
+		Excerpts:   excerpts,
 	}), p
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Follow func(shard uint32, commands [][]byte, results []*pb.Result)
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
 	Digested func(digest *pb.Digest, lap uint64)
+	// Imported follows each copy that a replica takes, before its leader hears of it. It may be nil.
+	Imported func()
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
 	Paused func(shard uint32) bool
 	// Reachable says why a queue's parcels cannot be sent now, or returns nil. It must be quick.

@@ -7,18 +7,15 @@ import (
 	"io"
 	"slices"
 
-	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
 // The kinds of record in a copy.
 const (
-	frontRecord   = 'f' // the front, before all others
-	segmentRecord = 'g' // a segment's name and a part of its file, or nothing at its end
-	chunkRecord   = 'c' // a chunk, in the order of the tape
-	slipRecord    = 's' // a part of a slip, or nothing at a slip's end
-	rowRecord     = 'r' // a key without the shard's prefix, in order, and its value
+	frontRecord = 'f' // the front, before all others
+	chunkRecord = 'c' // a chunk, in the order of the tape
+	slipRecord  = 's' // a part of a slip, or nothing at a slip's end
+	rowRecord   = 'r' // a key without the shard's prefix, in order, and its value
 )
 
 // copyTitle is the first frame of a copy.
@@ -28,12 +25,7 @@ func copyTitle(format int, id uint32, mark Mark) []byte {
 
 // Export writes a checkpoint and streams a copy of its live state, while Apply goes on.
 // The caller must close the stream.
-func (s *Shard) Export() (Mark, io.ReadCloser, error) { return s.export(false) }
-
-// ExportWhole is Export with the shard's segments.
-func (s *Shard) ExportWhole() (Mark, io.ReadCloser, error) { return s.export(true) }
-
-func (s *Shard) export(whole bool) (Mark, io.ReadCloser, error) {
+func (s *Shard) Export() (Mark, io.ReadCloser, error) {
 	if err := s.store.enter(); err != nil {
 		return Mark{}, nil, err
 	}
@@ -58,13 +50,9 @@ func (s *Shard) export(whole bool) (Mark, io.ReadCloser, error) {
 		defer s.store.leave()
 		defer unwatch()
 		frames := &frameWriter{to: w, payload: copyTitle(format, s.id, saved.mark)}
-		segments, unlisted := shard.Segments(d)
-		if err := errors.Join(unlisted, d.copyTo(frames, saved.tape.end), d.release()); err != nil {
+		if err := errors.Join(d.copyTo(frames, saved.tape.end), d.release()); err != nil {
 			w.CloseWithError(s.fail(err))
 			return
-		}
-		if whole {
-			s.copySegments(frames, withSegments(segment.List{}, s.id, segments))
 		}
 		w.CloseWithError(frames.finish())
 	}()
@@ -87,19 +75,4 @@ func (d *disk) copyTo(frames *frameWriter, tapeEnd int64) error {
 	return d.scan((frontArea+1).of(nil, d.tape.Shard), markArea.of(nil, d.tape.Shard), func(key, value []byte) bool {
 		return frames.record(rowRecord, key[shardPrefixBytes:], value)
 	})
-}
-
-// copySegments leaves its error with the frames.
-func (s *Shard) copySegments(frames *frameWriter, list segment.List) {
-	for _, info := range list.All() {
-		if frames.err != nil {
-			return
-		}
-		var file segment.File
-		file, frames.err = s.store.Fetch(s.store.ended, info)
-		for part := range slices.Chunk(file.Data, frameBytes) {
-			frames.record(segmentRecord, []byte(info.Name()), part)
-		}
-		frames.record(segmentRecord, []byte(info.Name()), nil)
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -44,10 +43,9 @@ type intake struct {
 	next        checkpoint
 	nextTape    *tape.Tape
 	tape, slips *tape.Writer
-	// slip is the part of one that has come so far, after slipCount whole ones. So is file, of a segment.
+	// slip is the part of one that has come so far, after slipCount whole ones.
 	slip      slip.Records
 	slipCount int
-	file      []byte
 	// key is the last that draft was given.
 	draft *draft
 	key   []byte
@@ -77,8 +75,8 @@ func (in *intake) receive(mark Mark, frames *frameReader) error {
 	for {
 		payload, err := frames.next()
 		switch {
-		case err == nil && len(payload) == 0 && len(in.slip)+len(in.file) > 0:
-			return fmt.Errorf("%w: a slip or a segment has no end", errDamagedCopy)
+		case err == nil && len(payload) == 0 && len(in.slip) > 0:
+			return fmt.Errorf("%w: a slip has no end", errDamagedCopy)
 		case err != nil || len(payload) == 0:
 			return err
 		}
@@ -106,10 +104,6 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 		if rest, err = cutFields(payload[1:], f[:1]); err == nil && in.takeFront(f[0]) {
 			return rest, nil
 		}
-	case segmentRecord:
-		if rest, err = cutFields(payload[1:], f[:]); err == nil {
-			return rest, in.takeSegmentPart(string(f[0]), f[1])
-		}
 	case chunkRecord:
 		if rest, err = cutFields(payload[1:], f[:1]); err == nil && tape.Chunk(f[0]).Sound() {
 			in.tape.Copy(f[0])
@@ -136,18 +130,6 @@ func (in *intake) takeFront(value []byte) bool {
 		in.begin(sender)
 	}
 	return first
-}
-
-func (in *intake) takeSegmentPart(name string, part []byte) error {
-	info, ok := segment.ParseName(name)
-	if in.file = append(in.file, part...); !ok || info.Shard != in.id || int64(len(in.file)) > info.Bytes {
-		return fmt.Errorf("%w: it has no place for the segment %.200q", errDamagedCopy, name)
-	}
-	if len(part) > 0 {
-		return nil
-	}
-	defer func() { in.file = in.file[:0] }()
-	return in.store.Segments().Install(info, in.file)
 }
 
 // takeSlipPart reports whether the slips are sound and within their bounds so far.

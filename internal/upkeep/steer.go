@@ -35,6 +35,7 @@ type steering struct {
 	place  *pb.Placement
 	m      *pb.SiteMap
 	view   *roster.View
+	group  uint32
 }
 
 // steerGroups moves each group that this server leads toward its placement, a step at a time.
@@ -59,7 +60,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 			if group == nil || view.Leaders[i].Link.Name != k.Roster.Name() || changing[i].Load() {
 				continue
 			}
-			s := steering{group.Status(), place, m, view}
+			s := steering{group.Status(), place, m, view, uint32(i)}
 			if heir := s.urgentHeir(leads); heir != 0 {
 				leads[m.Server(uint64(heir)).Name]++
 				group.Transfer(heir)
@@ -74,7 +75,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 					}
 				})
 			} else if since, well := wellSince[m.Server(place.Leader).Name]; well && now-lastTransfer >= transferEvery &&
-				s.couldLead(consensus.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {
+				s.couldLead(consensus.NodeID(place.Leader)) && !s.lacksHistory(consensus.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {
 				group.Transfer(consensus.NodeID(place.Leader))
 				lastTransfer = now
 			}
@@ -132,6 +133,12 @@ func (s steering) caughtUp(id consensus.NodeID) bool {
 	return slices.ContainsFunc(s.status.Followers, func(f consensus.Follower) bool { return f.ID == id && f.CaughtUp })
 }
 
+// lacksHistory says that a replica would have to read old entries from the others.
+func (s steering) lacksHistory(id consensus.NodeID) bool {
+	member, _ := s.member(id)
+	return member.GetHistory().GetShards()[s.group].GetMissing() > 0
+}
+
 func (s steering) couldLead(id consensus.NodeID) bool {
 	member, heard := s.member(id)
 	return heard && !member.Draining && s.wanted(id) && slices.Contains(s.status.Voters, id) && s.caughtUp(id)
@@ -145,7 +152,7 @@ func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
 		return 0
 	}
 	planned := consensus.NodeID(s.place.Leader)
-	if member, _ := s.member(planned); s.couldLead(planned) && warm(member) {
+	if member, _ := s.member(planned); s.couldLead(planned) && warm(member) && !s.lacksHistory(planned) {
 		return planned
 	}
 	heirs := slices.DeleteFunc(convert[consensus.NodeID](s.place.Want), func(id consensus.NodeID) bool { return !s.couldLead(id) })
@@ -154,7 +161,7 @@ func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
 	}
 	burden := func(id consensus.NodeID) int {
 		member, _ := s.member(id)
-		if !warm(member) {
+		if !warm(member) || s.lacksHistory(id) {
 			return math.MaxInt
 		}
 		return leads[member.Link.Name]

@@ -27,6 +27,9 @@ type Day struct {
 	Shards   int
 	// LogBudget is small on most days, so that logs are trimmed and shards copied.
 	LogBudget int64
+	// SegmentBytes is tiny on most days, so that faults meet every stage of sealing and repair.
+	SegmentBytes int64
+	HistoryWait  time.Duration
 	// Latency is the slowest trip over the network, and Flush the time of a healthy disk.
 	Latency, Flush time.Duration
 	// Lease is the tractors'.
@@ -48,6 +51,7 @@ type Mischief struct {
 func (d *Day) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s# %d shards, log budget %d, latency %v, flush %v, lease %v\n", d.Scenario, d.Shards, d.LogBudget, d.Latency, d.Flush, d.Lease)
+	fmt.Fprintf(&text, "# segments of %d bytes, history waits %v\n", d.SegmentBytes, d.HistoryWait)
 	fmt.Fprintf(&text, "# extras: %v\n", d.Extras)
 	for _, m := range d.Mischief {
 		fmt.Fprintf(&text, "# at %v: %s for %v\n", m.At, m.Kind, m.For)

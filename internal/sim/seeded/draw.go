@@ -26,6 +26,9 @@ type author struct {
 	yard           *yard
 }
 
+// forHistory has dice of its own, which leaves the rest of each seed's day as it was.
+const forHistory = 1 << 50
+
 // Draw returns the day of a seed, which may have any of the allowed extras.
 func Draw(seed uint64, allowed []Extra) *Day {
 	a := &author{dice: newDice(seed, 0), day: &Day{Seed: seed}}
@@ -37,6 +40,8 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	a.day.LogBudget = pick[int64](a.dice, 32<<10, 64<<10, 256<<10, 0)
 	a.day.Latency = pick(a.dice, 300*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
 	a.day.Flush = pick(a.dice, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond)
+	history := newDice(seed, forHistory)
+	a.day.SegmentBytes, a.day.HistoryWait = pick[int64](history, 1<<10, 2<<10, 4<<10, 16<<10, 0), pick(history, time.Second, 35*time.Second, 0)
 	a.line("seed: %d\nduration: %v", seed, a.duration)
 	a.drawExtras(allowed)
 	a.yard = newYard(a)

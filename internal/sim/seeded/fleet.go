@@ -68,6 +68,7 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 
 func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	cfg.Shards, cfg.LogBudget, cfg.APIListen = f.day.Shards, f.day.LogBudget, cfg.Name+":2"
+	cfg.SegmentBytes, cfg.HistoryWait = f.day.SegmentBytes, f.day.HistoryWait
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
 	}

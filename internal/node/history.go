@@ -1,0 +1,24 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"github.com/tessel-freight/tessel/internal/history"
+)
+
+// keepHistory has the server seal, repair and scrub its shards' history.
+func (g *groups) keepHistory() {
+	n := g.node
+	cfg := history.Config{
+		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, MostRate: n.cfg.CopyRate, Clock: n.clock, Log: n.cfg.Log,
+		Full: func() bool { return g.health.Load().Full },
+		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
+			return g.transport().connect(ctx, server, forSegments)
+		},
+	}
+	if g.archiver != nil {
+		cfg.Archive = g.archiver
+	}
+	g.history = history.Start(cfg)
+}
