@@ -59,14 +59,24 @@ func (p planner) history(id uint64, group int) *pb.ShardHistory {
 	return p.sighting(id).History.GetShards()[uint32(group)]
 }
 
-// finishHistory lets the former holders go, once all three replicas say that they lack nothing.
+// settled reports whether a group is what is wanted, and each of its replicas lacks nothing.
+func (p planner) settled(i int) bool {
+	group := p.Groups[i]
+	lacks := func(id uint64) bool {
+		return p.history(id, i).GetSince() != group.Since || p.history(id, i).Missing > 0
+	}
+	return !group.Moving() && (len(group.Formers) == 0 || p.survey.Leaders[i].GetCopies() >= Copies && !slices.ContainsFunc(group.Want, lacks))
+}
+
+// expected reports whether a former holder may still come back for its replica.
+func (p planner) expected(former *pb.Former) bool {
+	return former.StandIn != 0 && p.Server(former.Server).State < tesselv1.ServerState_LEAVING && p.sighting(former.Server).For < p.survey.HistoryWait
+}
+
 func (p planner) finishHistory() {
 	for i, group := range p.Groups {
-		lacks := func(id uint64) bool {
-			return p.history(id, i).GetSince() != group.Since || p.history(id, i).Missing > 0
-		}
-		if !group.Moving() && p.survey.Leaders[i].GetCopies() >= Copies && !slices.ContainsFunc(group.Want, lacks) {
-			group.Formers = nil
+		if p.settled(i) {
+			group.Formers = slices.DeleteFunc(group.Formers, func(f *pb.Former) bool { return !p.expected(f) })
 		}
 	}
 }
@@ -76,25 +86,24 @@ func (p planner) chooseWaits() {
 	for i, group := range p.Groups {
 		group.Waits = 0
 		for _, former := range group.Formers {
-			expected := p.Server(former.Server).State < tesselv1.ServerState_LEAVING && p.sighting(former.Server).For < p.survey.HistoryWait
 			unsound := func(id uint64) bool {
 				return id != former.StandIn && (!p.sighting(id).Heard || p.history(id, i).GetMissing() > 0)
 			}
-			if former.StandIn != 0 && expected && !slices.ContainsFunc(group.Want, unsound) {
+			if p.expected(former) && !slices.ContainsFunc(group.Want, unsound) {
 				group.Waits = former.StandIn
 			}
 		}
 	}
 }
 
-// mayBalance counts the history that is still on its way. It is false while a server may return, which would undo the balance.
+// mayBalance counts the history that is still on its way. It is false while some waits for a server, whose return would undo the balance.
 func (p planner) mayBalance() bool {
 	unsettled := 0
-	for _, group := range p.Groups {
-		if group.Moving() || len(group.Formers) > 0 {
-			unsettled++
+	for i, group := range p.Groups {
+		if p.settled(i) {
+			continue
 		}
-		if slices.ContainsFunc(group.Formers, func(f *pb.Former) bool { return f.StandIn != 0 }) {
+		if unsettled++; slices.ContainsFunc(group.Formers, p.expected) {
 			return false
 		}
 	}

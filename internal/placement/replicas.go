@@ -32,8 +32,12 @@ func (p planner) repair() bool {
 // balanceReplicas makes one move that spreads a group over more racks, or
 // evens out the servers. It leaves alone a group with a replica away.
 func (p planner) balanceReplicas() bool {
+	settled := map[*pb.Placement]bool{}
+	for i, group := range p.Groups {
+		settled[group] = p.settled(i)
+	}
 	return p.take(func(m move) bool {
-		whole := !m.group.Moving() && len(m.group.Formers) == 0 && !slices.ContainsFunc(m.group.Want, func(id uint64) bool { return !p.sighting(id).Heard })
+		whole := settled[m.group] && !slices.ContainsFunc(m.group.Want, func(id uint64) bool { return !p.sighting(id).Heard })
 		return whole && (m.racks < 0 || m.racks == 0 && m.spread < 0)
 	})
 }

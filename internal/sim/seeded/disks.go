@@ -32,6 +32,7 @@ var disks = []scenario.Disk{scenario.DiskSame, scenario.DiskSynced, scenario.Dis
 // The parts of a data folder.
 var (
 	storeDir   = path.Join(dataDir, "store")
+	segmentDir = path.Join(dataDir, "segments")
 	logDir     = path.Join(dataDir, "log", "log")
 	smallFiles = []string{path.Join(dataDir, "site-map"), path.Join(dataDir, "control-state")}
 )
@@ -62,7 +63,7 @@ func (m *machine) restore(version scenario.Disk) *vfs.MemFS {
 	disk := m.copyOf(m.disks[scenario.DiskSame], 100)
 	harmed, err := harm(disk, m.dice)
 	m.log.Info("damaged", "server", m.cfg.Name, "what", harmed, "error", err) // It may not have the file yet.
-	if strings.HasPrefix(harmed, storeDir+"/") {
+	if strings.HasPrefix(harmed, storeDir+"/") || strings.HasPrefix(harmed, segmentDir+"/") {
 		m.scarred.Store(true)
 	}
 	return m.copyOf(disk, 100)

@@ -87,7 +87,7 @@ func (e *ending) compareReplicas() error {
 }
 
 func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEntry) error {
-	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: storeDir, SegmentDir: dataDir + "/segments", Site: e.name})
+	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: storeDir, SegmentDir: segmentDir, Site: e.name})
 	if err != nil {
 		return m.unlessScarred(err)
 	}
