@@ -39,7 +39,9 @@ func (s *Store) options() *pebble.Options {
 		// Most checkpoints are small, and must not be merged with all of a shard's old rows.
 		LBaseMaxBytes:              32 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		Logger:                     pebbleLog{s},
+		// Pebble retries a damaged table's statistics with no pause. They only steer the merging of deletions.
+		DisableTableStats: true,
+		Logger:            pebbleLog{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
