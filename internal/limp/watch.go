@@ -42,6 +42,8 @@ type Verdict struct {
 	Reason string
 	// Limping says that it is slow now, whether or not the site can spare it.
 	Limping bool
+	// OnProbation says that it is, or was lately.
+	OnProbation bool
 }
 
 // Watcher times this server's neighbours, and judges it by what they report.
@@ -225,7 +227,7 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 			}})
 		}
 	}
-	verdict := Verdict{Limping: w.judge.probation.Fresh()}
+	verdict := Verdict{Limping: w.judge.probation.Fresh(), OnProbation: w.judge.probation.Holds()}
 	if w.judge.shed = w.judge.reason != "" && canSpare(self, view); w.judge.shed {
 		verdict.Reason = w.judge.reason
 	}

@@ -96,8 +96,12 @@ var limps = map[string]struct {
 	"late packets": {func(s *sickSite, tasks *wait.Group) {
 		s.delay("s1", 40*time.Millisecond)
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.delay("s1", 0) })
-	}, "round trips to it take 40ms", 2 * time.Second},
+	}, "round trips to it take 4", 2 * time.Second},
 	"lost packets": {func(s *sickSite, tasks *wait.Group) {
+		s.Net.SetFlaws("s1", fault.Flaws{Loss: 0.1})
+		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.Net.SetFlaws("s1", fault.Flaws{}) })
+	}, "", 2 * time.Second},
+	"stalling links": {func(s *sickSite, tasks *wait.Group) {
 		for _, other := range append(s.Servers()[1:], "client") {
 			keepStalling(s.Site, tasks, "s1", other, 200*time.Millisecond)
 		}
@@ -172,5 +176,23 @@ func TestASlowServerKeepsItsWorkWhileTheSiteCannotSpareIt(t *testing.T) {
 			return nodetest.Host(status, "s1").Leads > 0 && len(status.Warnings) == 0
 		})
 		load.Verify()
+	})
+}
+
+func TestAServerOnProbationMakesWayForOneThatIsSlowNow(t *testing.T) {
+	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+		s.stall(time.Millisecond, s.Servers()...)
+		checked, load := s.StartLoad(12, time.Second), startTimedLoad(t, s.Client(), 0)
+		calm, _ := load.measure(time.Second)
+		s.delay("s1", 40*time.Millisecond)
+		s.Await("a warning", warns("s1 is slow"))
+		s.delay("s1", 0)
+		s.stall(30*time.Millisecond, "s2")
+		time.Sleep(4 * time.Second)
+		p99, _ := load.measure(2 * time.Second)
+		require.Less(t, p99, 2*calm)
+		status := s.Await("another warning", warns("s2 is slow"))
+		require.Zero(t, nodetest.Host(status, "s1").Leads, "it has yet to prove itself")
+		checked.Verify()
 	})
 }

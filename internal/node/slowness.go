@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/limp"
+	"github.com/tessel-freight/tessel/internal/upkeep"
 )
 
 // watchSlowness has this server give up its work while it is much slower than its peers.
 func (n *lifetime) watchSlowness() *limp.Watcher {
 	return limp.New(limp.Config{
 		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, CPUTime: n.cfg.Env.CPUTime, Log: n.cfg.Log,
-		Changed: func(v limp.Verdict) { n.upkeep.SetSlowness(v.Reason, v.Limping) },
+		Changed: func(v limp.Verdict) { n.upkeep.SetSlowness(upkeep.Slowness(v)) },
 	})
 }
 

@@ -59,6 +59,8 @@ type Presence struct {
 	Behind bool `protobuf:"varint,88,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Its neighbours find it slow now, whether or not the site can spare it.
 	Limping bool `protobuf:"varint,110,opt,name=limping,proto3" json:"limping,omitempty"`
+	// It was found slow lately. It may only look well because it has no work.
+	OnProbation bool `protobuf:"varint,111,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	// Its disk is down to the reserve, so it takes no more entries.
 	DiskFull bool `protobuf:"varint,30,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Its longest recent flush, roughly. 0 unless that was slow.
@@ -253,6 +255,13 @@ func (x *Presence) GetBehind() bool {
 func (x *Presence) GetLimping() bool {
 	if x != nil {
 		return x.Limping
+	}
+	return false
+}
+
+func (x *Presence) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
 	}
 	return false
 }
@@ -917,7 +926,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xb8\f\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xdb\f\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -940,7 +949,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18_ \x01(\x03R\rstartedUnixMs\x12\x1c\n" +
 	"\trecovered\x18\x0f \x01(\bR\trecovered\x12\x16\n" +
 	"\x06behind\x18X \x01(\bR\x06behind\x12\x18\n" +
-	"\alimping\x18n \x01(\bR\alimping\x12\x1b\n" +
+	"\alimping\x18n \x01(\bR\alimping\x12!\n" +
+	"\fon_probation\x18o \x01(\bR\vonProbation\x12\x1b\n" +
 	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12 \n" +
 	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +
 	"flushLagMs\x12\x1b\n" +

@@ -39,6 +39,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Recovered = m.Recovered
 	r.Behind = m.Behind
 	r.Limping = m.Limping
+	r.OnProbation = m.OnProbation
 	r.DiskFull = m.DiskFull
 	r.FlushLagMs = m.FlushLagMs
 	r.Introduced = m.Introduced
@@ -441,6 +442,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.OnProbation {
+		i--
+		if m.OnProbation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Limping {
 		i--
@@ -1551,6 +1564,9 @@ func (m *Presence) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedUnixMs))
 	}
 	if m.Limping {
+		n += 3
+	}
+	if m.OnProbation {
 		n += 3
 	}
 	if m.History != nil {
@@ -3065,6 +3081,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Limping = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnProbation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnProbation = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -5819,6 +5855,26 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Limping = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnProbation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnProbation = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

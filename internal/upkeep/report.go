@@ -102,9 +102,9 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Stalled: counted.stalled, Breakers: k.Host.Breakers()}
 	groups := map[uint32]*pb.GroupReport{}
 	draining, self := k.leaving.Load(), m.ID(k.Roster.Name())
-	recovered := self != 0
+	recovered, slow := self != 0, k.slowness()
 	if k.Replicas != nil {
-		status.Trouble, status.Slowness = k.Replicas.Trouble(), k.slowness()
+		status.Trouble, status.Slowness = k.Replicas.Trouble(), slow.Reason
 		state := m.Server(self).GetState()
 		draining = draining || status.Trouble != "" || status.Slowness != "" || state > tesselv1.ServerState_ACTIVE
 		for i, place := range m.GetGroups() {
@@ -129,7 +129,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0
 		}
-		p.Limping = k.limping.Load()
+		p.Limping, p.OnProbation = slow.Limping, slow.OnProbation
 		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
 	})
 }

@@ -1,15 +1,22 @@
 package upkeep
 
-// SetSlowness drains the server for a reason or, given "", ends that drain. limping is as in pb.Presence.
-func (k *Keeper) SetSlowness(reason string, limping bool) {
-	k.limping.Store(limping)
-	k.slow.Store(&reason)
+// Slowness is how the server compares with its peers.
+type Slowness struct {
+	// Reason drains it, unless it is empty.
+	Reason string
+	// These are as in pb.Presence.
+	Limping, OnProbation bool
+}
+
+// SetSlowness replaces the last.
+func (k *Keeper) SetSlowness(s Slowness) {
+	k.slow.Store(&s)
 	k.reportIsDue.Ring()
 }
 
-func (k *Keeper) slowness() string {
-	if reason := k.slow.Load(); reason != nil {
-		return *reason
+func (k *Keeper) slowness() Slowness {
+	if s := k.slow.Load(); s != nil {
+		return *s
 	}
-	return ""
+	return Slowness{}
 }

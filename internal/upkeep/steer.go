@@ -100,7 +100,7 @@ func turnOf(shard uint32, m *pb.SiteMap, view *roster.View) time.Duration {
 func stillWell(earlier map[string]time.Duration, view *roster.View, now time.Duration) map[string]time.Duration {
 	well := map[string]time.Duration{}
 	for name, member := range view.Heard {
-		if member.Draining || !warm(member) {
+		if member.Draining || member.Limping || !warm(member) {
 			continue
 		}
 		well[name] = now
@@ -113,6 +113,9 @@ func stillWell(earlier map[string]time.Duration, view *roster.View, now time.Dur
 
 // warm reports whether all of a server's replicas have caught up. Until then its disk and cores are busy with that.
 func warm(member roster.Member) bool { return member.GetRecovered() && !member.GetBehind() }
+
+// proven reports whether a server can be given several shards at once.
+func proven(member roster.Member) bool { return warm(member) && !member.GetOnProbation() }
 
 func countLeads(view *roster.View) map[string]int {
 	leads := map[string]int{}
@@ -145,14 +148,14 @@ func (s steering) couldLead(id consensus.NodeID) bool {
 }
 
 // urgentHeir returns whom to hand leadership to, if the leader is draining or is to be removed next.
-// That is the server that the map names if it is warm, or else a warm one that leads the fewest shards.
+// That is the server that the map names if it is proven, or else a proven one that leads the fewest shards.
 func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
 	self, _ := s.member(s.status.Leader)
 	if !self.GetDraining() && (s.wanted(s.status.Leader) || len(s.status.Voters) <= len(s.place.Want)) {
 		return 0
 	}
 	planned := consensus.NodeID(s.place.Leader)
-	if member, _ := s.member(planned); s.couldLead(planned) && warm(member) && !s.lacksHistory(planned) {
+	if member, _ := s.member(planned); s.couldLead(planned) && proven(member) && !s.lacksHistory(planned) {
 		return planned
 	}
 	heirs := slices.DeleteFunc(convert[consensus.NodeID](s.place.Want), func(id consensus.NodeID) bool { return !s.couldLead(id) })
@@ -161,7 +164,7 @@ func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
 	}
 	burden := func(id consensus.NodeID) int {
 		member, _ := s.member(id)
-		if !warm(member) || s.lacksHistory(id) {
+		if !proven(member) || s.lacksHistory(id) {
 			return math.MaxInt
 		}
 		return leads[member.Link.Name]

@@ -98,7 +98,7 @@ func (c *Cuts) delay(p path) time.Duration {
 
 // awaitDial takes as long as a dial would: a round trip, after any tries that vanish.
 func (c *Cuts) awaitDial(ctx context.Context, p path, latency time.Duration) error {
-	wait := latency + c.delay(p) + c.delay(p.reverse()) + c.flawsOf(p).draw()
+	wait := latency + c.delay(p) + c.delay(p.reverse()) + c.flawsOf(p).Delay
 	for {
 		select {
 		case <-ctx.Done():

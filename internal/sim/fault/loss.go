@@ -3,6 +3,8 @@ package fault
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // TCP soon repeats a packet that was lost. If the repeat is lost too it waits out a timeout, which doubles each time.
@@ -33,11 +35,30 @@ func (c *Cuts) flawsOf(p path) Flaws {
 	return c.flaws[p.from]
 }
 
-// draw is how much later one write arrives.
-func (f Flaws) draw() time.Duration {
+// draw is how much later one write arrives, and how often it is sent again.
+func (f Flaws) draw() (late time.Duration, repeats uint32) {
 	late, next := f.Delay, firstRepeat
-	for lost := 0; f.Loss > 0 && lost < mostRepeats && rand.Float64() < f.Loss; lost++ {
+	for ; f.Loss > 0 && repeats < mostRepeats && rand.Float64() < f.Loss; repeats++ {
 		late, next = late+next, max(2*next, repeatTimeout)
 	}
-	return late
+	return late, repeats
+}
+
+func (p *pipe) packetCounts() env.Packets {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.packets
+}
+
+// Packets is for env.PacketsOf. A write counts as one.
+func (c *memConn) Packets() env.Packets { return c.out.packetCounts() }
+
+// Packets is for env.PacketsOf. From the first fault on, a write counts as one.
+func (c *cutConn) Packets() env.Packets {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.detour == nil {
+		return env.PacketsOf(c.Conn)
+	}
+	return c.detour.packetCounts()
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/env"
 )
 
 // pipeCapacity stands for the socket buffers of both ends.
@@ -29,6 +31,7 @@ type pipe struct {
 	changed       signal
 	segments      []segment
 	size          int
+	packets       env.Packets
 	writing       bool // a Write is part-way through
 	writerClosed  bool
 	resetAt       time.Time // once the reader has closed, when the writer can know
@@ -37,7 +40,9 @@ type pipe struct {
 }
 
 func (p *pipe) arrival() time.Time {
-	delay := p.cuts.delay(p.path) + p.cuts.flawsOf(p.path).draw()
+	delay, repeats := p.cuts.flawsOf(p.path).draw()
+	delay += p.cuts.delay(p.path)
+	p.packets.Sent, p.packets.Repeated = p.packets.Sent+1+repeats, p.packets.Repeated+repeats
 	if p.latency != nil {
 		delay += p.latency()
 	}
