@@ -98,8 +98,12 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 	if s.entry, s.undecodable = decoder.decode(step.Entry); s.undecodable != nil {
 		return
 	}
-	if id := s.entry.Request.GetId(); id != nil && id.Sequence == 0 {
+	switch id := s.entry.Request.GetId(); {
+	case id == nil:
+	case id.Sequence == 0:
 		m.out.Expect(m.lend(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name)))
+	default:
+		m.lanes.rows.Expect(fingerprint.OfString(id.Name))
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
 		m.out.Expect(m.lend(keyRoom().commitment(step.Subject, changes[0].Id)))
