@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 
-	"github.com/tessel-freight/tessel/internal/store/recent"
 	"github.com/tessel-freight/tessel/internal/store/tier"
 )
 
@@ -58,21 +57,26 @@ func (o mergeOutput) Err() error {
 	return o.err
 }
 
-// merge writes the merge that is due beside the shard, and takes the shard's turn only to put it in place.
+// merge writes the merge that is due beside the shard. It takes the shard's turn only to begin, and to put the result in place.
 func (s *Shard) merge() error {
-	now, d, err := s.pin()
+	if err := s.store.enter(); err != nil {
+		return err
+	}
+	defer s.store.leave()
+	var d *disk
+	err := s.awaitTurn(func() error {
+		d = s.store.diskOf(s.state.Load())
+		return d.pin()
+	})
 	if err != nil {
 		return err
 	}
-	// It reads only the database, and may take long.
-	now.eachTable((*recent.Table).Release)
-	defer s.store.leave()
-	m, draft := now.runs.NextMerge(s.store.filterRoom()), s.store.newDraft()
+	m, draft := d.runs.NextMerge(s.store.filterRoom()), s.store.newDraft()
 	if m == nil {
-		return d.release()
+		return d.close()
 	}
 	draft.compressed = true
-	err = errors.Join(m.Write(now.runs, d, mergeOutput{draft}), d.release())
+	err = errors.Join(m.Write(d.runs, d, mergeOutput{draft}), d.close())
 	if draft.endTable(); err == nil {
 		err = s.awaitTurn(func() error { return s.install(m, draft) })
 	}
