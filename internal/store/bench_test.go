@@ -25,15 +25,17 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/collector"
 	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
 var (
 	benchSteps    = flag.Int("steps", 10_000_000, "steps that BenchmarkLayout saves")
 	benchSubjects = flag.Int("subjects", 200_000, "subjects that it spreads them over")
-	benchWork     = flag.String("work", "steps", "steps; ids, which the caller chose; commitments, each opened and settled; or keys, each claimed")
+	benchWork     = flag.String("work", "steps", "steps; ids, which the caller chose; commitments, each opened and settled; keys, each claimed; or vehicles, which report in VDA 5050")
 	benchEvent    = flag.Int("event", 200, "bytes in each event")
 	benchBatch    = flag.Int("batch", 200, "steps in each batch")
+	benchSeal     = flag.Bool("seal", true, "seal the entries, as one replica does")
 	benchReads    = flag.Bool("reads", true, "go on to time reads and a copy")
 )
 
@@ -48,6 +50,12 @@ func BenchmarkLayout(b *testing.B) {
 	l.timed("load", 2000, func(i int) { l.load(i%benchShards, l.random.IntN(l.perShard)) })
 	l.timed("hot-history", 3, func(i int) { l.history(i, 0) })
 	l.timed("cold-history", 500, func(i int) { l.history(i%benchShards, l.perShard-1-i/benchShards) })
+	l.timed("feed", 1, func(int) {
+		fed := 0
+		_, err := l.shards[0].Feed(0, func([]byte, shard.Link) bool { fed++; return true })
+		require.NoError(b, err)
+		require.EqualValues(b, l.shards[0].Count(), fed)
+	})
 	target := openBench(b, b.TempDir())
 	l.timed("copy", 1, func(int) {
 		mark, stream, err := l.shards[0].Export()
@@ -78,7 +86,7 @@ func (l *load) save(steps int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var waits []time.Duration
-	var making time.Duration
+	var making, sealing, sealingFor time.Duration
 	start, cpu, written := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), l.proc("io", "wchar:")
 	batches, lap := steps / *benchBatch, cpu
 	var tenths []int
@@ -90,6 +98,11 @@ func (l *load) save(steps int) {
 		began := time.Now()
 		l.apply(i%benchShards, batch)
 		waits = append(waits, time.Since(began))
+		if *benchSeal {
+			before, began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID), time.Now()
+			l.seal(i % benchShards)
+			sealing, sealingFor = sealing+cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)-before, sealingFor+time.Since(began)
+		}
 		if (i+1)%(batches/10) == 0 {
 			now := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - making
 			tenths, lap = append(tenths, int(now-lap)/(steps/10)), now
@@ -97,13 +110,41 @@ func (l *load) save(steps int) {
 	}
 	l.Log("cpu-ns/step in each tenth of the run:", tenths)
 	l.ReportMetric(l.proc("status", "VmHWM:")/1024, "peak-MiB")
+	l.reportSegments(sealing)
 	require.NoError(l, l.store.Close())
 	slices.Sort(waits)
 	l.ReportMetric(float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpu-making)/float64(steps), "cpu-ns/step")
-	l.ReportMetric(float64(steps)/(time.Since(start)-making).Seconds(), "steps/s")
+	l.ReportMetric(float64(steps)/(time.Since(start)-making-sealingFor).Seconds(), "steps/s")
 	l.ReportMetric(float64(waits[len(waits)*999/1000].Microseconds()), "apply-p99.9-µs")
 	l.ReportMetric((l.proc("io", "wchar:")-written)/float64(steps), "written-B/step")
 	l.ReportMetric(float64(l.evict())/float64(l.steps), "disk-B/step")
+}
+
+// seal does what is due, once for each of the shard's checkpoints.
+func (l *load) seal(shard int) {
+	s := l.shards[shard]
+	if s.Durable() == l.looked[shard] {
+		return
+	}
+	l.looked[shard] = s.Durable()
+	backlog, err := s.Backlog()
+	require.NoError(l, err)
+	if backlog.Freeable {
+		require.NoError(l, s.Free())
+	}
+	sealThrough(l, s, backlog.Due, func(batch *pb.Batch) { l.apply(shard, batch) })
+}
+
+func (l *load) reportSegments(cpu time.Duration) {
+	var sealed uint64
+	for _, s := range l.shards {
+		sealed += s.History().Through(0)
+	}
+	if sealed > 0 {
+		l.ReportMetric(float64(l.store.Segments().Bytes())/float64(sealed), "segment-B/entry")
+		l.ReportMetric(float64(cpu)/float64(sealed), "sealing-ns/entry")
+	}
+	l.ReportMetric(float64(l.eventBytes)/float64(l.steps), "event-B")
 }
 
 // timed reports the time of one operation on a store with nothing cached, and then of the same again.

@@ -32,14 +32,18 @@ type benchTip struct {
 // load makes steps with random bytes in them. It leaves the collector little to do.
 type load struct {
 	*testing.B
-	dir      string
-	store    *Store
-	shards   []*Shard
-	perShard int
-	tips     []benchTip
-	noise    *rand.ChaCha8
-	random   *rand.Rand
-	steps    uint64
+	dir        string
+	store      *Store
+	shards     []*Shard
+	perShard   int
+	tips       []benchTip
+	noise      *rand.ChaCha8
+	random     *rand.Rand
+	steps      uint64
+	vehicles   []vehicle
+	eventBytes int
+	// looked has the checkpoint at which each shard was last looked at for sealing.
+	looked [benchShards]uint64
 
 	entry        *tesselv1.Entry
 	step         *pb.Command
@@ -71,6 +75,9 @@ func newLoad(b *testing.B, perShard int) *load {
 		opens:   []*st.Change{st.Open("", &tesselv1.Promise{Action: "post", Data: make([]byte, 60)}), st.Release("")},
 		settles: []*st.Change{st.Settle("", tesselv1.CommitmentState_FULFILLED, tesselv1.Basis_REPORT)},
 		claim:   st.Deliver(&pb.Parcels{Destination: new(pb.Parcels_Key), Parcels: []*pb.Parcel{{Position: 1, Content: new(pb.Parcel_Claim)}}}),
+	}
+	if *benchWork == "vehicles" {
+		l.vehicles = make([]vehicle, len(l.tips))
 	}
 	l.store = openBench(b, l.dir)
 	l.shards = shardsOf(b, l.store)
@@ -108,6 +115,9 @@ func (l *load) batch(shard int, work string, next func() int) *pb.Batch {
 		request.Id.Name = strconv.FormatUint(name, 10)
 		_, _ = l.noise.Read(l.entry.Events[0].Data)
 		switch work {
+		case "vehicles":
+			l.entry.Events[0].Data = l.vehicles[subject*benchShards+shard].state(l.entry.Events[0].Data[:0], l.random)
+			l.entry.Time = timestamppb.Now()
 		case "commitments":
 			id := "9e3779b97f4a7c15-" + strconv.FormatUint(l.steps, 10)
 			l.opens[0].Id, l.opens[1].Id, changes = id, id, l.opens
@@ -118,6 +128,7 @@ func (l *load) batch(shard int, work string, next func() int) *pb.Batch {
 			claim.Parcels[0].Content.(*pb.Parcel_Claim).Claim = "9e3779b97f4a7c15-" + strconv.FormatUint(l.steps, 10)
 			l.next.Commands = append(l.next.Commands, l.encode(l.claim))
 		}
+		l.eventBytes += len(l.entry.Events[0].Data)
 		l.add(shard, subject, &tesselv1.Entry{Request: request, Events: l.entry.Events, Commitments: changes})
 	}
 	return &l.next

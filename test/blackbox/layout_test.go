@@ -109,7 +109,9 @@ func (l *layout) prepare(tessel, dir string) {
 	for site, servers := range l.Sites {
 		for _, p := range servers {
 			write(p.Name, object{"cluster": "blackbox", "site": site, "servers": l.members(site), "shards": shards, "sites": sites,
-				"targets": targets, "data_dir": p.Name, "api_listen": p.API, "api_advertise": p.API, "peer_advertise": p.Peer})
+				"targets": targets, "data_dir": p.Name, "api_listen": p.API, "api_advertise": p.API, "peer_advertise": p.Peer,
+				// Tiny segments have faults meet every stage of sealing and repair.
+				"segment_kib": 16})
 		}
 	}
 	for _, name := range l.Workers {

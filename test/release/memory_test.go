@@ -48,6 +48,8 @@ func inMemory(t *testing.T, test func(*testing.T, *memorySite)) {
 		}
 		s.Adjust = func(cfg *node.Config) {
 			cfg.Cluster, cfg.Shards, cfg.Kinds, cfg.Env.FS = "local", depot.Shards, s.kinds(cfg.Name), s.disk(cfg.Name)
+			// What a release left is sealed while the tests read it.
+			cfg.SegmentBytes = 4 << 10
 		}
 		t.Cleanup(func() {
 			for name := range s.tractors {

@@ -129,6 +129,11 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 		// Meanwhile the replicas were compared. s1 applied under that release what the others have replayed under this one.
 		s.requireWhole(kept)
 		require.NotContains(t, s.problems(), "differ")
+		for _, server := range servers {
+			sealed, err := s.Disks[server].List("/data/segments")
+			require.NoError(t, err)
+			require.NotEmpty(t, sealed)
+		}
 	})
 }
 
