@@ -83,5 +83,12 @@ func (s *Shard) save(last *state) (saved checkpoint, slips slip.Stack, err error
 	}
 	saved.mark, saved.tape.end = last.mark, w.tape.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
-	return saved, slips, s.ingest(w.draft, w.replaced, runs)
+	err = s.ingest(w.draft, w.replaced, runs)
+	// This frees the disk at once, where a deletion would wait for a merge. What a crash leaves goes with the next.
+	for _, span := range w.discarded {
+		if err == nil {
+			err = errors.Join(s.store.db.Excise(context.Background(), span), s.store.failure())
+		}
+	}
+	return saved, slips, err
 }

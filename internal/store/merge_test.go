@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -78,4 +79,21 @@ func TestIDsAreRememberedThroughMergesAndPowerCuts(t *testing.T) {
 			require.Equal(t, pb.Verdict_DUPLICATE, copied.ask(w, id))
 		}
 	})
+}
+
+func TestTheRunsOfOldIDsFreeTheirDiskAtOnce(t *testing.T) {
+	r, w := open(t, vfs.NewMem()), newWriter(job)
+	for id := range 100 {
+		r.ask(w, id)
+	}
+	require.NoError(t, r.Flush())
+	stored := func() uint64 {
+		size, err := r.store.db.EstimateDiskUsage(runArea.of(nil, r.id), (runArea+1).of(nil, r.id))
+		require.NoError(t, err)
+		return size
+	}
+	require.NotZero(t, stored())
+	r.Do(st.Batch(2*uint64(limits.RequestMemory.Milliseconds()), 0, w.step(nil, nil)), false)
+	require.NoError(t, r.Flush())
+	require.Zero(t, stored())
 }

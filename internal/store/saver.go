@@ -28,6 +28,8 @@ type saver struct {
 	key, value []byte
 	// replaced is valid if the draft has all of the shard's heads.
 	replaced pebble.KeyRange
+	// discarded has what may go once the draft is in.
+	discarded []pebble.KeyRange
 
 	amendment amendment
 	records   slip.Records
@@ -94,10 +96,7 @@ func (w *saver) runs(set tier.Set, table *recent.Table) tier.Set {
 	for _, discarded := range table.Discarded() {
 		var spans []pebble.KeyRange
 		set, spans = set.Without(discarded.From, discarded.To)
-		for _, span := range spans {
-			w.draft.deleteSpan(span.Start, span.End)
-			w.draft.endTable()
-		}
+		w.discarded = append(append(w.discarded, spans...), pebble.KeyRange{Start: w.old.rowKey(nil, discarded.From), End: w.old.rowKey(nil, discarded.To)})
 	}
 	var name string
 	var run *tier.Writer
@@ -157,9 +156,6 @@ func (w *saver) plainRows(table *recent.Table) iter.Seq[recent.Row] {
 }
 
 func (w *saver) rows(table *recent.Table) (err error) {
-	for _, span := range table.Discarded() {
-		w.draft.deleteSpan(w.old.rowKey(nil, span.From), w.old.rowKey(nil, span.To))
-	}
 	stored, err := w.old.store.db.NewIter(&pebble.IterOptions{LowerBound: rowArea.of(nil, w.shard), UpperBound: (rowArea + 1).of(nil, w.shard)})
 	if err != nil {
 		return err
