@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -191,9 +192,15 @@ func fill(payload []byte, size int, source *rand.PCG) []byte {
 	return payload[:size]
 }
 
+// idBytes makes an id as long as a UUID, in hex.
+const idBytes = 18
+
 func (r *request) send(payload []byte) {
 	c, l := r.claim, r.generator.load
 	a := Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest, Due: l.origin.Add(r.intended)}
+	if l.IDs {
+		a.ID = hex.EncodeToString(fill(nil, idBytes, rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	}
 	if r.generator.commits {
 		if a.Call = r.order[:]; l.Keys {
 			a.Key = r.order.key()

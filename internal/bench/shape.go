@@ -28,6 +28,8 @@ type Shape struct {
 	// With an Action each request also opens a commitment, and waits for its settlement. Keys chooses an idempotency key for each.
 	Action Action
 	Keys   bool
+	// IDs chooses an id for each request, which its shard must then remember.
+	IDs bool
 }
 
 // MaxInFlight bounds the unanswered requests. An open loop that reaches it falls behind.

@@ -38,6 +38,8 @@ type Append struct {
 	// If Conditional, the subject's newest event must be at position After.
 	Conditional bool
 	After       uint64
+	// ID, if set, names the request.
+	ID string
 	// Due is when it should have been sent.
 	Due time.Time
 	// Call, unless it is nil, is the body of an action that is owed from the moment the event is saved. The answer waits for its

@@ -101,7 +101,7 @@ func (s *tesselStore) Append(a Append, done func(Answer)) {
 	request, size := s.requests.Get().(*tesselv1.SendRequest), command.SizeVT()
 	defer s.requests.Put(request)
 	request.Subject, request.Data = s.name(a.Subject), slices.Grow(request.Data[:0], size)[:size]
-	request.AwaitSettlementMs = uint32(await.Milliseconds())
+	request.RequestId, request.AwaitSettlementMs = a.ID, uint32(await.Milliseconds())
 	if _, err := command.MarshalToSizedBufferVT(request.Data); err != nil {
 		done(Answer{Err: err})
 		return

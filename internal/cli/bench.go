@@ -85,6 +85,7 @@ func shapeFlags(flags *pflag.FlagSet, shape *bench.Shape) {
 	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
 	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
 	flags.StringVar((*string)(&shape.Action), "action", "", "open a commitment with each event, and wait for its settlement; its action runs in the servers (process) or calls this process (http)")
+	flags.BoolVar(&shape.IDs, "ids", false, "choose a random id of 36 bytes for each request")
 	flags.BoolVar(&shape.Keys, "keys", false, "with --action: choose each commitment's idempotency key")
 }
 
