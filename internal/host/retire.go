@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,8 @@ func (h *Host) Fence(ctx context.Context, shard uint32, fence *pb.Fence) error {
 func (t *table) takingTurns() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.crew.working > 0
+	// The crew may also be at work on arrivals, which it now only turns away.
+	return t.crew.due.Len() > 0 || slices.ContainsFunc(t.crew.members, func(m *member) bool { return m.serving != nil })
 }
 
 // visitIfAwake runs a note in the turn of a subject that is in memory, even once the table has retired.

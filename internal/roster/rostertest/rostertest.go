@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/roster"
 )
 
-// Leader is the name of the process that leads the site's one shard.
+// Leader is the name of the process that leads the site's shards.
 const Leader = "leader"
 
 // Process is one member of such a site.
@@ -23,6 +23,8 @@ type Process struct {
 	Boot uint64
 	// Listens says that others can dial it, which the leader needs.
 	Listens bool
+	// Shards is 1 if it is zero.
+	Shards int
 }
 
 // Start runs a process, with the layer that build puts on it, until the test ends.
@@ -33,11 +35,15 @@ func Start[L interface{ Close() }](t *testing.T, p Process, build func(*mesh.Mes
 		cfg.Listener, err = p.Net.Listen(p.Name + ":1")
 		require.NoError(t, err)
 	}
+	shards := max(p.Shards, 1)
 	if p.Name == Leader {
-		presence.Leads = map[uint32]uint64{0: 1}
+		presence.Leads = map[uint32]uint64{}
+		for shard := range uint32(shards) {
+			presence.Leads[shard] = 1
+		}
 	}
 	m := mesh.New(cfg)
-	layer := build(m, roster.New(roster.Config{Name: p.Name, Boot: p.Boot, Shards: 1, Presence: presence, Clock: p.Clock, Mesh: m}))
+	layer := build(m, roster.New(roster.Config{Name: p.Name, Boot: p.Boot, Shards: shards, Presence: presence, Clock: p.Clock, Mesh: m}))
 	m.SetPeers(map[string]string{Leader: Leader + ":1"})
 	m.Start()
 	t.Cleanup(func() {
