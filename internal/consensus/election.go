@@ -33,6 +33,9 @@ type election struct {
 	yieldUntil        time.Duration
 	// refused says that a voter has turned down this term's candidacy.
 	refused bool
+	// early is the last pre-vote that came while this replica still had a leader, at earlyAt.
+	early   *raftpb.Message
+	earlyAt time.Duration
 }
 
 func (g *Group) mayCampaign() bool {
@@ -105,6 +108,16 @@ func (g *Group) checkLeader() {
 	timedOut := !g.mayCampaign() && g.engine.now-g.election.heardAt >= electionTimeout
 	if timedOut || g.engine.suspect(leader) {
 		g.forgetLeader()
+		g.answerEarlyVote()
+	}
+}
+
+// answerEarlyVote spares whoever suspected the leader first the wait for its next attempt.
+func (g *Group) answerEarlyVote() {
+	e := &g.election
+	early := e.early
+	if e.early = nil; early != nil && g.engine.now-e.earlyAt <= failoverTurn && g.admit(early) {
+		g.step(early)
 	}
 }
 
@@ -145,7 +158,11 @@ func (g *Group) quorumAlive() bool {
 
 func (g *Group) onVoteRequest(m *raftpb.Message) {
 	g.checkLeader() // the candidate may have noticed a moment before our next poll
-	if m.GetType() != raftpb.MsgPreVote || g.leadership.Leader != 0 || m.GetTerm() <= g.log.term {
+	if m.GetType() != raftpb.MsgPreVote || m.GetTerm() <= g.log.term {
+		return
+	}
+	if g.leadership.Leader != 0 {
+		g.election.early, g.election.earlyAt = m, g.engine.now
 		return
 	}
 	theirs, ours, order := point{m.GetLogTerm(), m.GetIndex()}, g.log.end(), g.preference()

@@ -72,6 +72,11 @@ func (m *Mesh) Second(name string) {
 	defer m.mu.Unlock()
 	if p := m.peers[name]; p != nil && p.suspicion.gap > 0 {
 		p.suspicion.seconded = true
+		if !p.Suspect && !p.Silent && p.suspicion.gap >= leastPatience {
+			p.Suspect, p.suspicion.suspect = true, true
+			m.noteChange(p)
+			m.news.Ring()
+		}
 	}
 }
 
