@@ -16,6 +16,7 @@ import (
 // attempt is the one start that a release allows. It is made only by the step
 // that writes the release, never from an image, so no reload can repeat it.
 type attempt struct {
+	of         *incarnation
 	commitment *tesselv1.Commitment
 	action     *action
 	// claimed decides between starting the action and withdrawing it: the first to set it wins.
@@ -24,6 +25,9 @@ type attempt struct {
 	lease
 	// lapsed means that the performer was told that it had no lease, so its result says nothing of its target.
 	lapsed atomic.Bool
+
+	// savedAt is when its release was known to be saved, and took is from then until its call ended.
+	savedAt, took time.Duration
 
 	// With a provisional cluster, wanted ends when the attempt is withdrawn, even while it is being tried.
 	wanted context.Context
@@ -57,6 +61,7 @@ func (a *incarnation) perform(at *attempt, pause time.Duration) {
 	leased := kind.WithLease(h.ctx, func(ctx context.Context) error { return a.checkLease(ctx, at) })
 	guard(leased, at.action.Do, at.commitment, func(result kind.Result) {
 		h.actions.Add(-1)
+		at.took = a.uptime() - at.savedAt
 		a.tell(func() { a.end(at, result) })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -171,3 +172,55 @@ func TestABacklogGoesMoreSlowlyWhileSavesAreSlow(t *testing.T) {
 	require.Greater(t, most[false], 200)
 	require.Less(t, most[true], 30)
 }
+
+func TestAQuickActionEarnsSlotsButNoMoreCallsAtOnce(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const callers, each, limit = 64, 20, 4
+		var hung atomic.Bool
+		var underWay, most, calls atomic.Int32
+		thaw := make(chan struct{})
+		a := s.start("a", func(c *host.Config) {
+			c.Kinds[0].CallsAtOnce = limit + 1 // One is for checks.
+			c.Kinds[0].Performers["lift"] = performerFunc(func() {
+				calls.Add(1)
+				most.Store(max(most.Load(), underWay.Add(1)))
+				defer underWay.Add(-1)
+				if time.Sleep(10 * time.Microsecond); hung.Load() {
+					<-thaw
+				}
+			})
+		})
+		a.delay.Store(int64(5 * time.Millisecond))
+		load := func(each int) {
+			var all sync.WaitGroup
+			for i := range callers {
+				all.Go(func() {
+					for range each {
+						a.save(fmt.Sprint(box, i), lift)
+					}
+				})
+			}
+			all.Wait()
+		}
+		load(each)
+		hung.Store(true)
+		load(1)
+		require.Greater(t, a.Stats().Releases, int64(4*limit))
+		pass(time.Second)
+		require.EqualValues(t, limit, a.Stats().Releases, "what could not start is handed back")
+		close(thaw)
+		pass(time.Minute)
+		require.EqualValues(t, callers*(each+1), calls.Load())
+		require.LessOrEqual(t, most.Load(), int32(limit))
+	})
+}
+
+// performerFunc is an action that always succeeds.
+type performerFunc func()
+
+func (f performerFunc) Do(context.Context, *tesselv1.Commitment) kind.Result {
+	f()
+	return kind.Result{Ending: kind.Done}
+}
+
+func (performerFunc) Check(context.Context, *tesselv1.Commitment) kind.Result { return kind.Result{} }

@@ -1,7 +1,9 @@
 package host
 
 import (
-	"fmt"
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -13,6 +15,7 @@ type commitments struct {
 	attempts, ready []*attempt
 	// ended holds attempts of this epoch whose outcomes need a step.
 	ended   []*attempt
+	grants  []*grant
 	orphans []*tesselv1.Commitment
 	// retries is keyed by commitment: when to release it again or, in doubt, to check it.
 	retries  map[string]retry
@@ -112,7 +115,10 @@ func (a *incarnation) Self() *tesselv1.Host { return a.table.host.self }
 // NewID implements decide.Host. One counter serves every run, since the first
 // run has the same id in every shard.
 func (a *incarnation) NewID(run uint64) string {
-	return fmt.Sprintf("%016x-%d", run, a.table.host.lastCommitment.Add(1))
+	var number [8]byte
+	binary.BigEndian.PutUint64(number[:], run)
+	id := append(hex.AppendEncode(make([]byte, 0, 40), number[:]), '-')
+	return string(strconv.AppendUint(id, a.table.host.lastCommitment.Add(1), 10))
 }
 
 // OutboxFull implements decide.Host.

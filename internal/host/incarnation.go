@@ -60,6 +60,7 @@ func (a *incarnation) takeTurn(m mail, kit *kit) ending {
 }
 
 func (a *incarnation) endTurn(ready bool) ending {
+	a.declineGrants()
 	a.passOnSlots()
 	a.endTrial()
 	a.kit.deliver()
@@ -116,6 +117,9 @@ func (a *incarnation) step() bool {
 		return a.stepOutcome()
 	case a.items.Len() > 0:
 		return a.stepInbox()
+	case len(a.grants) > 0:
+		a.stepGrant()
+		return true
 	case len(a.findings) > 0:
 		return a.mayDecide(pb.TrialInput_CHECK_INPUT) && a.stepFinding()
 	case a.choresDue:

@@ -74,7 +74,7 @@ func (a *incarnation) awaitLease(ctx context.Context, at *attempt) (holds bool, 
 		return a.awaitStart(ctx, at)
 	}
 	for tries := 0; ctx.Err() == nil && a.table.run.Load() == at.commitment.Release.Run; tries++ {
-		if !at.unconfirmed && a.uptime() < at.asked+at.length {
+		if at.covers(a.uptime()) {
 			return true, nil
 		}
 		if tries > 0 {
@@ -94,6 +94,17 @@ func (a *incarnation) awaitLease(ctx context.Context, at *attempt) (holds bool, 
 	return false, nil
 }
 
+// leaseHolds is awaitLease for the usual case, in which there is nothing to wait for.
+func (a *incarnation) leaseHolds(at *attempt) bool {
+	if a.table.host.provisional != nil || !at.leaseMu.TryLock() {
+		return false
+	}
+	defer at.leaseMu.Unlock()
+	return a.table.run.Load() == at.commitment.Release.Run && at.covers(a.uptime())
+}
+
+func (l *lease) covers(now time.Duration) bool { return !l.unconfirmed && now < l.asked+l.length }
+
 func (h *Host) lease() time.Duration { return time.Duration(h.self.LeaseMs) * time.Millisecond }
 
 func (a *incarnation) confirmation(at *attempt) *pb.Confirm {
@@ -109,6 +120,9 @@ var errLeaseLapsed = errors.New("this host's lease on the subject has lapsed")
 
 // checkLease is awaitLease for a performer that is about to send.
 func (a *incarnation) checkLease(ctx context.Context, at *attempt) error {
+	if ctx.Err() == nil && a.leaseHolds(at) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, leaseCheckWait)
 	defer cancel()
 	if at.wanted != nil {

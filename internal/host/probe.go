@@ -16,7 +16,7 @@ import (
 
 // observe tells an attempt's breaker how the call ended, and reports whether that is open.
 func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
-	h, s, now := a.table.host, at.action.starts, a.uptime()
+	h, s, now := a.table.host, at.action.starts, at.savedAt+at.took
 	if h.withoutBreakers {
 		return false
 	}
@@ -25,6 +25,9 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 	b.saves.Add(at.saveTook, b.backlog && !b.open)
 	if result.Ending == kind.Done || result.Ending == kind.Failed {
 		b.answered(at.ticket, s.waiting(), now)
+		if h.provisional == nil {
+			s.earn(at)
+		}
 		b.backlog = b.backlog && (b.open || b.window < b.most || s.waiting() > 0)
 	} else if gap := b.failed(at.ticket, result, now); gap > 0 {
 		s.probeAfter(gap)

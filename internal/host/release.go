@@ -55,7 +55,7 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 		return
 	}
 	for i, c := range released {
-		at := &attempt{commitment: c, action: a.kind.actions[c.Promise.Action], ticket: a.tickets[i], unwant: func() {}}
+		at := &attempt{of: a, commitment: c, action: a.kind.actions[c.Promise.Action], ticket: a.tickets[i], unwant: func() {}}
 		at.unconfirmed = c.Doubt != ""
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
@@ -111,11 +111,13 @@ func (a *incarnation) releasesSaved(f *flight) {
 	} else {
 		a.table.listeners.giveUpChanged(f.changes)
 	}
+	f.reportGrant(true)
 	if change := len(f.releases) - len(f.outcomes); change != 0 {
 		a.table.host.releases.Add(int64(change))
 	}
 	for _, at := range f.releases {
-		at.saved, at.asked, at.saveTook = true, f.asked, a.uptime()-f.asked
+		at.saved, at.savedAt = true, a.uptime()
+		at.asked, at.saveTook = f.asked, at.savedAt-f.asked
 		at.length = max(a.table.host.lease(), time.Duration(f.leaseMS)*time.Millisecond)
 		a.table.leases.note(f.run, at.asked, at.saveTook)
 		if at.claimed.Load() {
@@ -128,6 +130,7 @@ func (a *incarnation) releasesSaved(f *flight) {
 
 // undo takes back what a step that is not saved would have released and ended.
 func (a *incarnation) undo(f *flight) {
+	f.reportGrant(false)
 	a.table.listeners.giveUpChanged(f.changes)
 	for _, at := range f.releases {
 		a.drop(at)
@@ -146,12 +149,16 @@ func (a *incarnation) launch() {
 	}
 	a.ready = nil
 	for _, at := range ready {
-		if a.quiet() {
+		switch h := a.table.host; {
+		case a.quiet():
 			// Only the result of the epoch's first step told of the quiet time.
 			a.withdraw(at)
-		} else {
+		case h.provisional != nil:
+			// A tractor earns no slots, and keeps a release from one try to the next.
 			pause := at.pause
-			a.table.host.goroutines.Go(func() { a.perform(at, pause) })
+			h.goroutines.Go(func() { a.perform(at, pause) })
+		default:
+			at.action.starts.start(at)
 		}
 	}
 }

@@ -49,6 +49,7 @@ type slots struct {
 	untried, retried line
 	breaker          breaker
 	probeTimer       *time.Timer
+	calls
 }
 
 // line is a queue for slots.
@@ -80,7 +81,7 @@ func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
 	// Only a subject that was called may pass those that wait before it.
 	first := called || l.waiting() == 0 || l == &l.untried && l.waiters.Len() == 0 && l.breaker.wary()
 	switch {
-	case first && l.breaker.hasRoom(l.used, l == &l.retried):
+	case first && l.hasRoom(l.used, l == &l.retried):
 		l.used++
 		t := l.breaker.issue(l == &l.retried)
 		if t.probe {
@@ -107,7 +108,7 @@ func (s *slots) give(n int) {
 	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() {
 		l = &s.untried
 	}
-	if s.breaker.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
+	if s.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
 		next = l.waiters.Pop()
 	}
 	s.mu.Unlock()

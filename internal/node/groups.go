@@ -90,7 +90,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
-		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Imported: g.history.Survey,
+		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Grant: n.host.Grant, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Imported: g.history.Survey,
 		AskClock: func(to consensus.NodeID, frame []byte) bool {
 			return n.mesh.Send(g.transport().name(to), roster.ShardClockChannel, frame)
 		},

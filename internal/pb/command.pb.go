@@ -619,7 +619,10 @@ type Step struct {
 	// heard of cannot be fenced, so nothing else keeps its step from landing after a long cut.
 	Validity *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
 	// As in Confirm, for the actions that the step releases.
-	LeaseMs       uint32 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LeaseMs uint32 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The commitment that the key's shard has told the writer is granted its key. The entry may
+	// record that without taking a verdict from the inbox, and the claim then leaves its queue.
+	Granted       string `protobuf:"bytes,6,opt,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +690,13 @@ func (x *Step) GetLeaseMs() uint32 {
 		return x.LeaseMs
 	}
 	return 0
+}
+
+func (x *Step) GetGranted() string {
+	if x != nil {
+		return x.Granted
+	}
+	return ""
 }
 
 // Upload is a stretch of a tractor's spool.
@@ -2079,13 +2089,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asendingB\t\n" +
-	"\acommand\"\xac\x01\n" +
+	"\acommand\"\xc6\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x124\n" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
-	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\"\xf5\x01\n" +
+	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\x12\x18\n" +
+	"\agranted\x18\x06 \x01(\tR\agranted\"\xf5\x01\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +

@@ -181,7 +181,6 @@ func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
 	c.mu.Lock()
 	c.routeOf(q).tripBytes += bytes
 	c.mu.Unlock()
-	unrecorded := trip{bytes: bytes, why: errUnrecorded}
 	c.Deliver(parcels, func(delivery *pb.Result) {
 		switch {
 		case delivery == nil:
@@ -190,19 +189,39 @@ func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
 			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason())})
 		case c.held():
 			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
-		default:
-			submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivery.Delivered}}), func(result *pb.Result) {
-				if result == nil || result.Verdict != pb.Verdict_ACCEPTED {
-					c.end(q, unrecorded)
-				} else {
-					c.end(q, trip{bytes: bytes, moved: true})
-				}
-			})
-			if !submitted {
-				c.end(q, unrecorded)
-			}
+		case len(parcels.Parcels) > 1 || !c.offerGrant(q, bytes, delivery.Delivered):
+			c.record(q, bytes, delivery.Delivered)
 		}
 	})
+}
+
+// offerGrant gives a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
+func (c *courier) offerGrant(q *outgoing, bytes int, d *pb.Delivered) bool {
+	if len(d.Verdicts) != 1 || !d.Verdicts[0].Granted || c.Grant == nil {
+		return false
+	}
+	return c.Grant(q.From, d.Verdicts[0].Commitment, func(recorded bool) {
+		if recorded {
+			c.end(q, trip{bytes: bytes, moved: true})
+		} else {
+			c.record(q, bytes, d)
+		}
+	})
+}
+
+// record has the sender's shard take delivered parcels off their queue.
+func (c *courier) record(q *outgoing, bytes int, d *pb.Delivered) {
+	unrecorded := trip{bytes: bytes, why: errUnrecorded}
+	submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: d}}), func(result *pb.Result) {
+		if result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+			c.end(q, unrecorded)
+		} else {
+			c.end(q, trip{bytes: bytes, moved: true})
+		}
+	})
+	if !submitted {
+		c.end(q, unrecorded)
+	}
 }
 
 var (

@@ -39,6 +39,8 @@ type Config struct {
 	Remind func(subject string, holder *tesselv1.Host)
 	// Follow takes the commands that a replica has applied, while others may hold its subjects. It must not block, and may be nil.
 	Follow func(shard uint32, commands [][]byte, results []*pb.Result)
+	// Grant offers a key's grant to this server's host; see host.Host.Grant. It may be nil.
+	Grant func(subject, commitment string, done func(recorded bool)) bool
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
 	Digested func(digest *pb.Digest, lap uint64)
 	// Imported follows each copy that a replica takes, before its leader hears of it. It may be nil.

@@ -26,7 +26,8 @@ func (d *draft) forbids(row *pb.CommitmentRow, change *tesselv1.CommitmentChange
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
 		verdict := d.taken.GetVerdict()
-		return unless(c.AwaitingKey && verdict.GetGranted() && verdict.Commitment == c.Id, "only the step that takes the grant may record it")
+		granted := d.granted == c.Id || verdict.GetGranted() && verdict.Commitment == c.Id
+		return unless(c.AwaitingKey && granted, "only the step that takes or brings the grant may record it")
 	case *tesselv1.CommitmentChange_Release:
 		return d.forbidsRelease(c)
 	case *tesselv1.CommitmentChange_HandBack:

@@ -52,7 +52,7 @@ const (
 	retryDueTable    table = 'A' // that clock, alarm, subject, sender or commitment id →
 	trialTable       table = 'y' // subject, input → Trial
 
-	queueTable  table = 'q' // subject, destination → the first parcel
+	queueTable  table = 'q' // subject, destination → the first parcel and the last
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
 
 	siteTable table = 'U' // another site → SiteRow

@@ -70,6 +70,14 @@ func placeOf(position uint64, index uint32) place {
 	return place{}.number(position).number(uint64(index))
 }
 
+// span is a queue's row: the place of its first parcel, and then that of its last. The last may be left out, and before format 3 always was.
+type span []byte
+
+const placeBytes = 2 * numberBytes
+
+func (s span) first() place { return place(s[:placeBytes:placeBytes]) }
+func (s span) last() place  { return place(s[placeBytes:]) }
+
 type outgoing struct {
 	queue  queue
 	parcel *pb.Parcel
@@ -111,18 +119,46 @@ func (m *Machine) commitParcels(d *draft) {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
 		out.parcel.Era = m.restored.GetEpochFloor()
 		m.write(out.queue.parcelKey(at), out.parcel)
-		if _, found := m.get(out.queue.key(queueTable)); !found {
-			m.put(out.queue.key(queueTable), at)
-			m.applied.Outgoing = append(m.applied.Outgoing, out.queue.exported())
-		}
+		m.extendQueue(out.queue, at)
 		d.head.OutboxItems++
 		d.head.OutboxBytes += int64(out.parcel.SizeVT())
 	}
 }
 
-// parcels visits a queue from its first parcel.
-func (v *view) parcels(q queue, first place, visit func(*pb.Parcel) bool) {
-	v.scan(q.parcelKey(first), q.key(parcelTable).end(), func(_, value []byte) bool { return visit(decode[pb.Parcel](value)) })
+func (m *Machine) extendQueue(q queue, at place) {
+	key, first := q.key(queueTable), at
+	if ends, found := m.get(key); found {
+		first = span(ends).first()
+	} else {
+		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
+	}
+	if m.format >= 3 {
+		m.put(key, slices.Concat(first, at))
+	} else {
+		m.put(key, slices.Clone(first))
+	}
+}
+
+// parcels visits a queue from its first parcel. Most queues hold one, which needs no scan.
+func (v *view) parcels(q queue, ends span, visit func(*pb.Parcel) bool) {
+	if bytes.Equal(ends.first(), ends.last()) {
+		visit(read[pb.Parcel](v, q.parcelKey(ends.first())))
+		return
+	}
+	v.scan(q.parcelKey(ends.first()), q.key(parcelTable).end(), func(_, value []byte) bool { return visit(decode[pb.Parcel](value)) })
+}
+
+// upTo returns a queue's parcels as far as last, and the place of the one after them, if there is one.
+func (v *view) upTo(q queue, ends span, last place) (taken []*pb.Parcel, next place) {
+	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
+		if at := placeOf(parcel.Position, parcel.Index); bytes.Compare(at, last) > 0 {
+			next = at
+			return false
+		}
+		taken = append(taken, parcel)
+		return true
+	})
+	return taken, next
 }
 
 // Outgoing returns the front of each queue that is not empty, for at most limit
@@ -135,11 +171,11 @@ func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels
 	}
 	err = guard(func() {
 		v, size := &view{tables: tables}, 0
-		v.scan(from, queueTable.key().end(), func(key, first []byte) bool {
+		v.scan(from, queueTable.key().end(), func(key, ends []byte) bool {
 			if len(fronts) >= limit || size >= outgoingBytes {
 				return false
 			}
-			front := v.front(queueAt(key), first)
+			front := v.front(queueAt(key), ends)
 			fronts, size = append(fronts, front), size+front.SizeVT()
 			return true
 		})
@@ -147,7 +183,7 @@ func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels
 	return fronts, err
 }
 
-func (v *view) front(q queue, first place) *pb.Parcels {
+func (v *view) front(q queue, ends span) *pb.Parcels {
 	front := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}}
 	if q.kind == toKey {
 		front.Destination = &pb.Parcels_Key{Key: q.to}
@@ -155,7 +191,7 @@ func (v *view) front(q queue, first place) *pb.Parcels {
 		front.ToEra = v.site(SiteOf(q.to)).GetEra()
 	}
 	room := page{items: frontItems, bytes: frontBytes}
-	v.parcels(q, first, func(parcel *pb.Parcel) bool {
+	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
 		return gather(&room, &front.Parcels, parcel)
 	})
 	return front
@@ -171,23 +207,14 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	if _, found := m.get(q.parcelKey(last)); !found || m.isStale(d) {
 		return nil
 	}
-	first, _ := m.get(q.key(queueTable))
-	var taken []*pb.Parcel
-	var next place
-	m.parcels(q, first, func(parcel *pb.Parcel) bool {
-		if at := placeOf(parcel.Position, parcel.Index); bytes.Compare(at, last) > 0 {
-			next = at
-			return false
-		}
-		taken = append(taken, parcel)
-		return true
-	})
+	ends, _ := m.get(q.key(queueTable))
+	taken, next := m.upTo(q, ends, last)
 	verdicts, refused := verdictsOn(taken, d.Verdicts)
 	if refused != nil {
 		return refused
 	}
 	h := m.head(q.from)
-	m.dropParcels(h, q, taken, next)
+	m.dropParcels(h, q, ends, taken, next)
 	if d.ToEra != 0 {
 		m.keepDelivery(q, taken)
 	}
@@ -219,7 +246,8 @@ func verdictsOn(parcels []*pb.Parcel, given []*tesselv1.KeyVerdict) (verdicts []
 	return verdicts, nil
 }
 
-func (m *Machine) dropParcels(h *head, q queue, parcels []*pb.Parcel, next place) {
+func (m *Machine) dropParcels(h *head, q queue, ends span, parcels []*pb.Parcel, next place) {
+	rest := slices.Concat(next, ends.last())
 	for _, parcel := range parcels {
 		m.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
 		h.OutboxItems--
@@ -228,6 +256,6 @@ func (m *Machine) dropParcels(h *head, q queue, parcels []*pb.Parcel, next place
 	if next == nil {
 		m.remove(q.key(queueTable))
 	} else {
-		m.put(q.key(queueTable), next)
+		m.put(q.key(queueTable), rest)
 	}
 }

@@ -111,6 +111,41 @@ func TestAKeyHasOneHolderAtATime(t *testing.T) {
 	require.Equal(t, "f", r.inbox(other)[0].GetVerdict().HolderCommitment, "a key whose action took effect is spent")
 }
 
+func bringing(id string, step *pb.Command) *pb.Command {
+	step.GetStep().Granted = id
+	return step
+}
+
+func TestAStepThatBringsItsGrantTakesTheClaimOffItsQueue(t *testing.T) {
+	r := newRig(t)
+	claiming(r)
+	r.ok(r.change(job, keyed("d", "k")))
+	front := r.fronts()[0]
+	front.Parcels = front.Parcels[:1]
+	answer := r.ok(st.Deliver(front)).Delivered
+	r.refused(refusal.WrongState, r.change(job, st.Grant("c")))
+	r.refused(refusal.WrongState, bringing("d", r.change(job, st.Grant("c"))))
+	r.ok(bringing("c", r.change(job)))
+	require.Len(t, r.fronts()[0].Parcels, 2, "a grant that is not recorded must still come")
+
+	r.ok(bringing("c", r.change(job, st.Grant("c"), st.Release("c"))))
+	require.Equal(t, "d", r.fronts()[0].Parcels[0].GetClaim())
+	r.idle(st.Delivered(answer))
+	r.carry()
+	require.Empty(t, r.fronts())
+	require.Equal(t, "c", r.inbox(job)[0].GetVerdict().HolderCommitment)
+}
+
+func TestAGrantThatIsAlsoInTheInboxTakesNoOtherParcelOffTheQueue(t *testing.T) {
+	r := newRig(t)
+	claiming(r)
+	r.carry()
+	r.ok(r.change(job, keyed("d", "k")))
+	r.ok(bringing("c", r.change(job, st.Grant("c"), st.Settle("c", cancelled, unstarted))))
+	require.Len(t, r.fronts()[0].Parcels, 2)
+	r.refused(refusal.WrongState, bringing("c", r.change(job, st.Grant("c"))))
+}
+
 func TestAClaimLeavesOnlyWithItsVerdict(t *testing.T) {
 	r := newRig(t)
 	claiming(r)

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -56,15 +57,15 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 		row.Era, row.Bytes = s.Era, 0
 		m.write(siteKey(s.Site), row)
 	}
-	if first, found := m.get(q.key(queueTable)); found {
-		m.markSent(q, first, placeOf(s.Position, s.Index), s.Era)
+	if ends, found := m.get(q.key(queueTable)); found {
+		m.markSent(q, ends, placeOf(s.Position, s.Index), s.Era)
 	}
 	return nil
 }
 
-func (m *Machine) markSent(q queue, first, last place, era uint64) {
+func (m *Machine) markSent(q queue, ends span, last place, era uint64) {
 	var unsent []*pb.Parcel
-	m.parcels(q, first, func(parcel *pb.Parcel) bool {
+	m.parcels(q, ends, func(parcel *pb.Parcel) bool {
 		within := bytes.Compare(placeOf(parcel.Position, parcel.Index), last) <= 0
 		if within && parcel.FirstSentIn == 0 {
 			unsent = append(unsent, parcel)
@@ -92,13 +93,12 @@ func (m *Machine) requeue(kept *pb.Parcels) {
 	m.save(h)
 	m.heads.endCommand()
 	at := placeOf(kept.Parcels[0].Position, kept.Parcels[0].Index)
-	first, found := m.get(q.key(queueTable))
-	if !found {
+	if ends, found := m.get(q.key(queueTable)); !found {
 		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
+	} else if first := span(ends).first(); bytes.Compare(first, at) < 0 {
+		at = slices.Clone(first)
 	}
-	if !found || bytes.Compare(at, first) < 0 {
-		m.put(q.key(queueTable), at)
-	}
+	m.put(q.key(queueTable), at)
 }
 
 // isStale holds for the receipt of a site that has been restored since.

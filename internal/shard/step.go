@@ -26,7 +26,9 @@ type draft struct {
 	// rebooted is the run that this step ends by beginning, or 0.
 	rebooted uint64
 	// retried is the commitment whose failed handler this step runs again.
-	retried     string
+	retried string
+	// granted is as in pb.Step.
+	granted     string
 	taken       *tesselv1.InboxItem
 	request     memory
 	commitments edits[pb.CommitmentRow]
@@ -69,6 +71,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	}
 	d := m.spare.newDraft()
 	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, m.firstRules
+	d.granted = step.Granted
 	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
@@ -143,6 +146,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	}
 	m.commitCommitments(d)
 	m.commitTimers(d)
+	m.commitGrant(d)
 	m.commitParcels(d)
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {

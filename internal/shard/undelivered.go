@@ -22,7 +22,7 @@ func (v *view) undelivered(h *head, room page) (list []*tesselv1.Undelivered) {
 		if q.kind == toKey {
 			u.Destination = &tesselv1.Undelivered_Key{Key: q.to}
 		}
-		v.scan(q.parcelKey(first), q.key(parcelTable).end(), func(_, value []byte) bool {
+		v.scan(q.parcelKey(span(first).first()), q.key(parcelTable).end(), func(_, value []byte) bool {
 			if u.Count == 0 {
 				parcel := decode[pb.Parcel](value)
 				u.Command, u.Position = parcel.GetMessage().GetCommand(), parcel.Position

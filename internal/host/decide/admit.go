@@ -95,7 +95,7 @@ func checkTimer(timer *tesselv1.Timer) error {
 }
 
 func (d *Draft) checkOpen(open kind.Open) error {
-	if open.Promise == nil || open.ID == "" || d.view.owed[open.ID] != nil {
+	if open.Promise == nil || open.ID == "" || d.view.owed.get(open.ID) != nil {
 		return errors.New("a commitment needs a promise and a new id")
 	}
 	err := subject.CheckName("action", open.Promise.Action)
@@ -133,7 +133,7 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 }
 
 func (d *Draft) checkOpens(opens []kind.Open) *tesselv1.Refusal {
-	count, bytes := len(d.view.owed)+len(opens), d.view.owedBytes
+	count, bytes := d.view.owed.count+len(opens), d.view.owed.bytes
 	for _, open := range opens {
 		bytes += open.Promise.SizeVT()
 	}

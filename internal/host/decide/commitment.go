@@ -52,7 +52,7 @@ func (d *Draft) ReleaseWaiting(action string) {
 
 // HandBack takes back a release that its run has not started and never will. A repeat goes back in doubt.
 func (d *Draft) HandBack(id string) {
-	if d.view.owed[id].Repeats > 0 {
+	if d.view.owed.get(id).Repeats > 0 {
 		d.doubt(id, "its last repeat was not sent, but an earlier call may have been carried out")
 		return
 	}
@@ -82,7 +82,7 @@ func (d *Draft) doubt(id, reason string) {
 
 func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
 	d.bytes += len(settlement.Data)
-	d.notify(d.view.owed[id], &tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
+	d.notify(d.view.owed.get(id), &tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
 }
 
 // cancel cancels a waiting commitment, and asks its run to give up a released one. c may be nil.
@@ -104,7 +104,7 @@ func (d *Draft) requestCancel(c *tesselv1.Commitment, by string) {
 // in this step it only marks the rest, and a later Tidy settles them.
 func (d *Draft) cancelUnwanted() {
 	for i := 0; i < len(d.cancels); i++ { //nolint:intrange // Handlers add to the list as it is read.
-		c := d.view.owed[d.cancels[i]]
+		c := d.view.owed.get(d.cancels[i])
 		if d.view.spoiled || i >= maxCancels {
 			d.requestCancel(c, d.host.Self().Name)
 		} else {

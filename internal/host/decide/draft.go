@@ -109,7 +109,7 @@ func (d *Draft) Seal() {
 	d.cancelUnwanted()
 	view, step := d.view, &d.step
 	for _, id := range d.releasable {
-		d.release(view.owed[id])
+		d.release(view.owed.get(id))
 	}
 	if view.marksForms {
 		step.Entry.NewForm = view.forms.AddEvents(step.Entry.Events)
@@ -135,13 +135,13 @@ func (d *Draft) HandOver(to, reason string) {
 
 // change records one change to a commitment, and returns the commitment after it.
 func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
-	return d.changeFrom(d.view.owed[change.Id], change)
+	return d.changeFrom(d.view.owed.get(change.Id), change)
 }
 
 func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 	entry := &d.step.Entry
 	entry.Commitments = append(entry.Commitments, change)
 	c := shard.Fold(before, d.view.subject, change, entry)
-	d.view.putCommitment(c)
+	d.view.owed.put(c)
 	return c
 }

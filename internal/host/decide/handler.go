@@ -61,7 +61,7 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
 		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
 	}
-	d.view.putCommitment(shard.Fold(before, d.view.subject, change, &d.step.Entry))
+	d.view.owed.put(shard.Fold(before, d.view.subject, change, &d.step.Entry))
 }
 
 // Handler names the handler that the draft last called.

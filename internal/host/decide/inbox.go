@@ -33,7 +33,7 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	case *tesselv1.InboxItem_Timer:
 		d.fired(item.Timer, discard)
 	case *tesselv1.InboxItem_Overdue:
-		d.overdue(d.view.owed[item.Overdue])
+		d.overdue(d.view.owed.get(item.Overdue))
 	case *tesselv1.InboxItem_Report:
 		d.Report(needed, item.Report)
 	case *tesselv1.InboxItem_HandlerRetry:
@@ -42,11 +42,11 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 		}
 	case *tesselv1.InboxItem_Ruling:
 		// It may have left doubt since the ruling was accepted, but cannot have started again.
-		if c := d.view.owed[item.Ruling.Commitment]; InDoubt(c) || c.GetDoubt() != "" {
+		if c := d.view.owed.get(item.Ruling.Commitment); InDoubt(c) || c.GetDoubt() != "" {
 			d.settle(item.Ruling.Commitment, item.Ruling.Settlement)
 		}
 	case *tesselv1.InboxItem_Cancel:
-		d.cancel(d.view.owed[item.Cancel.Commitment], item.Cancel.By, item.Cancel.Reason)
+		d.cancel(d.view.owed.get(item.Cancel.Commitment), item.Cancel.By, item.Cancel.Reason)
 	case *tesselv1.InboxItem_Verdict:
 		d.verdict(item.Verdict)
 	case *tesselv1.InboxItem_RunEnded:
@@ -97,17 +97,27 @@ func (d *Draft) overdue(c *tesselv1.Commitment) {
 }
 
 func (d *Draft) verdict(verdict *tesselv1.KeyVerdict) {
-	c := d.view.owed[verdict.Commitment]
+	c := d.view.owed.get(verdict.Commitment)
 	switch {
 	case !c.GetAwaitingKey():
 	case verdict.Granted:
-		d.change(&tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}})
-		d.releasable = append(d.releasable, c.Id)
+		d.keyGranted(c.Id)
 	case c.EchoMs == 0:
 		d.settle(c.Id, unstarted(d.host.Self().Name, lostKey(c, verdict)))
 	case Waiting(c):
 		d.doubt(c.Id, lostKey(c, verdict)+", but this one may have won it between a backup and its restore")
 	}
+}
+
+// Grant records a grant that did not come through the inbox.
+func (d *Draft) Grant(id string) {
+	d.step.save.Granted = id
+	d.keyGranted(id)
+}
+
+func (d *Draft) keyGranted(id string) {
+	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}})
+	d.releasable = append(d.releasable, id)
 }
 
 func lostKey(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict) string {

@@ -31,12 +31,9 @@ type View struct {
 	marksForms bool
 	forms      kind.Forms
 
-	state kind.State
-	owed  map[string]*tesselv1.Commitment
-	// opened has their ids in order of opening, and some of settled ones.
-	opened     []string
+	state      kind.State
+	owed       owed
 	timers     map[string]*tesselv1.SetTimer
-	owedBytes  int
 	timerBytes int
 }
 
@@ -51,7 +48,7 @@ func NewView(subject string, run uint64, image *pb.Image) *View {
 		v.epoch, v.begins = max(v.epoch, image.EpochFloor)+1, &tesselv1.Begin{Takeover: image.Takeover}
 	}
 	for _, c := range image.Commitments {
-		v.putCommitment(c)
+		v.owed.put(c)
 	}
 	for _, timer := range image.Timers {
 		v.putTimer(timer)
@@ -119,23 +116,23 @@ func (v *View) Begins() bool { return v.begins != nil }
 func (v *View) Spoiled() bool { return v.spoiled }
 
 // Bytes is the encoded size of the unsettled commitments and the timers.
-func (v *View) Bytes() int { return v.owedBytes + v.timerBytes }
+func (v *View) Bytes() int { return v.owed.bytes + v.timerBytes }
 
 // Owes reports whether any commitment is unsettled.
-func (v *View) Owes() bool { return len(v.owed) > 0 }
+func (v *View) Owes() bool { return v.owed.count > 0 }
 
 // Commitment returns a commitment, or nil unless it is unsettled.
-func (v *View) Commitment(id string) *tesselv1.Commitment { return v.owed[id] }
+func (v *View) Commitment(id string) *tesselv1.Commitment { return v.owed.get(id) }
 
 // Owed returns the unsettled commitments that match, oldest first.
 func (v *View) Owed(match func(*tesselv1.Commitment) bool) []*tesselv1.Commitment {
-	return v.oldest(len(v.owed), match)
+	return v.oldest(v.owed.count, match)
 }
 
 // oldest is Owed, up to a number.
 func (v *View) oldest(most int, match func(*tesselv1.Commitment) bool) (found []*tesselv1.Commitment) {
-	for _, id := range v.opened {
-		if c := v.owed[id]; c != nil && match(c) {
+	for _, c := range v.owed.list {
+		if c != nil && match(c) {
 			found = append(found, c)
 			if len(found) == most {
 				break
@@ -143,28 +140,6 @@ func (v *View) oldest(most int, match func(*tesselv1.Commitment) bool) (found []
 		}
 	}
 	return found
-}
-
-func (v *View) putCommitment(c *tesselv1.Commitment) {
-	_, known := v.owed[c.Id]
-	if c.State.Settled() {
-		if delete(v.owed, c.Id); known {
-			v.owedBytes -= c.Promise.SizeVT()
-		}
-		if len(v.owed) == 0 {
-			v.owed, v.opened = nil, nil
-		} else if len(v.opened) > len(v.owed)+len(v.owed)/4+8 {
-			v.opened = slices.DeleteFunc(v.opened, func(id string) bool { return v.owed[id] == nil })
-		}
-		return
-	}
-	if v.owed == nil {
-		v.owed = map[string]*tesselv1.Commitment{}
-	}
-	if !known {
-		v.owedBytes, v.opened = v.owedBytes+c.Promise.SizeVT(), append(v.opened, c.Id)
-	}
-	v.owed[c.Id] = c
 }
 
 func (v *View) putTimer(set *tesselv1.SetTimer) {
