@@ -1,21 +1,20 @@
-// Package apijson is the JSON form of the public API: protojson with proto
+// Package apijson is the JSON form of the public API: protojson's with proto
 // field names, except that a bytes field named "data" is inline JSON when it
 // holds JSON, and "data_base64" when it does not.
 //
 // Inline JSON keeps its numbers, escapes and key order. Only the white space
 // between its tokens is dropped.
+//
+// It translates to and from a message's binary form, which spares it reflection; see journal/other-interfaces.md.
 package apijson
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -30,15 +29,24 @@ const (
 	base64Key = "data_base64"
 )
 
+// generated is a message with code of its own for its binary form.
+type generated interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
 // Marshal encodes a message on one line.
 func Marshal(m proto.Message) ([]byte, error) {
-	plain, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
-	if err != nil {
-		return nil, err
+	var wire []byte
+	var w writer
+	if quick, ok := m.(generated); ok {
+		wire, w.err = quick.MarshalVT()
+	} else {
+		wire, w.err = proto.Marshal(m)
 	}
-	r := rewriter{out: make([]byte, 0, len(plain)+len(plain)/16), data: showData}
-	err = r.message(m.ProtoReflect().Descriptor(), plain, "")
-	return r.out, err
+	w.out, w.values = make([]byte, 0, 2*len(wire)+128), make([]value, 0, 16)
+	w.message(layoutOf(m.ProtoReflect().Descriptor()), wire)
+	return w.out, w.err
 }
 
 // Unmarshal decodes one JSON object into m. An unknown field is an error.
@@ -47,56 +55,28 @@ func Unmarshal(document []byte, m proto.Message) error {
 	if err := checkSyntax(document); err != nil {
 		return err
 	}
-	r := rewriter{out: make([]byte, 0, base64.StdEncoding.EncodedLen(len(document))), data: hideData}
-	if err := r.message(m.ProtoReflect().Descriptor(), bytes.TrimSpace(document), ""); err != nil {
+	r := reader{scanner: scanner{text: document}, out: make([]byte, 0, len(document))}
+	if err := r.message(layoutOf(m.ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
-	if err := protojson.Unmarshal(r.out, m); err != nil {
-		return errors.New(errorPrefix.ReplaceAllString(err.Error(), ""))
+	if quick, ok := m.(generated); ok {
+		proto.Reset(m)
+		return quick.UnmarshalVT(r.out)
 	}
-	return nil
+	return proto.Unmarshal(r.out, m)
 }
 
-// errorPrefix matches protojson's place in the rewritten text, which the caller never saw.
-var errorPrefix = regexp.MustCompile(`^proto:.?(syntax error )?(\(line \d+:\d+\): )?`)
-
 func checkSyntax(document []byte) error {
-	switch {
+	switch s := (scanner{text: document}); {
 	case !utf8.Valid(document):
 		return errors.New("JSON must be UTF-8")
-	case depth(document) > MaxDepth:
-		return fmt.Errorf("JSON is nested more than %d levels deep", MaxDepth)
-	case json.Valid(document):
+	case s.whole():
 		return nil
+	case s.deepest > MaxDepth:
+		return fmt.Errorf("JSON is nested more than %d levels deep", MaxDepth)
 	}
 	return fmt.Errorf("malformed JSON: %w", json.Unmarshal(document, new(json.RawMessage)))
 }
 
-// showData turns protojson's base64 into the public form.
-func showData(_ string, value []byte) (string, []byte, error) {
-	data, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(value, `"`))
-	if err != nil || !HoldsJSON(data) {
-		return base64Key, value, err
-	}
-	return inlineKey, data, nil
-}
-
-// hideData turns the public form into protojson's base64.
-func hideData(key string, value []byte) (string, []byte, error) {
-	if key == base64Key {
-		return inlineKey, value, nil
-	}
-	compact := appendCompact(make([]byte, 0, len(value)), value)
-	quoted := append(make([]byte, 0, base64.StdEncoding.EncodedLen(len(compact))+2), '"')
-	return inlineKey, append(base64.StdEncoding.AppendEncode(quoted, compact), '"'), nil
-}
-
 // HoldsJSON reports whether data is shown inline.
-func HoldsJSON(data []byte) bool {
-	if !utf8.Valid(data) || !json.Valid(data) || depth(data) > maxInlineDepth {
-		return false
-	}
-	// A scalar with space around it, such as " 1", is more likely binary, and every byte of that counts.
-	trimmed := bytes.TrimSpace(data)
-	return len(trimmed) == len(data) || trimmed[0] == '{' || trimmed[0] == '['
-}
+func HoldsJSON(data []byte) bool { return (&scanner{text: data}).holdsJSON() }

@@ -3,6 +3,7 @@ package apijson
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,18 +46,24 @@ func TestScanningAgreesWithEncodingJSON(t *testing.T) {
 		require.NoError(t, json.Compact(&compact, text))
 		require.Equal(t, compact.String(), string(appendCompact(nil, text)))
 
-		want, got := map[string]json.RawMessage{}, map[string]json.RawMessage{}
-		require.NoError(t, json.Unmarshal(text, &want))
-		for key, value := range membersOf(text) {
-			got[key] = value
-		}
-		require.Equal(t, want, got)
+		require.True(t, (&scanner{text: text}).whole())
 
-		var items, found []json.RawMessage
-		require.NoError(t, json.Unmarshal(want["b"], &items))
-		for _, item := range membersOf(want["b"]) {
-			found = append(found, item)
+		for range 20 {
+			broken, at := bytes.Clone(text), rapid.IntRange(0, len(text)-1).Draw(t, "at")
+			broken[at] = rapid.SampledFrom([]byte("\x00\n \"\\{}[],:-+.0eEu1tg")).Draw(t, "byte")
+			for _, other := range [][]byte{broken, text[:at], text[at:], slices.Delete(bytes.Clone(text), at, at+1)} {
+				require.Equal(t, json.Valid(other), (&scanner{text: other}).whole(), "%q", other)
+			}
 		}
-		require.Equal(t, items, found)
+	})
+}
+
+func FuzzScanner(f *testing.F) {
+	f.Add([]byte(`{"a":[-1.5e+3,0,"\u00e9\n",true,false,null],"":{}}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		s := scanner{text: text}
+		if whole := s.whole(); s.deepest <= MaxDepth {
+			require.Equal(t, json.Valid(text), whole)
+		}
 	})
 }

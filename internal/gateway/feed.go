@@ -50,7 +50,7 @@ func feedFormat(name string) (pageEncoder, error) {
 	switch name {
 	case "", "pages":
 		return func(page *tesselv1.FeedPage) (io.WriterTo, error) {
-			line, err := apijson.MarshalFeedPage(page)
+			line, err := apijson.Marshal(page)
 			return bytes.NewReader(line), err
 		}, nil
 	case "cloudevents":
