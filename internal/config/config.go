@@ -69,7 +69,7 @@ type Server struct {
 	Rack string `yaml:"rack,omitempty"`
 	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere. 0 means 15 minutes.
 	HistoryWait time.Duration `yaml:"history_wait,omitempty"`
-	// SegmentKiB is how much of a shard's entries is sealed at a time. 0 means 24 MiB.
+	// SegmentKiB is how much of a shard's entries is sealed at a time. 0 means 8 to 32 MiB.
 	SegmentKiB int `yaml:"segment_kib,omitempty"`
 	// Archive is where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX.
 	Archive string `yaml:"archive,omitempty"`

@@ -13,7 +13,7 @@ const (
 func (s *Server) historySettings() []Setting {
 	return []Setting{
 		duration("history_wait", "how long a server may be silent before its history is rebuilt elsewhere (default 15m)", &s.HistoryWait),
-		number("segment_kib", "how much of a shard's entries is sealed at a time (default 24576)", &s.SegmentKiB),
+		number("segment_kib", "how much of a shard's entries is sealed at a time (default: 8 to 32 MiB)", &s.SegmentKiB),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,8 @@ const (
 	// So it falls behind in a burst, but not for good.
 	intakeMemory  = 30 * time.Second
 	leastSealRate = 4 << 20
-	overIntake    = 1.5
+	// overIntake also allows for reading back what this server leads.
+	overIntake = 2
 	// mostSealers is how many shards are sealed at once, when one core cannot keep up.
 	mostSealers = 4
 )
@@ -185,27 +187,33 @@ func (k *Keeper) unmade(state *store.Shard) (next segment.Info, found bool) {
 	}
 }
 
-func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through uint64) (segment.File, segment.Sum, error) {
-	return state.Build(after, through, func(bytes int) error { return k.sealing.pay(ctx, bytes) })
+// buffers keep a busy server's files from the collector, and are given up by an idle one.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// build lends use the file that it makes.
+func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through uint64, use func(segment.File, segment.Sum) error) error {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	file, sum, err := state.Build(after, through, *buffer, func(bytes int) error { return k.sealing.pay(ctx, bytes) })
+	if err != nil {
+		return err
+	}
+	*buffer = file.Data
+	return use(file, sum)
 }
 
 // sealNext reads the file back before it is logged, which also checks the entries' chains.
 func (k *Keeper) sealNext(ctx context.Context, t *tape, through uint64) error {
-	file, sum, err := k.build(ctx, t.State(), t.State().History().Through(0), through)
-	if err != nil {
-		return err
-	}
-	if found, err := file.Sum(func(bytes int) error { return k.sealing.pay(ctx, bytes/readBackShare) }); err != nil || found != sum {
-		return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
-	}
-	return k.propose(ctx, t, file)
+	return k.build(ctx, t.State(), t.State().History().Through(0), through, func(file segment.File, sum segment.Sum) error {
+		if found, err := file.Sum(func(bytes int) error { return k.sealing.pay(ctx, bytes) }); err != nil || found != sum {
+			return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
+		}
+		return k.propose(ctx, t, file)
+	})
 }
 
-// readBackShare is how much cheaper it is to read a segment than to make it.
-const readBackShare = 3
-
 func (k *Keeper) propose(ctx context.Context, t *tape, file segment.File) error {
-	if err := k.folder.Install(file.Info, file.Data); err != nil {
+	if err := k.folder.Keep(file); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, sealTime)
@@ -217,23 +225,23 @@ func (k *Keeper) propose(ctx context.Context, t *tape, file segment.File) error 
 // remake makes a logged segment. Another version of the compressor gives other bytes, and then
 // the logged file is taken, but only if it holds the entries that this server has.
 func (k *Keeper) remake(ctx context.Context, state *store.Shard, logged segment.Info) error {
-	file, sum, err := k.build(ctx, state, logged.After, logged.Through)
-	if err == nil && file.Info != logged {
-		if file, err = k.Store.Fetch(ctx, logged); err != nil {
+	return k.build(ctx, state, logged.After, logged.Through, func(own segment.File, sum segment.Sum) error {
+		if own.Info == logged {
+			return k.folder.Keep(own)
+		}
+		file, err := k.Store.Fetch(ctx, logged)
+		if err != nil {
 			return err
 		}
-		if found, err := file.Sum(func(int) error { return nil }); err != nil || found != sum {
-			k.Log.Error("a sealed segment differs from this server's entries, which it will keep", "segment", logged.Name())
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			k.disputed[logged] = true
-			return nil
+		if found, err := file.Sum(func(int) error { return nil }); err == nil && found == sum {
+			return k.folder.Keep(file)
 		}
-	}
-	if err != nil {
-		return err
-	}
-	return k.folder.Install(file.Info, file.Data)
+		k.Log.Error("a sealed segment differs from this server's entries, which it will keep", "segment", logged.Name())
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.disputed[logged] = true
+		return nil
+	})
 }
 
 // index makes one index, and reports whether it did. A leader may need other servers' segments for

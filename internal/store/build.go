@@ -18,8 +18,8 @@ import (
 var ErrNotOnTape = errors.New("store: the entries are not on the tape")
 
 // Build makes the segment of the entries after one number, through another, and returns their sum too.
-// Now and then it calls pause, with the bytes since the last call, and its error ends it.
-func (s *Shard) Build(after, through uint64, pause func(bytes int) error) (file segment.File, sum segment.Sum, stopped error) {
+// The file uses buffer's memory if it can. Now and then it calls pause, with the bytes since the last call, and its error ends it.
+func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int) error) (file segment.File, sum segment.Sum, stopped error) {
 	err := s.onDisk(func(_ *state, d *disk) error {
 		var spans []span
 		if err := d.spans(after, func(whole span) bool {
@@ -32,7 +32,10 @@ func (s *Shard) Build(after, through uint64, pause func(bytes int) error) (file 
 			stopped = ErrNotOnTape
 			return nil
 		}
-		w, added, size := segment.NewWriter(s.id, after, through), uint64(0), 0
+		if buffer == nil {
+			buffer = make([]byte, 0, s.store.SegmentBytes())
+		}
+		w, added, size := segment.NewWriter(s.id, after, through, buffer), uint64(0), 0
 		err := d.merge(spans, func(subject []byte, entry segment.Entry) bool {
 			if entry.Number > after && entry.Number <= through {
 				w.Add(subject, entry)

@@ -26,8 +26,12 @@ import (
 
 func unpaced(int) error { return nil }
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // makeSegment makes the file of a segment from the tape, or from the segments below.
-func makeSegment(t testing.TB, s *Shard, of segment.Info, below []segment.Info) segment.File {
+func makeSegment(t testing.TB, s *Shard, of segment.Info, below []segment.Info) segment.Info {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
 	var files []segment.File
 	for _, info := range below {
 		file, err := s.store.Fetch(context.Background(), info)
@@ -38,11 +42,12 @@ func makeSegment(t testing.TB, s *Shard, of segment.Info, below []segment.Info) 
 	if len(files) > 0 {
 		file, err = segment.Merge(files)
 	} else {
-		file, _, err = s.Build(of.After, of.Through, unpaced)
+		file, _, err = s.Build(of.After, of.Through, *buffer, unpaced)
+		*buffer = file.Data
 	}
 	require.NoError(t, err)
-	require.NoError(t, s.store.Segments().Install(file.Info, file.Data))
-	return file
+	require.NoError(t, s.store.Segments().Keep(file))
+	return file.Info
 }
 
 // sealThrough does as a leader does, and gives the batches to apply.
@@ -50,7 +55,7 @@ func sealThrough(t testing.TB, s *Shard, through uint64, apply func(*pb.Batch)) 
 	next := segment.Info{After: s.History().Through(0), Through: through}
 	for below := []segment.Info(nil); next.After < through || below != nil; below, next.After = s.History().Unindexed(), through {
 		batch := st.Batch(0, 0)
-		batch.Seal = Seal(makeSegment(t, s, next, below).Info)
+		batch.Seal = Seal(makeSegment(t, s, next, below))
 		apply(batch)
 	}
 }
@@ -190,7 +195,7 @@ func TestJournalsAndFeedsAreTheSameFromSegments(t *testing.T) {
 			}
 			// Its checkpoints fell elsewhere.
 			for _, info := range r.Segments() {
-				require.Equal(t, info, makeSegment(t, follower.Shard, info, belowOf(r.History(), info)).Info)
+				require.Equal(t, info, makeSegment(t, follower.Shard, info, belowOf(r.History(), info)))
 			}
 			// Without its indexes, history is only slower to read.
 			for _, info := range r.Segments() {

@@ -8,8 +8,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/store/segment"
 )
 
-// segmentBytes is about as much as a copy of a shard has to carry unsealed.
-const segmentBytes = 24 << 20
+// Larger segments make fewer files. But what is not yet sealed is live state, so a server's shards share unsealedBytes.
+const (
+	leastSegmentBytes, mostSegmentBytes = 8 << 20, 32 << 20
+	unsealedBytes                       = 384 << 20
+)
 
 // Segments lists the shard's segments in the order of its log. The caller must not change the list.
 func (s *Shard) Segments() []segment.Info { return s.History().All() }
@@ -29,7 +32,9 @@ func (s *Store) Fetch(ctx context.Context, info segment.Info) (segment.File, err
 }
 
 // SegmentBytes is how many bytes of entries make a segment.
-func (s *Store) SegmentBytes() int64 { return cmp.Or(s.config.SegmentBytes, segmentBytes) }
+func (s *Store) SegmentBytes() int64 {
+	return cmp.Or(s.config.SegmentBytes, min(max(s.shareOf(unsealedBytes), leastSegmentBytes), mostSegmentBytes))
+}
 
 func withSegments(list segment.List, id uint32, more []*pb.Segment) segment.List {
 	for _, s := range more {

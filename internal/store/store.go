@@ -56,7 +56,7 @@ type Config struct {
 	CacheBytes int64
 	// SegmentDir holds the sealed history. It is in Dir unless this is set.
 	SegmentDir string
-	// SegmentBytes is how many bytes of entries make a segment. Zero means 24 MiB.
+	// SegmentBytes is how many bytes of entries make a segment. Zero means 8 to 32 MiB, the more the fewer shards the store has.
 	SegmentBytes int64
 	Log          *slog.Logger
 	// Fatal is called once if the disk fails or is damaged, after which every

@@ -154,8 +154,13 @@ func (f *Folder) Install(segment Info, data []byte) error {
 	if err := segment.Check(data); err != nil {
 		return err
 	}
-	draft := f.fs.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
-	err := f.write(draft, data)
+	return f.Keep(File{Info: segment, Data: data})
+}
+
+// Keep is Install for a file that was just made or checked.
+func (f *Folder) Keep(file File) error {
+	segment, draft := file.Info, f.fs.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
+	err := f.write(draft, file.Data)
 	if err == nil {
 		err = f.fs.Rename(draft, f.path(segment))
 	}
@@ -174,9 +179,10 @@ func (f *Folder) write(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	var piece []byte
 	for at := 0; at < len(data) && err == nil; at += syncBytes {
 		// A file system may scribble on what it is given.
-		piece := slices.Clone(data[at:min(at+syncBytes, len(data))])
+		piece = append(piece[:0], data[at:min(at+syncBytes, len(data))]...)
 		if _, err = file.Write(piece); err == nil {
 			_, err = file.SyncTo(int64(at + len(piece)))
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/limits"
@@ -32,23 +32,27 @@ const (
 
 var errMalformed = fmt.Errorf("%w: a checksum or a length is wrong", ErrDamaged)
 
-// codecs lends out compressors and decompressors. They hold no goroutines, so the collector may take idle ones.
-var codecs = sync.Pool{New: func() any {
-	// Only a bad option fails.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*longBlock))
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostBlock))
-	return &codec{encoder: encoder, decoder: decoder}
-}}
+// codecs lends out the memory for blocks.
+var codecs = sync.Pool{New: func() any { return new(codec) }}
 
-type codec struct {
-	encoder *zstd.Encoder
-	decoder *zstd.Decoder
-	// packed and block are a reader's, and keep their memory.
-	packed, block []byte
+// codec compresses with MinLZ. Zstandard keeps a third less, for four to eight times the work on every replica; see journal/sealed-history.md.
+type codec struct{ packed, block []byte }
+
+func (c *codec) pack(dst, block []byte) []byte {
+	// Only a block of over 8 MiB fails.
+	c.packed, _ = minlz.Encode(c.packed[:cap(c.packed)], block, minlz.LevelFastest)
+	return appendChecked(dst, c.packed)
 }
 
-func (c *codec) unpack(packed []byte) (err error) {
-	if c.block, err = c.decoder.DecodeAll(packed, c.block[:0]); err != nil {
+func (c *codec) unpack(stored []byte) error {
+	packed, err := checked(stored)
+	if err != nil {
+		return err
+	}
+	if size, err := minlz.DecodedLen(packed.rest); err != nil || size > mostBlock {
+		return errMalformed
+	}
+	if c.block, err = minlz.Decode(c.block[:cap(c.block)], packed.rest); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil

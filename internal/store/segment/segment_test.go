@@ -21,7 +21,7 @@ func sample(size int, counts ...int) (File, Sum, map[string][]shard.Link) {
 	for _, count := range counts {
 		total += count
 	}
-	w, journals, number := NewWriter(3, 0, uint64(total)), map[string][]shard.Link{}, uint64(0)
+	w, journals, number := NewWriter(3, 0, uint64(total), nil), map[string][]shard.Link{}, uint64(0)
 	for i, count := range counts {
 		subject := fmt.Sprintf("site/job/%05d", i)
 		hash := chain.Origin(subject)
@@ -83,7 +83,7 @@ func TestEveryStretchOfEveryJournalReadsBack(t *testing.T) {
 }
 
 func TestABrokenChainDoesNotReadBack(t *testing.T) {
-	w := NewWriter(0, 0, 2)
+	w := NewWriter(0, 0, 2, nil)
 	w.Add([]byte("a"), Entry{shard.Link{Position: 1, Entry: []byte("one")}, 1})
 	w.Add([]byte("a"), Entry{shard.Link{Position: 2, Hash: chain.Next(chain.Hash{}, []byte("two")), Entry: []byte("twO")}, 2})
 	file, sum := w.Finish()

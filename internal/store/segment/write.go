@@ -72,9 +72,9 @@ type waiting struct {
 	record
 }
 
-// NewWriter starts the segment of a shard's entries after one number, through another.
-func NewWriter(shard uint32, after, through uint64) *Writer {
-	return &Writer{index: index{Info: Info{Shard: shard, After: after, Through: through}}, codec: codecs.Get().(*codec)}
+// NewWriter starts the segment of a shard's entries after one number, through another. The file uses buffer's memory if it can.
+func NewWriter(shard uint32, after, through uint64, buffer []byte) *Writer {
+	return &Writer{index: index{Info: Info{Shard: shard, After: after, Through: through}}, codec: codecs.Get().(*codec), blocks: buffer[:0]}
 }
 
 // Add takes entries in order of subject, and then of position.
@@ -116,7 +116,7 @@ func (w *Writer) beginRun(first Entry) {
 // endBlock compresses the block, and indexes so many of its subjects. One may be left.
 func (w *Writer) endBlock(complete int) {
 	at := len(w.blocks)
-	w.blocks, w.block = w.codec.encoder.EncodeAll(w.block, w.blocks), w.block[:0]
+	w.blocks, w.block = w.codec.pack(w.blocks, w.block), w.block[:0]
 	for i := range w.waiting {
 		each := &w.waiting[i]
 		if each.parts[len(each.parts)-1].size = uint64(len(w.blocks) - at); i < complete {
