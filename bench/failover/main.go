@@ -57,7 +57,7 @@ func parse(args []string) (*plan, error) {
 	flags.DurationVar(&p.Duration, "duration", time.Minute, "how long to measure")
 	flags.DurationVar(&p.Warmup, "warmup", 5*time.Second, "unmeasured load first")
 	flags.Uint64Var(&p.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
-	flags.IntVar(&p.commitEvery, "commit-every", 50, "one request in so many opens a commitment to the target crane; 0 for none")
+	flags.IntVar(&p.commitEvery, "commit-every", 100, "one request in so many opens a commitment to the target crane; 0 for none")
 	flags.DurationVar(&p.actionTime, "action-time", 100*time.Millisecond, "how long the crane takes, so that a fault meets calls under way")
 	flags.IntVar(&p.owing, "owing", 0, "so many subjects first open a commitment to the target closed, which must refuse connections")
 	flags.IntVar(&p.httpRate, "http-rate", 500, "requests a second by HTTP/JSON, to any server")
