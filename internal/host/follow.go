@@ -47,7 +47,7 @@ type follower struct {
 	batches    []appliedBatch
 	bytes      int
 	credit     float64
-	creditedAt time.Duration
+	creditedAt time.Time
 
 	// The rest belongs to the goroutine.
 	command pb.Command
@@ -73,8 +73,8 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	// What is turned down is charged too, so that a lasting excess stops all following.
-	now := h.clock.Uptime()
-	f.credit = max(min(f.credit+followRate*(now-f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
+	now := time.Now()
+	f.credit = max(min(f.credit+followRate*now.Sub(f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
 	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes {
 		return
 	}
@@ -86,7 +86,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 }
 
 func (h *Host) startFollowing(replicas Replicas) {
-	h.follower = &follower{host: h, replicas: replicas, due: wait.NewBell(), credit: followBurst, creditedAt: h.clock.Uptime()}
+	h.follower = &follower{host: h, replicas: replicas, due: wait.NewBell(), credit: followBurst, creditedAt: time.Now()}
 	h.goroutines.Go(func() { h.follower.run(h.ctx) })
 }
 

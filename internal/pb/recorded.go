@@ -1,6 +1,8 @@
 package pb
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -18,7 +20,7 @@ const (
 )
 
 // DecodeRecorded decodes only what a replay needs of an entry: its position, run, second, events and NewForm.
-// That takes a third of the time of a whole one. It reuses the entry's list and time, and copies the events.
+// It reuses the entry's time and events, which then point into raw.
 func DecodeRecorded(entry *tesselv1.Entry, raw []byte) error {
 	if entry.Time == nil {
 		entry.Time = new(timestamppb.Timestamp)
@@ -39,14 +41,23 @@ func DecodeRecorded(entry *tesselv1.Entry, raw []byte) error {
 				entry.Time.Seconds = int64(seconds)
 			}
 		case number == entryEvents:
-			event := new(tesselv1.Event)
-			entry.Events, err = append(entry.Events, event), event.UnmarshalVT(bytes)
+			err = addEvent(entry).UnmarshalVTUnsafe(bytes)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func addEvent(entry *tesselv1.Entry) *tesselv1.Event {
+	last := len(entry.Events)
+	entry.Events = slices.Grow(entry.Events, 1)[:last+1]
+	if entry.Events[last] == nil {
+		entry.Events[last] = new(tesselv1.Event)
+	}
+	*entry.Events[last] = tesselv1.Event{}
+	return entry.Events[last]
 }
 
 // cutField takes a message's first field, which has either a value or bytes.

@@ -99,7 +99,7 @@ func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through c
 		}
 	}
 	t := m.tenure.Load()
-	if m.Follow != nil && (t == nil || m.Clock.Uptime() < t.uptimeAtStart+subjectsFollowIn) {
+	if m.Follow != nil && (t == nil || time.Since(t.began) < subjectsFollowIn) {
 		for i, batch := range batches {
 			m.Follow(m.shard, batch.Commands, applied.Results[i])
 		}

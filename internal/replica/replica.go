@@ -46,6 +46,7 @@ type Replica struct {
 // tenure is one term as leader.
 type tenure struct {
 	term  uint64
+	began time.Time
 	ended chan struct{}
 	// The shard's clock runs on from the last batch, so it is never faster than
 	// real time, whatever the wall clocks do.
@@ -135,7 +136,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 	r.endTenure()
 	reading, timed := r.watch.read()
 	t := &tenure{
-		term: term, ended: make(chan struct{}),
+		term: term, began: time.Now(), ended: make(chan struct{}),
 		clockAtStart: max(r.state.Clock(), reading), uptimeAtStart: r.Clock.Uptime(),
 		dueChanged: wait.NewBell(), runEnded: wait.NewBell(), outgoing: wait.NewBell(), fired: wait.NewBell(),
 		backlog: backlog{shards: r.Roster.View().Shards(), turn: make(chan struct{}, 1), takenUp: wait.NewBell()},

@@ -231,11 +231,13 @@ func (v *view) recorded(h *head, after uint64) (entries []*tesselv1.JournalEntry
 			listed tesselv1.JournalEntry
 			entry  tesselv1.Entry
 			time   timestamppb.Timestamp
+			event  tesselv1.Event
 			events [1]*tesselv1.Event
 			hash   chain.Hash
 		}{hash: link.Hash}
+		parts.events[0] = &parts.event
 		parts.listed.Entry, parts.listed.Hash, parts.entry.Time, parts.entry.Events = &parts.entry, parts.hash[:], &parts.time, parts.events[:]
-		if err := pb.DecodeRecorded(&parts.entry, link.Entry); err != nil {
+		if err := pb.DecodeRecorded(&parts.entry, slices.Clone(link.Entry)); err != nil {
 			damaged("entry %d of %q: %v", link.Position, h.subject, err)
 		}
 		return gather(&room, &entries, &parts.listed) && room.items > 0
