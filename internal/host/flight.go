@@ -133,13 +133,17 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 }
 
 // landAlone is a short turn on the goroutine that brought a result. For most steps all
-// that is left is the answer, which runs no handler. Anything more gets a turn of its own.
+// that is left is to answer and to start their actions, which runs no handler.
+// Anything more gets a turn of its own.
 func (a *incarnation) landAlone(kit *kit) ending {
 	a.kit = kit
 	a.land()
 	a.kit = nil
 	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes
-	return a.rest(!settled || a.busyOnGround())
+	if settled && a.leaving == nil && !a.before(a.quietUntil) {
+		a.launch()
+	}
+	return a.rest(!settled || len(a.ready) > 0 || a.busyBesideCalls())
 }
 
 // land deals with the results that have come, in the order of their steps.

@@ -153,13 +153,15 @@ func (a *incarnation) rest(ready bool) ending {
 }
 
 // busy reports whether dropping the subject from memory would lose something.
-func (a *incarnation) busy() bool { return a.inFlight.Len() > 0 || a.busyOnGround() }
+func (a *incarnation) busy() bool {
+	return a.inFlight.Len() > 0 || len(a.attempts) > 0 || a.busyBesideCalls()
+}
 
-// busyOnGround is busy, but for the subject's flights.
-func (a *incarnation) busyOnGround() bool {
+// busyBesideCalls is busy, but for the subject's flights and attempts, whose ends bring their own turns.
+func (a *incarnation) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
 		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && a.before(a.firstCheckAt) ||
-		len(a.attempts)+len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
+		len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
 }
 
 // discard drops all that was decided and is not saved. The subject loads again
