@@ -130,7 +130,6 @@ func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
 		grpc.WithIdleTimeout(0),
 		// A whole batch then takes one system call. Only links that are writing hold a buffer.
 		grpc.WithWriteBufferSize(apiwire.BatchBytes),
-		grpc.WithSharedWriteBuffer(true),
 		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes),
 		grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiwire.Codec{}), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
