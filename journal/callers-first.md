@@ -63,6 +63,14 @@ returned, which go at a fixed rate.
 The busy machine kept these near the least rate. One more run failed its check, with a timer not yet fired. The benchmark then took the end from a count of steps,
 which moves also raise. It now asks a sample of the subjects, and has not failed since.
 
+## The least rate was too high
+
+On separate machines at 50,000 events a second, 100,000 timers took 12 s in all five sites, which is the least rate's time. So that rate, not the gauge, set the pace,
+and in four sites the p99 of most seconds was two to four times the calm one. It was also for each shard, so a site of 48 would have had four times as much.
+
+It is now the site's, and grows a quarter as fast. The timers then took 18 to 23 s, and in four of five sites the p99 was about 1.5 times the calm one or less.
+The first of those runs also took a dump of goroutines every 2 s, so part of the gain may be that. A profile showed no one large cost in a timer: loads were 11% and applying 20%.
+
 ## Journals that grew too much
 
 Some runs of a 5-minute outage wrote 1.17 to 1.25 times the bytes of a calm run, and up to 1.79 times the entries, with no failover. The guesses were hand-backs, or needless fences.

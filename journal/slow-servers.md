@@ -62,6 +62,32 @@ once that had ended. One such run had waits of up to 7.9 s, and its logs were no
 A drain hands subjects over one by one, at 20,000 a second at most. A slow server has 1,024 under way for each shard, not 32, since each takes
 several of its long round trips. That is arithmetic, and was not measured. With 70,000 subjects the move still takes over 3 s.
 
+## The waits of 7.9 s
+
+Five sites side by side each had one server's packets late for 10 s, and then another's disk capped. Two had waits of 4 and 11 s, and goroutine dumps showed why.
+
+1. The first server was well again, but on probation, and held the one place that a site of three can spare. The slow disk kept its shards for 9 to 17 s.
+2. Its checkpoints fell behind until memory was full. Then all its appliers waited in `awaitRoom`.
+3. A transfer of leadership waits until the leader has applied its whole log. So when it was shed at last, it could not leave.
+
+Now a transfer waits 200 ms for that at most, and a server that is only on probation makes way. Making way took three tries.
+
+| Try | What happened |
+| --- | --- |
+| It makes way for any server that is slow now | The disk was shed after 2.5 s. But in one site of five the two swapped again and again, with waits of 28 s. A server on probation was judged by the lenient rule that is meant to prolong a drain, so a merely busy one claimed the place. |
+| The lenient rule only while it is shed, and no making way while behind | With the first server still under a CPU quota, all five sites had waits of 9 to 14 s. It looked well with no work, and was then given half of the other's shards at once. |
+| A server on probation gets shards only one by one | Kept. |
+
+## Finding it sooner
+
+| Fault | Why it was late | Change | Found after, in five sites |
+| --- | --- | --- | --- |
+| 10% loss | TCP hides most losses. Round trips show only its timeouts, in about one period of three. | Read the kernel's count of repeats, less those that proved needless. | 3 to 10 s before; 0.7 to 0.9 s after |
+| A CPU quota | Its neighbours counted as busy, once for 9.6 s. And its backlog grows for as long as the verdict takes. | A busy neighbour has a say against a server that is six times slower. One that is starved in three periods running needs only three. | 1.2 to 4.7 s before the second change; 0.7 to 1.0 s after |
+| Packets 40 ms late | A period's longest round trip is 10 to 15 ms on a busy machine, so three times that was a near thing. | The shortest counts too. | Up to 4.8 s before |
+
+Its subjects now leave [all at once](yielding.md).
+
 ## The link that keeps stalling
 
 Stalls of 100 to 300 ms between two servers first showed nothing: the p99 stayed under 5 ms. Callers went straight to leaders, and the third server made each

@@ -65,3 +65,5 @@ Following at 500 subjects a second in place of 2,000 showed no difference above 
 
 The next thing to try is to follow by a fence too, one shard at a time, since a stop moves four shards that way at little cost. It needs a fence that keeps
 pins: a host that stays can be given a new pin at any moment, so the check that a stop makes is not enough.
+
+That was built later, together with the second option above. See [yielding.md](yielding.md).
