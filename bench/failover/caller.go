@@ -143,7 +143,7 @@ func post(web *http.Client, server, id string, request *tesselv1.SendRequest) (*
 	switch {
 	case answer.Status == "SAVED":
 		return &tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: uint64(position), Data: answer.Data}, nil
-	case position > 0:
+	case position > 0, answer.Code == string(refusal.WrongPosition): // The first release gives no position with a refusal.
 		return refusal.Receipt(&tesselv1.Refusal{Code: answer.Code, Reason: answer.Reason}), nil
 	}
 	return nil, errors.New(response.Status)
