@@ -59,6 +59,8 @@ type Memory struct {
 	Idle time.Duration
 }
 
+const defaultIdle = 10 * time.Minute
+
 // Stats counts a host's work.
 type Stats struct {
 	// Totals since the host started.
@@ -132,7 +134,7 @@ func New(config Config) *Host {
 		kinds: map[string]*hostedKind{},
 		memory: Memory{
 			Bytes: cmp.Or(config.Memory.Bytes, 512<<20),
-			Idle:  cmp.Or(config.Memory.Idle, 10*time.Minute),
+			Idle:  cmp.Or(config.Memory.Idle, defaultIdle),
 		},
 	}
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
