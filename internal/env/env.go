@@ -59,7 +59,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, FS: vfs.Default, Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

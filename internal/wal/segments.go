@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
 
@@ -33,10 +34,21 @@ const (
 type segment struct {
 	sequence uint64
 	file     vfs.File
-	salt     salt
-	size     int64
+	// direct is a second handle, until the segment is full. What is written through it is not cached.
+	direct vfs.File
+	salt   salt
+	size   int64
 	// first is the position of the first batch.
 	first Position
+}
+
+// closeDirect may be repeated.
+func (s *segment) closeDirect() error {
+	direct := s.direct
+	if s.direct = nil; direct == nil {
+		return nil
+	}
+	return direct.Close()
 }
 
 func (s *segment) offset(at Position) int64 { return segmentHeaderSize + int64(at-s.first) }
@@ -69,6 +81,7 @@ func (ss *segments) roomFor(b batch) *segment {
 	defer ss.mu.Unlock()
 	current := ss.used[len(ss.used)-1]
 	if current.offset(b.end()) > current.size && b.at > current.first && ss.next != nil {
+		_ = current.closeDirect() // All that it wrote is flushed.
 		current, ss.next = ss.next, nil
 		current.first = b.at
 		ss.used = append(ss.used, current)
@@ -184,6 +197,9 @@ func (ss *segments) prepare(old *segment, size int64) (*segment, error) {
 	if err = writeFlushed(s.file, segmentHeader(s.salt), 0); err == nil {
 		err = ss.rename(spare, ss.pathOf(s.sequence))
 	}
+	if err == nil {
+		s.direct, err = ss.fs.OpenReadWrite(ss.pathOf(s.sequence), env.DirectWrites)
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.file.Close())
 	}
@@ -229,7 +245,7 @@ func (ss *segments) close() error {
 	var err error
 	for _, s := range append(ss.used, ss.next) {
 		if s != nil {
-			err = errors.Join(err, s.file.Close())
+			err = errors.Join(err, s.closeDirect(), s.file.Close())
 		}
 	}
 	return err

@@ -43,7 +43,7 @@ type Config struct {
 	// SegmentSize is the size that segments grow to. They start small, so
 	// that a new or quiet log opens quickly and takes little room.
 	SegmentSize int64
-	// OnFlush is called after each flush, and must not block. If anything was
+	// OnFlush is called after each flush, and the next waits for it. If anything was
 	// appended meanwhile, the owner should call Flush again.
 	OnFlush func()
 	// Fatal is called once, if a write or flush fails. The kernel may have
@@ -61,6 +61,7 @@ type Log struct {
 	sealed  batch // being flushed, or flushed last
 	flushed atomic.Uint64
 	toFlush chan batch
+	cached  atomic.Bool
 
 	flushCount atomic.Uint64
 	flushTime  atomic.Int64
@@ -131,6 +132,10 @@ func (l *Log) Flush() {
 	l.toFlush <- l.sealed
 }
 
+// KeepCached says whether the coming batches are likely to be read back. If so they go
+// through the page cache, which makes a flush slower.
+func (l *Log) KeepCached(on bool) { l.cached.Store(on) }
+
 // Trim gives up the records before a position. They stay until the next batch
 // is flushed, so records that replace them are safe first. Open may still
 // replay some of them.
@@ -163,8 +168,11 @@ func (l *Log) flushBatches() error {
 	for b := range l.toFlush {
 		s := l.segments.roomFor(b)
 		putBatchHeader(b.data, s.salt, b.at)
-		began := time.Now()
-		if err := writeFlushed(s.file, b.data, s.offset(b.at)); err != nil {
+		began, file := time.Now(), s.direct
+		if l.cached.Load() {
+			file = s.file
+		}
+		if err := writeFlushed(file, b.data, s.offset(b.at)); err != nil {
 			return err
 		}
 		l.flushTime.Add(int64(time.Since(began)))
