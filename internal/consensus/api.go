@@ -100,7 +100,7 @@ type Machine interface {
 
 // Transport carries messages between servers.
 type Transport interface {
-	// Send never blocks, takes ownership of the frame, and may drop it.
+	// Send never blocks, and may drop the frame. It may append to it, but must not keep it.
 	Send(to NodeID, frame []byte)
 	// Dial opens a bulk stream, which the other side passes to ServeStream.
 	// Close must unblock the stream's reads and writes. The stream may outlast a

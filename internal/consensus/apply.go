@@ -29,6 +29,9 @@ type applier struct {
 
 	mu    sync.Mutex
 	queue []applyJob
+	// done and changes are what has been applied since the last report.
+	done    []applyJob
+	changes []members
 	// unannounced is the size of the jobs queued since the last wake-up. It belongs to the loop.
 	unannounced int
 
@@ -95,6 +98,18 @@ func (a *applier) run() {
 			}
 			return
 		}
+		g.engine.drive()
+	}
+}
+
+// report tells the group, on the loop, what has been applied.
+func (a *applier) report() {
+	a.mu.Lock()
+	done, changes := a.done, a.changes
+	a.done, a.changes = nil, nil
+	a.mu.Unlock()
+	if !a.group.stopped {
+		a.group.onApplied(done, changes)
 	}
 }
 
@@ -115,7 +130,10 @@ func (a *applier) applyQueued() error {
 		a.mark = batch.through
 		g.published.applied.Store(a.mark.Index)
 	}
-	g.post(func() { g.onApplied(jobs, batch.changes) })
+	a.mu.Lock()
+	a.done, a.changes = append(a.done, jobs...), append(a.changes, batch.changes...)
+	a.mu.Unlock()
+	g.engine.stir(g)
 	return nil
 }
 

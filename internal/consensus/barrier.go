@@ -44,6 +44,7 @@ func (g *Group) Barrier(ctx context.Context) error {
 	for r == nil {
 		r = &round{done: make(chan struct{})}
 		if g.barriers.gathering.CompareAndSwap(nil, r) {
+			g.engine.stir(g)
 			g.engine.wake()
 		} else {
 			r = g.barriers.gathering.Load()
@@ -57,6 +58,10 @@ func (g *Group) Barrier(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (b *barriers) waits() bool {
+	return b.confirming != nil || len(b.confirmed) > 0 || b.gathering.Load() != nil
 }
 
 func (g *Group) serveBarriers() {

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// fewestToAwait is how many peers make it worth holding a flush. With two, the wait costs more than the flushes that it saves.
-	fewestToAwait = 3
+	// Only sites of these sizes keep step. With fewer servers the wait costs more than the flushes that it saves.
+	// With more, each has few flushes to share, and would wait for the slowest of many links.
+	fewestInStep, mostInStep = 4, 8
 	// A flush is held for half a gap at most, or for minPatience if that is longer.
 	minPatience = time.Millisecond
 )
@@ -61,6 +62,14 @@ func (b *beat) holds() bool {
 	return len(b.awaited) > 0
 }
 
+// reviewStep runs at each tick.
+func (e *Engine) reviewStep() {
+	if e.config.Servers != nil {
+		servers := len(e.config.Servers())
+		e.pacer.alone = servers < fewestInStep || servers > mostInStep
+	}
+}
+
 // announceRound follows the round's entries into the outbox.
 func (e *Engine) announceRound() {
 	patience := max(minPatience, e.pacer.gap()/2)
@@ -75,8 +84,5 @@ func (e *Engine) announceRound() {
 	tell = slices.DeleteFunc(slices.Compact(tell), func(id NodeID) bool { return id == e.config.ID })
 	for _, id := range tell {
 		e.outbox.addBeat(id, e.pacer.beat.number)
-	}
-	if len(tell) < fewestToAwait {
-		e.pacer.beat.awaited = nil
 	}
 }

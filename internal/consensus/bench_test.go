@@ -44,7 +44,7 @@ func (l benchLink) Dial(context.Context, NodeID) (io.ReadWriteCloser, error) {
 func (l benchLink) Send(to NodeID, frame []byte) {
 	l.frames.Add(1)
 	if e := l.engines[to].Load(); e != nil {
-		e.Receive(l.from, frame)
+		e.Receive(l.from, slices.Clone(frame))
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	maxInboxBytes = 64 << 20
 )
 
-// Engine runs a server's groups. One goroutine, the loop, steps all of them,
+// Engine runs a server's groups. One loop steps all of them (see baton.go),
 // so that they share each flush and each frame.
 type Engine struct {
 	config Config
@@ -36,6 +36,7 @@ type Engine struct {
 	failure sync.Once
 	close   func() error
 
+	baton  baton
 	wakeup wait.Bell
 	pacer  pacer
 	// flushTurn and importTurns bound the slow work that machines do at once.
@@ -48,11 +49,17 @@ type Engine struct {
 	inbox inbox
 
 	// The rest belongs to the loop.
+	spare  inbox
 	store  *store
 	outbox outbox
 	groups map[GroupID]*Group
 	// ordered holds the groups that are running.
 	ordered []*Group
+	// active holds those that the next pass looks at, and flushing those that wait for the next flush to end.
+	active, flushing []*Group
+	// released is how far the log was flushed at the last pass, and flushes counts the times that it moved, from one.
+	released wal.Position
+	flushes  uint64
 	// now counts polls, so it stands still while the process is frozen.
 	now          time.Duration
 	disk         diskWatch
@@ -73,7 +80,9 @@ type Engine struct {
 type inbox struct {
 	calls    []func()
 	messages []message
-	bytes    int
+	// stirred has groups whose machines have applied entries, or that a reader waits for.
+	stirred []*Group
+	bytes   int
 }
 
 // Open recovers the log and starts the engine. A damaged log is moved to a
@@ -94,14 +103,16 @@ func Open(config Config) (*Engine, error) {
 		outbox:      outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},
 		groups:      map[GroupID]*Group{},
 		boots:       map[NodeID]uint64{},
+		flushes:     1,
 		boot:        rand.Uint64(),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	var err error
-	if e.store, err = openStore(config, e.wake, e.fail); err != nil {
+	if e.store, err = openStore(config, e.drive, e.fail); err != nil {
 		e.cancel()
 		return nil, err
 	}
+	e.pacer.timer = time.NewTimer(0)
 	e.close = sync.OnceValue(e.shutDown)
 	go e.run()
 	return e, nil
@@ -161,7 +172,7 @@ func (e *Engine) Flush() error {
 	return e.await(flushed)
 }
 
-// Receive takes a frame that a peer's Transport sent, and keeps it.
+// Receive takes a frame that a peer's Transport sent, and keeps it. It may run a pass of the loop.
 func (e *Engine) Receive(from NodeID, frame []byte) {
 	messages, err := parseFrame(from, e.config.ID, frame)
 	if err != nil {
@@ -174,7 +185,7 @@ func (e *Engine) Receive(from NodeID, frame []byte) {
 		e.inbox.bytes += len(frame)
 	}
 	e.mu.Unlock()
-	e.wake()
+	e.drive()
 }
 
 // Close stops every group and abandons their waiters. No machine is used once it returns.
@@ -207,6 +218,15 @@ func (e *Engine) post(f func()) {
 	}
 	e.mu.Unlock()
 	e.wake()
+}
+
+// stir has the next pass look at a group.
+func (e *Engine) stir(g *Group) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.ctx.Err() == nil {
+		e.inbox.stirred = append(e.inbox.stirred, g)
+	}
 }
 
 // call runs f on the loop and waits for it.

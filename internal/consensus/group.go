@@ -50,6 +50,9 @@ type Group struct {
 	// stepped says that the node may have a Ready.
 	stepped bool
 	stopped bool
+	// active says that it is in Engine.active, and listedAt is Engine.flushes if it is in Engine.flushing.
+	active   bool
+	listedAt uint64
 
 	role       raft.StateType
 	leadership Leadership
@@ -204,11 +207,13 @@ func (g *Group) startRaft() {
 	})
 	must(err)
 	g.stepped = true
+	g.activate()
 }
 
 // raft returns the node, for a call that may give it work to hand out.
 func (g *Group) raft() *raft.RawNode {
 	g.stepped = true
+	g.activate()
 	return g.node
 }
 
@@ -227,6 +232,7 @@ func (g *Group) leads() bool { return g.role == raft.StateLeader }
 func (g *Group) post(f func()) {
 	g.engine.post(func() {
 		if !g.stopped {
+			g.activate()
 			f()
 		}
 	})
@@ -238,6 +244,7 @@ func (g *Group) call(f func() error) error {
 		if g.stopped {
 			return ErrClosed
 		}
+		g.activate()
 		return f()
 	})
 }

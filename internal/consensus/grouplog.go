@@ -139,9 +139,9 @@ func (l *groupLog) evict(through uint64) {
 	}
 }
 
-// shrinkCache evicts the oldest entries until the rest fit in limit bytes.
-func (l *groupLog) shrinkCache(limit uint64) {
-	for l.bytesAfter(l.firstCached()-1) > limit {
+// shrinkCache evicts the oldest entries up to an index, until the rest fit in limit bytes.
+func (l *groupLog) shrinkCache(through, limit uint64) {
+	for l.firstCached() <= through && l.bytesAfter(l.firstCached()-1) > limit {
 		l.evict(l.firstCached())
 	}
 }

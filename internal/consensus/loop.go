@@ -41,7 +41,26 @@ func (d *diskWatch) stalled() bool { return d.waited >= stallTimeout }
 
 func (e *Engine) run() {
 	defer close(e.stopped)
-	defer e.stopGroups()
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	defer e.pacer.timer.Stop()
+	for {
+		select {
+		case <-e.ctx.Done():
+			e.seizeBaton()
+			e.stopGroups()
+			return
+		case <-ticker.C:
+			e.baton.polls.Store(true)
+		case <-e.wakeup:
+		case <-e.pacer.timer.C:
+		}
+		e.drive()
+	}
+}
+
+// pass does all the work that there is.
+func (e *Engine) pass(polls bool) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -51,32 +70,16 @@ func (e *Engine) run() {
 			panic(cause)
 		}
 	}()
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	e.pacer.timer = time.NewTimer(0)
-	defer e.pacer.timer.Stop()
-	var spare inbox
-	for {
-		polled := false
-		select {
-		case <-e.ctx.Done():
-			return
-		case <-ticker.C:
-			polled = true
-		case <-e.wakeup:
-		case <-e.pacer.timer.C:
-		}
-		spare = e.drainInbox(spare)
-		if polled {
-			e.poll()
-		}
-		e.advance()
-		e.sendWitnessReplies()
-		if !e.pacer.beat.holds() {
-			e.store.wal.Flush()
-		}
-		e.outbox.send(polled)
+	e.drainInbox()
+	if polls {
+		e.poll()
 	}
+	e.advance()
+	e.sendWitnessReplies()
+	if !e.pacer.beat.holds() {
+		e.store.wal.Flush()
+	}
+	e.outbox.send(polls)
 }
 
 func (e *Engine) stopGroups() {
@@ -85,12 +88,16 @@ func (e *Engine) stopGroups() {
 	}
 }
 
-// drainInbox swaps in an empty inbox, does the work, and returns the old one for reuse.
-func (e *Engine) drainInbox(empty inbox) inbox {
+// drainInbox swaps in the spare inbox, and does the work.
+func (e *Engine) drainInbox() {
 	e.mu.Lock()
 	work := e.inbox
-	e.inbox = empty
+	e.inbox = e.spare
 	e.mu.Unlock()
+	for _, g := range work.stirred {
+		g.activate()
+		g.applier.report()
+	}
 	for _, f := range work.calls {
 		f()
 	}
@@ -99,7 +106,8 @@ func (e *Engine) drainInbox(empty inbox) inbox {
 	}
 	clear(work.calls)
 	clear(work.messages)
-	return inbox{calls: work.calls[:0], messages: work.messages[:0]}
+	clear(work.stirred)
+	e.spare = inbox{calls: work.calls[:0], messages: work.messages[:0], stirred: work.stirred[:0]}
 }
 
 func (e *Engine) deliver(m message) {
@@ -112,6 +120,7 @@ func (e *Engine) deliver(m message) {
 		e.pacer.beat.hear(m.from, m.beat)
 	default:
 		if g := e.running(m.group); g != nil {
+			g.activate()
 			g.receive(m)
 		}
 	}
@@ -135,23 +144,54 @@ func (e *Engine) poll() {
 	if tick {
 		e.trim()
 		e.tailBudget.tick()
+		e.reviewStep()
+		e.store.wal.KeepCached(slices.ContainsFunc(e.ordered, (*Group).hasLaggard))
 	}
 }
 
-// advance moves every group as far as it can go.
+// activate has the next passes look at a group, until it has nothing left to do.
+func (g *Group) activate() {
+	if !g.active {
+		g.active, g.engine.active = true, append(g.engine.active, g)
+	}
+}
+
+// waits reports whether a group has work that may become possible without a message or a poll.
+func (g *Group) waits() bool {
+	return g.stepped || len(g.changes) > 0 || g.barriers.waits() || g.leading.noteWaits
+}
+
+// advance moves every active group as far as it can go.
 func (e *Engine) advance() {
 	flushed := e.store.wal.Flushed()
-	overlaps := false
-	for _, g := range e.ordered {
-		g.releaseFlushed(flushed)
-		g.handleReady()
-		g.serveChanges()
-		overlaps = overlaps || g.leads() && g.log.commit < g.log.lastIndex()
+	if flushed != e.released {
+		e.released = flushed
+		for _, g := range e.flushing {
+			g.activate()
+		}
+		clear(e.flushing)
+		e.flushing, e.flushes = e.flushing[:0], e.flushes+1
 	}
-	mayPull, pulled, noted := e.pacer.open(flushed) && !e.logFull(), 0, false
-	for _, g := range e.ordered {
-		if mayPull && g.pull() {
-			pulled++
+	for i := 0; i < len(e.active); i++ {
+		if g := e.active[i]; !g.stopped {
+			g.releaseFlushed(flushed)
+			g.handleReady()
+			g.serveChanges()
+		}
+	}
+	mayPull, pulled, noted, overlaps := e.pacer.open(flushed) && !e.logFull(), 0, false, false
+	if mayPull {
+		for _, g := range e.ordered {
+			if g.leads() {
+				overlaps = overlaps || g.log.commit < g.log.lastIndex()
+				pulled += int(bit(g.pull()))
+			}
+		}
+	}
+	for i := 0; i < len(e.active); i++ {
+		g := e.active[i]
+		if g.stopped {
+			continue
 		}
 		if mayPull && g.leading.noteWaits {
 			g.sendNotes(tail{})
@@ -160,6 +200,13 @@ func (e *Engine) advance() {
 		g.serveBarriers()
 		g.handleReady()
 	}
+	e.active = slices.DeleteFunc(e.active, func(g *Group) bool {
+		if len(g.unflushed) > 0 && g.listedAt != e.flushes {
+			g.listedAt, e.flushing = e.flushes, append(e.flushing, g)
+		}
+		g.active = !g.stopped && g.waits()
+		return !g.active
+	})
 	if pulled > 0 || noted || mayPull && e.pacer.called() {
 		if e.pacer.begin(e.store.wal.End(), pulled, overlaps); e.pacer.keepsStep() {
 			e.announceRound()

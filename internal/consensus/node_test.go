@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -129,6 +130,7 @@ func (n *node) propose(id GroupID, data string) *request {
 }
 
 func (n *node) Send(to NodeID, frame []byte) {
+	frame = slices.Clone(frame)
 	for _, delay := range n.cluster.route(n, to, frame) {
 		time.AfterFunc(delay, func() {
 			if peer := n.cluster.node(to); peer != nil {

@@ -44,7 +44,9 @@ type pacer struct {
 	toPace int
 	// toKeepStep is how many more it keeps in step with other servers.
 	toKeepStep int
-	beat       beat
+	// alone says that the site is too small or too large for that to pay.
+	alone bool
+	beat  beat
 }
 
 func (p *pacer) gap() time.Duration {
@@ -53,8 +55,7 @@ func (p *pacer) gap() time.Duration {
 
 func (p *pacer) busy() bool { return p.toPace > 0 }
 
-// keepsStep is true for a busy server that proposes for several groups. Where there are about as many
-// servers as groups, they have few flushes to share, and would only wait for each other's messages.
+// keepsStep is true for a busy server that proposes for several groups, in a site of middling size.
 func (p *pacer) keepsStep() bool { return p.toKeepStep > 0 }
 
 // called reports whether a round is due because other servers have begun theirs.
@@ -66,7 +67,7 @@ func (p *pacer) begin(end wal.Position, groups int, overlaps bool) {
 	if p.toPace = max(p.toPace-1, 0); groups > 1 || groups > 0 && overlaps {
 		p.toPace = pacedRounds
 	}
-	if p.toKeepStep = max(p.toKeepStep-1, 0); groups > 1 {
+	if p.toKeepStep = max(p.toKeepStep-1, 0); groups > 1 && !p.alone {
 		p.toKeepStep = pacedRounds
 	}
 	p.began, p.end = time.Now(), end

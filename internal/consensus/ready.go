@@ -9,7 +9,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/wal"
 )
 
-// maxCachedBytes bounds the entries that all groups together keep in memory for reading.
+// maxCachedBytes bounds the entries that all groups together keep in memory for reading. A busy
+// group may keep more than its share, if it has yet to apply them.
 const maxCachedBytes = 48 << 20
 
 // write holds back messages until the log is flushed up to a position.
@@ -86,7 +87,9 @@ func (g *Group) save(m *raftpb.Message) {
 		g.sendTail(m.GetEntries())
 	}
 	g.viewCommitted()
-	l.shrinkCache(maxCachedBytes / uint64(len(g.engine.groups)))
+	share := maxCachedBytes / uint64(len(g.engine.groups))
+	l.shrinkCache(g.applied.index, share)
+	l.shrinkCache(l.lastIndex(), max(share, 2*maxUnappliedBytes))
 	if len(m.GetResponses()) > 0 {
 		g.afterFlush(m.GetResponses())
 	}
@@ -94,6 +97,7 @@ func (g *Group) save(m *raftpb.Message) {
 
 func (g *Group) afterFlush(messages []*raftpb.Message) {
 	g.unflushed = append(g.unflushed, write{g.log.written, g.log.end(), messages})
+	g.activate()
 }
 
 // releaseFlushed delivers, in order, the messages whose writes are now flushed.

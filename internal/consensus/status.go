@@ -57,6 +57,12 @@ func (g *Group) live(id NodeID) bool {
 	return !g.engine.silent(id) && g.engine.now-g.peer(id).heardAt < electionTimeout
 }
 
+// hasLaggard reports whether a replica may have to catch up from the log on this server's disk.
+func (g *Group) hasLaggard() bool {
+	followers := g.published.status.Load().Followers
+	return g.countSilent(g.members.voters) > 0 || slices.ContainsFunc(followers, func(f Follower) bool { return !f.CaughtUp })
+}
+
 func (g *Group) caughtUp(id NodeID) bool {
 	return slices.ContainsFunc(g.followers(), func(f Follower) bool { return f.ID == id && f.CaughtUp })
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -185,10 +184,10 @@ func (o *outbox) send(all bool) {
 }
 
 func (o *outbox) sendFrame(to NodeID, f *outFrame) {
-	// Gathering in a buffer that is kept spares each frame its growing and zeroing.
+	// The buffer is kept, which spares each frame its growing and zeroing.
 	data := f.data
 	if *f = (outFrame{}); cap(data) <= 2*fullFrame {
-		f.data, data = data[:0], slices.Clone(data)
+		f.data = data[:0]
 	}
 	o.transport.Send(to, data)
 }

@@ -133,14 +133,14 @@ func (m *Mesh) Close() error {
 // Send queues a frame and takes ownership of it; the frame is only read. It
 // never blocks. It reports false if the frame was dropped, because there is no
 // link to the peer, the queue is full or the frame is over MaxFrame.
-func (m *Mesh) Send(to string, ch Channel, frame []byte) bool { return m.send(to, ch, frame, false) }
+func (m *Mesh) Send(to string, ch Channel, frame []byte) bool { return m.send(to, dataFrame(ch, frame), false) }
 
 // Offer is Send for a caller that will try again. It declines the frame before
 // the queue is full. That is no loss, so Peer.Generation stays as it is.
-func (m *Mesh) Offer(to string, ch Channel, frame []byte) bool { return m.send(to, ch, frame, true) }
+func (m *Mesh) Offer(to string, ch Channel, frame []byte) bool { return m.send(to, dataFrame(ch, frame), true) }
 
-func (m *Mesh) send(to string, ch Channel, frame []byte, offered bool) bool {
-	if len(frame) > MaxFrame {
+func (m *Mesh) send(to string, f frame, offered bool) bool {
+	if len(f.body) > MaxFrame {
 		m.warn("dropped a frame over the size limit", "peer", to, "limit", MaxFrame)
 		return false
 	}
@@ -149,9 +149,9 @@ func (m *Mesh) send(to string, ch Channel, frame []byte, offered bool) bool {
 		return false
 	}
 	if offered {
-		return l.out.offer(ch, frame)
+		return l.out.offer(f.channel, f.body)
 	}
-	if l.out.push(ch, frame) {
+	if l.out.push(f) {
 		return true
 	}
 	// Watchers learn of this at the next tick, so one that resends cannot spin.
@@ -160,14 +160,14 @@ func (m *Mesh) send(to string, ch Channel, frame []byte, offered bool) bool {
 	return false
 }
 
-// SendNow is Send for a caller that gathers its own batches. On an idle link it
+// SendNow is Send for a caller that gathers its own batches, and uses the frame again afterwards. On an idle link it
 // writes a small frame itself, which spares a goroutine's waking. A steady run of these makes the link brisk.
 func (m *Mesh) SendNow(to string, ch Channel, frame []byte) bool {
 	l := m.linkTo(to)
 	if l != nil {
 		l.sentNow.Add(1)
 	}
-	return l != nil && l.out.writeNow(ch, frame) || m.Send(to, ch, frame)
+	return l != nil && l.out.writeNow(ch, frame) || m.send(to, copiedFrame(ch, frame), false)
 }
 
 // SetStatus sets what peers see in Peer.Status. It overtakes queued frames.

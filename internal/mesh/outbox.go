@@ -45,8 +45,7 @@ type outbox struct {
 func cost(f frame) int64 { return int64(f.size() + frameOverhead) }
 
 // push queues a data frame or, if there is no room, a mark that one was lost.
-func (o *outbox) push(ch Channel, body []byte) bool {
-	f := frame{kind: kindData, channel: ch, body: body}
+func (o *outbox) push(f frame) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	fits := o.queued.Load()+cost(f) <= MaxQueued
@@ -83,7 +82,7 @@ func (o *outbox) offerTo(add func(frame), ch Channel, body []byte) bool {
 	if o.queued.Load() > limit {
 		return false
 	}
-	add(frame{kind: kindData, channel: ch, body: body})
+	add(dataFrame(ch, body))
 	o.offered.Store(true)
 	return true
 }
@@ -128,7 +127,7 @@ func (o *outbox) writeNow(ch Channel, body []byte) bool {
 	if o.idle == nil || len(o.frames) > 0 || o.hasUrgent.Load() || len(body) > smallFrame {
 		return false
 	}
-	o.scratch = append(frame{kind: kindData, channel: ch, body: body}.appendHeader(o.scratch[:0]), body...)
+	o.scratch = append(dataFrame(ch, body).appendHeader(o.scratch[:0]), body...)
 	written := env.WriteNow(o.idle, o.scratch)
 	if written == 0 {
 		return false
@@ -191,6 +190,7 @@ func (o *outbox) drain(ctx context.Context, conn net.Conn) {
 		o.writeUrgent(w)
 		for i, f := range batch {
 			writeFrame(w, f)
+			f.release()
 			batch[i] = frame{}
 			o.queued.Add(-cost(f))
 			o.writeUrgent(w)

@@ -41,7 +41,7 @@ func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
 			case <-ctx.Done():
 			}
 			if i%7 == 0 || !out.writeNow(1, body(i)) {
-				out.push(1, body(i))
+				out.push(copiedFrame(1, body(i)))
 			}
 			if i%11 == 0 {
 				out.heartbeat(kindHearing, false)
@@ -53,7 +53,7 @@ func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
 		f, err := frames.next()
 		require.NoError(t, err)
 		if f.kind != kindHearing {
-			require.Equal(t, frame{kindData, 1, body(i)}, f)
+			require.Equal(t, dataFrame(1, body(i)), f)
 			<-ahead
 			i++
 		}
@@ -72,12 +72,12 @@ func TestALargeAnswerHoldsUpOtherFramesByOnlyAPiece(t *testing.T) {
 			require.True(t, out.offerTo(out.addAnswer, 2, answer))
 		}
 		synctest.Wait()
-		out.push(1, []byte("vote"))
+		out.push(dataFrame(1, []byte("vote")))
 
 		frames := frameReader{from: far, limit: MaxFrame}
 		f, err := frames.next()
 		require.NoError(t, err)
-		require.Equal(t, frame{kindData, 1, []byte("vote")}, f)
+		require.Equal(t, dataFrame(1, []byte("vote")), f)
 		require.Len(t, frames.pieces, pieceSize)
 		for _, answer := range answers {
 			f, err := frames.next()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 )
 
 // A frame is a big-endian 32-bit length, a kind, a channel, then the body.
@@ -29,6 +30,26 @@ type frame struct {
 	kind    kind
 	channel Channel
 	body    []byte
+	// buffer is set if the body is in one of copyBuffers.
+	buffer *[]byte
+}
+
+func dataFrame(ch Channel, body []byte) frame { return frame{kind: kindData, channel: ch, body: body} }
+
+// copyBuffers spares the collector a copy of all that Raft sends.
+var copyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func copiedFrame(ch Channel, body []byte) frame {
+	buffer := copyBuffers.Get().(*[]byte)
+	*buffer = append((*buffer)[:0], body...)
+	return frame{kind: kindData, channel: ch, body: *buffer, buffer: buffer}
+}
+
+// release follows the last use of the body.
+func (f frame) release() {
+	if f.buffer != nil {
+		copyBuffers.Put(f.buffer)
+	}
 }
 
 func (f frame) size() int { return headerSize + len(f.body) }
