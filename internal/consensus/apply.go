@@ -98,7 +98,6 @@ func (a *applier) run() {
 			}
 			return
 		}
-		g.engine.drive()
 	}
 }
 

@@ -45,7 +45,6 @@ func (g *Group) Barrier(ctx context.Context) error {
 		r = &round{done: make(chan struct{})}
 		if g.barriers.gathering.CompareAndSwap(nil, r) {
 			g.engine.stir(g)
-			g.engine.wake()
 		} else {
 			r = g.barriers.gathering.Load()
 		}

@@ -25,7 +25,7 @@ const (
 	maxInboxBytes = 64 << 20
 )
 
-// Engine runs a server's groups. One loop steps all of them (see baton.go),
+// Engine runs a server's groups. One goroutine, the loop, steps all of them,
 // so that they share each flush and each frame.
 type Engine struct {
 	config Config
@@ -36,7 +36,6 @@ type Engine struct {
 	failure sync.Once
 	close   func() error
 
-	baton  baton
 	wakeup wait.Bell
 	pacer  pacer
 	// flushTurn and importTurns bound the slow work that machines do at once.
@@ -108,7 +107,7 @@ func Open(config Config) (*Engine, error) {
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	var err error
-	if e.store, err = openStore(config, e.drive, e.fail); err != nil {
+	if e.store, err = openStore(config, e.wake, e.fail); err != nil {
 		e.cancel()
 		return nil, err
 	}
@@ -172,7 +171,7 @@ func (e *Engine) Flush() error {
 	return e.await(flushed)
 }
 
-// Receive takes a frame that a peer's Transport sent, and keeps it. It may run a pass of the loop.
+// Receive takes a frame that a peer's Transport sent, and keeps it.
 func (e *Engine) Receive(from NodeID, frame []byte) {
 	messages, err := parseFrame(from, e.config.ID, frame)
 	if err != nil {
@@ -185,7 +184,7 @@ func (e *Engine) Receive(from NodeID, frame []byte) {
 		e.inbox.bytes += len(frame)
 	}
 	e.mu.Unlock()
-	e.drive()
+	e.wake()
 }
 
 // Close stops every group and abandons their waiters. No machine is used once it returns.
@@ -223,10 +222,11 @@ func (e *Engine) post(f func()) {
 // stir has the next pass look at a group.
 func (e *Engine) stir(g *Group) {
 	e.mu.Lock()
-	defer e.mu.Unlock()
 	if e.ctx.Err() == nil {
 		e.inbox.stirred = append(e.inbox.stirred, g)
 	}
+	e.mu.Unlock()
+	e.wake()
 }
 
 // call runs f on the loop and waits for it.

@@ -41,26 +41,7 @@ func (d *diskWatch) stalled() bool { return d.waited >= stallTimeout }
 
 func (e *Engine) run() {
 	defer close(e.stopped)
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	defer e.pacer.timer.Stop()
-	for {
-		select {
-		case <-e.ctx.Done():
-			e.seizeBaton()
-			e.stopGroups()
-			return
-		case <-ticker.C:
-			e.baton.polls.Store(true)
-		case <-e.wakeup:
-		case <-e.pacer.timer.C:
-		}
-		e.drive()
-	}
-}
-
-// pass does all the work that there is.
-func (e *Engine) pass(polls bool) {
+	defer e.stopGroups()
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -70,6 +51,25 @@ func (e *Engine) pass(polls bool) {
 			panic(cause)
 		}
 	}()
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	defer e.pacer.timer.Stop()
+	for {
+		polls := false
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-ticker.C:
+			polls = true
+		case <-e.wakeup:
+		case <-e.pacer.timer.C:
+		}
+		e.pass(polls)
+	}
+}
+
+// pass does all the work that there is.
+func (e *Engine) pass(polls bool) {
 	e.drainInbox()
 	if polls {
 		e.poll()

@@ -43,7 +43,7 @@ type Config struct {
 	// SegmentSize is the size that segments grow to. They start small, so
 	// that a new or quiet log opens quickly and takes little room.
 	SegmentSize int64
-	// OnFlush is called after each flush, and the next waits for it. If anything was
+	// OnFlush is called after each flush, and must not block. If anything was
 	// appended meanwhile, the owner should call Flush again.
 	OnFlush func()
 	// Fatal is called once, if a write or flush fails. The kernel may have
