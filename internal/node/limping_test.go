@@ -92,24 +92,26 @@ var limps = map[string]struct {
 	reason string
 	// avoidedAfter is when the site's p99 must be back.
 	avoidedAfter time.Duration
+	// mayBeFenced says that the server falls quiet for long enough to be a suspect.
+	mayBeFenced bool
 }{
 	"late packets": {func(s *sickSite, tasks *wait.Group) {
 		s.delay("s1", 40*time.Millisecond)
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.delay("s1", 0) })
-	}, "round trips to it take 4", 2 * time.Second},
+	}, "round trips to it take 4", 2 * time.Second, false},
 	"lost packets": {func(s *sickSite, tasks *wait.Group) {
 		s.Net.SetFlaws("s1", fault.Flaws{Loss: 0.1})
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.Net.SetFlaws("s1", fault.Flaws{}) })
-	}, "", 2 * time.Second},
+	}, "", 2 * time.Second, true},
 	"stalling links": {func(s *sickSite, tasks *wait.Group) {
 		for _, other := range append(s.Servers()[1:], "client") {
 			keepStalling(s.Site, tasks, "s1", other, 200*time.Millisecond)
 		}
-	}, "round trips to it take", 5 * time.Second},
+	}, "round trips to it take", 5 * time.Second, false},
 	"slow flushes": {func(s *sickSite, tasks *wait.Group) {
 		s.stall(30*time.Millisecond, "s1")
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.stall(0, "s1") })
-	}, "its flushes take 30ms", 2 * time.Second},
+	}, "its flushes take 30ms", 2 * time.Second, false},
 }
 
 func TestASiteRoutesAroundASlowServer(t *testing.T) {
@@ -132,7 +134,9 @@ func TestASiteRoutesAroundASlowServer(t *testing.T) {
 					load.tasks.Stop()
 					status := s.Await("its return to work", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s1").Leads > 0 })
 					require.Empty(t, status.Warnings)
-					require.Zero(t, nodetest.Host(status, "s1").FencedWrites, "its subjects should leave by planned moves")
+					if !limp.mayBeFenced {
+						require.Zero(t, nodetest.Host(status, "s1").FencedWrites, "its subjects should leave by planned moves")
+					}
 					checked.Verify()
 				})
 			})

@@ -27,6 +27,8 @@ const (
 	// it has warmUpPerCommand for each command a second in the last, but longestReturn at most for all.
 	warmUpPerCommand = time.Millisecond
 	longestReturn    = 30 * time.Second
+	// stuckAfter is how long a leader may take to apply what is saved.
+	stuckAfter = 300 * time.Millisecond
 )
 
 // steering is one led group, with all that decides its next change.
@@ -43,6 +45,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 	tick := time.NewTicker(steerEvery)
 	defer tick.Stop()
 	changing := make([]atomic.Bool, len(k.Roster.View().Leaders))
+	appliers := make([]applier, len(changing))
 	wellSince := map[string]time.Duration{}
 	var lastTransfer time.Duration
 	for {
@@ -61,7 +64,8 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 				continue
 			}
 			s := steering{group.Status(), place, m, view, uint32(i)}
-			if heir := s.urgentHeir(leads); heir != 0 {
+			stuck := appliers[i].stuck(s.status, now)
+			if heir := s.urgentHeir(leads, stuck); heir != 0 {
 				leads[m.Server(uint64(heir)).Name]++
 				group.Transfer(heir)
 			} else if change := s.nextChange(group); change != nil {
@@ -81,6 +85,20 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// applier follows how a replica keeps up with its log.
+type applier struct {
+	// owed was the commit index at since.
+	owed  uint64
+	since time.Duration
+}
+
+func (a *applier) stuck(status consensus.Status, now time.Duration) bool {
+	if status.Applied >= a.owed {
+		a.owed, a.since = status.Commit, now
+	}
+	return now-a.since >= stuckAfter
 }
 
 // turnOf is how long a shard waits behind the others that go to the same leader. Their present leaders all work out the same.
@@ -147,11 +165,13 @@ func (s steering) couldLead(id consensus.NodeID) bool {
 	return heard && !member.Draining && s.wanted(id) && slices.Contains(s.status.Voters, id) && s.caughtUp(id)
 }
 
-// urgentHeir returns whom to hand leadership to, if the leader is draining or is to be removed next.
+// urgentHeir returns whom to hand leadership to, if the leader is draining or is to be removed next. So does a slow one
+// that the site cannot spare, once it is stuck: it answers nobody then, so the others can do no worse.
 // That is the server that the map names if it is proven, or else a proven one that leads the fewest shards.
-func (s steering) urgentHeir(leads map[string]int) consensus.NodeID {
+func (s steering) urgentHeir(leads map[string]int, stuck bool) consensus.NodeID {
 	self, _ := s.member(s.status.Leader)
-	if !self.GetDraining() && (s.wanted(s.status.Leader) || len(s.status.Voters) <= len(s.place.Want)) {
+	gone := self.GetDraining() || self.GetLimping() && stuck
+	if !gone && (s.wanted(s.status.Leader) || len(s.status.Voters) <= len(s.place.Want)) {
 		return 0
 	}
 	planned := consensus.NodeID(s.place.Leader)

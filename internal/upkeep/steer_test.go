@@ -39,3 +39,26 @@ func TestBusyShardsGoBackToTheirLeaderInTurn(t *testing.T) {
 	require.Equal(t, []time.Duration{0, 4 * time.Second, 8 * time.Second}, turns(4000))
 	require.Equal(t, []time.Duration{0, 10 * time.Second, 20 * time.Second}, turns(40_000))
 }
+
+func TestASlowLeaderThatIsNotSparedLeavesOnceItCannotApply(t *testing.T) {
+	s := steering{
+		status: consensus.Status{Leader: 1, Voters: []consensus.NodeID{1, 2, 3}, Followers: []consensus.Follower{{ID: 2, CaughtUp: true}, {ID: 3, CaughtUp: true}}},
+		place:  &pb.Placement{Want: []uint64{1, 2, 3}, Leader: 1},
+		m:      &pb.SiteMap{Servers: []*pb.Server{{Name: "slow"}, {Name: "shed"}, {Name: "well"}}},
+		view: &roster.View{Heard: map[string]roster.Member{
+			"slow": {Presence: &pb.Presence{Recovered: true, Limping: true, OnProbation: true}},
+			"shed": {Presence: &pb.Presence{Recovered: true, Draining: true}},
+			"well": {Presence: &pb.Presence{Recovered: true}},
+		}},
+	}
+	var a applier
+	heirAt := func(now time.Duration, applied, commit uint64) consensus.NodeID {
+		s.status.Applied, s.status.Commit = applied, commit
+		return s.urgentHeir(nil, a.stuck(s.status, now))
+	}
+	require.Zero(t, heirAt(time.Second, 10, 20))
+	require.Zero(t, heirAt(2*time.Second, 20, 30), "it is always a little behind")
+	require.EqualValues(t, 3, heirAt(2*time.Second+stuckAfter, 25, 40))
+	s.view.Heard["slow"].Limping = false
+	require.Zero(t, heirAt(3*time.Second, 25, 50), "in a site that is overloaded, all are stuck now and then")
+}
