@@ -42,20 +42,20 @@ func (a *Archiver) eachShard(work func(shard uint32, s *survey) error) error {
 
 func (a *Archiver) upload(ctx context.Context) error {
 	return a.eachShard(func(shard uint32, s *survey) error {
-		if s.archived == len(s.all) {
-			return nil
-		}
 		// The survey may be from before the last upload.
-		first, err := s.state.Archived()
-		for next := first; err == nil && next < min(uint64(len(s.all)), first+turn) && a.Leads(shard); next++ {
-			if err = a.put(ctx, s.all[next]); err != nil {
+		first := s.state.Archived()
+		for next := first; next < min(uint64(len(s.all)), first+turn) && a.Leads(shard); next++ {
+			if err := a.put(ctx, s.all[next]); err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(ctx, recordTime)
-			err = a.Record(ctx, shard, next+1)
-			cancel()
+			recorded := a.Record(ctx, shard, next+1) == nil
+			// A shard that cannot save is no fault of the archive's, and the status says so already.
+			if cancel(); !recorded {
+				break
+			}
 		}
-		return nil //nolint:nilerr // A shard that cannot save is no fault of the archive's, and the status says so already.
+		return nil
 	})
 }
 
@@ -82,10 +82,6 @@ func (a *Archiver) drop(ctx context.Context) error {
 			return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Level, b.Level))
 		})
 		if len(doomed) == 0 {
-			// A replica that never had some segments must still take the subjects' tails from them.
-			if next := s.state.History().After(0, s.state.Kept(), 1); len(next) > 0 && s.evicts(next[0]) && !a.Local.Has(next[0]) {
-				return s.state.DropSegment(ctx, next[0])
-			}
 			s.dropped.Store(int64(a.Local.Count(shard)))
 		}
 		for _, info := range doomed[:min(len(doomed), turn)] {

@@ -35,12 +35,9 @@ func (a *Archiver) surveyAll() {
 			a.surveys[shard].Store(nil)
 			continue
 		}
-		// A store that fails says so itself.
-		if archived, err := state.Archived(); err == nil {
-			all := state.Segments()
-			next := &survey{state: state, all: all, archived: int(min(archived, uint64(len(all)))), share: (a.Limit + replicas - 1) / replicas}
-			a.surveys[shard].Store(next.after(a.surveys[shard].Load()))
-		}
+		archived, all := state.Archived(), state.Segments()
+		next := &survey{state: state, all: all, archived: int(min(archived, uint64(len(all)))), share: (a.Limit + replicas - 1) / replicas}
+		a.surveys[shard].Store(next.after(a.surveys[shard].Load()))
 	}
 }
 

@@ -31,7 +31,7 @@ func (y *yard) withArchive(objects archive.Store, continuous bool) backup.Catalo
 	y.Adjust = func(cfg *node.Config) {
 		adjust(cfg)
 		cfg.Archive, cfg.ContinuousBackup = objects, continuous
-		//SEAL cfg.SegmentBytes = 16<<10
+		cfg.SegmentBytes = 16 << 10
 	}
 	return backup.Catalog{Store: objects, Cluster: "test", Site: "yard"}
 }
@@ -175,6 +175,12 @@ func TestAContinuousBackupSaysWhenItIsBehindAndMendsALostPart(t *testing.T) {
 		objects.Set(fault.ArchiveFaults{})
 		y.AwaitHealth()
 		require.NoError(t, verify(t.Context(), catalog, ""))
+
+		backups := listed(t, catalog)
+		newest := backups[len(backups)-1].Name
+		archivetest.Damage(t, objects, "yard/backups/test/points/"+newest)
+		require.ErrorIs(t, verify(t.Context(), catalog, newest), archive.ErrDamaged)
+		require.NoError(t, verify(t.Context(), catalog, ""), "the one before stands in")
 
 		for _, name := range archivetest.Names(t, objects, parts) {
 			require.NoError(t, objects.Delete(t.Context(), parts+"/"+name))

@@ -237,7 +237,7 @@ func (c Catalog) Delete(ctx context.Context, name string) error {
 	return c.deleteParts(ctx, func(s series) bool { return s == of })
 }
 
-// Open begins to read a backup, or the newest if the name is empty. The reader must be closed.
+// Open begins to read a backup, or the newest sound point if the name is empty. The reader must be closed.
 func (c Catalog) Open(ctx context.Context, name string) (*Reader, error) {
 	points, err := c.points(ctx)
 	if err != nil {
@@ -246,8 +246,14 @@ func (c Catalog) Open(ctx context.Context, name string) (*Reader, error) {
 	if points = slices.DeleteFunc(points, func(p point) bool { return name != "" && p.String() != name }); len(points) == 0 {
 		return nil, fmt.Errorf("%w of site %q in cluster %q in %s", ErrNoBackup, c.Site, c.Cluster, c.Store)
 	}
-	name = points[len(points)-1].String()
-	p, err := c.load(ctx, "points/"+name)
+	// The site may have been lost between a bad write of its newest point and the next try.
+	var p *pb.BackupProgress
+	for _, newest := range slices.Backward(points) {
+		name = newest.String()
+		if p, err = c.load(ctx, "points/"+name); !archive.IsBad(err) {
+			break
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

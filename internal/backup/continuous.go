@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/archive"
@@ -101,19 +102,17 @@ func (s *Service) keepSeries(ctx context.Context) {
 			continue
 		}
 		st.progress.Continuous = true
-		c, current := &continuous{stream: st, published: wait.NewBell(), spent: wait.NewBell()}, wait.NewGroup()
+		c, current := &continuous{stream: st, firstPoint: older.Stop, spent: wait.NewBell()}, wait.NewGroup()
 		current.Go(c.run)
-		await(ctx, c.published)
-		older.Stop()
-		older = current
-		await(ctx, c.spent)
-	}
-}
-
-func await(ctx context.Context, bell wait.Bell) {
-	select {
-	case <-ctx.Done():
-	case <-bell:
+		select {
+		case <-ctx.Done():
+		case <-c.spent:
+		}
+		if c.hasPoint.Load() {
+			older = current
+		} else {
+			current.Stop()
+		}
 	}
 }
 
@@ -142,15 +141,16 @@ func (s *Service) lastProgress(ctx context.Context) (*pb.BackupProgress, error) 
 // continuous is a series that goes on until it is stopped.
 type continuous struct {
 	*stream
-	// published rings for each point, and spent when the series should be replaced.
-	published, spent wait.Bell
+	// firstPoint is called when older series are no longer needed to bridge a gap, and hasPoint is set after that.
+	firstPoint func()
+	hasPoint   atomic.Bool
+	// spent rings when the series should be replaced.
+	spent wait.Bell
 	// waiting has the cuts whose segments are not yet all in the archive, oldest first.
 	waiting []*pb.BackupProgress
 	audited time.Duration
 	// broken is set once a part is known to be lost.
 	broken error
-	// hasPoint says that older series are no longer needed to bridge a gap.
-	hasPoint bool
 }
 
 // mostWaiting bounds those cuts. The oldest stays, so that a point comes however far the archive lags.
@@ -181,7 +181,6 @@ func (c *continuous) run(ctx context.Context) {
 			}
 		}
 	}
-	c.published.Ring()
 	c.spent.Ring()
 }
 
@@ -206,9 +205,12 @@ func (c *continuous) publish(ctx context.Context) error {
 	if err := shelf.publish(ctx, p); err != nil {
 		return err
 	}
-	c.waiting, c.hasPoint = slices.Delete(c.waiting, 0, ready), true
+	c.waiting = slices.Delete(c.waiting, 0, ready)
 	c.note(p.Cut.Taken.AsTime(), nil)
-	c.published.Ring()
+	if !c.hasPoint.Load() {
+		c.firstPoint()
+		c.hasPoint.Store(true)
+	}
 	return nil
 }
 
@@ -233,7 +235,7 @@ func (c *continuous) audit(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	if !c.hasPoint {
+	if !c.hasPoint.Load() {
 		return nil
 	}
 	return shelf.prune(ctx, c.progress, c.Clock.Now())

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -42,6 +43,9 @@ func (c Catalog) streamParts(ctx context.Context, p *pb.BackupProgress) (_ io.Re
 	tasks.Go(func(context.Context) {
 		for f := range fetches {
 			err := <-f.done
+			if archive.IsBad(err) {
+				err = fmt.Errorf("%w; tessel backup list shows earlier backups, which may do without it", err)
+			}
 			if err == nil {
 				_, err = f.data.WriteTo(w)
 			}

@@ -130,9 +130,8 @@ func describe(ctx context.Context, replicas []*replica.Replica) (*pb.BackupRepor
 			}
 			state := r.State()
 			index := state.Mark().Index
-			archived, err := state.Archived()
-			report.Shards[i] = &pb.ShardReport{Index: index, Entries: state.Count(), Segments: uint64(len(state.Segments())), Archived: archived}
-			return err
+			report.Shards[i] = &pb.ShardReport{Index: index, Entries: state.Count(), Segments: uint64(len(state.Segments())), Archived: state.Archived()}
+			return nil
 		})
 	}
 	return report, reads.Wait()

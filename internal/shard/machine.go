@@ -63,7 +63,8 @@ type Machine struct {
 	rules          uint32
 	scratch, value []byte
 	// spare is nil between calls of Apply.
-	spare *spares
+	spare    *spares
+	archived uint64
 	// restored is nil unless the shard comes from a backup.
 	restored *pb.Restoration
 }
@@ -75,6 +76,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.view = newView(tables)
 		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
 		m.loadRules()
+		m.loadArchived()
 		m.loadRuns()
 		m.loadSegments()
 		m.restored = m.restoration()
@@ -187,7 +189,7 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_Sending:
 		return refuse(m.sending(c.Sending))
 	case *pb.Command_Archived:
-		m.markArchived(c.Archived)
+		m.setArchived(max(m.archived, c.Archived)) // A late repeat lowers nothing.
 		return nil
 	case *pb.Command_Delivered:
 		return refuse(m.delivered(c.Delivered))

@@ -27,9 +27,7 @@ func (m *Machine) restore(r *pb.Restoration) {
 	m.restored = r.CloneVT()
 	m.memo.restored = m.restored
 	m.write(restoreTable.key(), r)
-	if r.Archived != m.archived() {
-		m.put(archivedTable.key(), encodeNumber(r.Archived))
-	}
+	m.setArchived(r.Archived)
 	echoMS := uint64(r.UntilUnixMs - r.TakenUnixMs)
 	for _, subject := range m.subjectsIn(pendingTable.key()) {
 		m.echoPending(m.head(subject), echoMS)

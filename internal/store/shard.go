@@ -58,6 +58,7 @@ type state struct {
 	live      []*pb.Run
 	nextDue   int64
 	nextRetry uint64
+	archived  uint64
 	memo      shard.Memo
 	anyDue    bool
 	// headBytes is what the machine's cached heads take.
@@ -118,6 +119,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextRetry = s.machine.NextRetry()
+	next.archived = s.machine.Archived()
 	next.headBytes = s.machine.HeadBytes()
 }
 
@@ -201,6 +203,9 @@ func (s *Shard) Clock() uint64 { return s.state.Load().clock }
 
 // Rules is the newest format of batch that the shard has applied.
 func (s *Shard) Rules() uint32 { return s.state.Load().rules }
+
+// Archived is how many of the shard's first segments have been read back from the archive.
+func (s *Shard) Archived() uint64 { return s.state.Load().archived }
 
 // Runs lists the runs that have not ended, by id. The list must not be changed.
 func (s *Shard) Runs() []*pb.Run { return s.state.Load().live }

@@ -34,6 +34,9 @@ type Day struct {
 	Latency, Flush time.Duration
 	// Lease is the tractors'.
 	Lease time.Duration
+	// LocalHistory is each server's limit, on a day with an archive.
+	LocalHistory     int64
+	ContinuousBackup bool
 	// Mischief is the other faults.
 	Mischief []Mischief
 	// Extras is what it has on top of the plain day of its seed.
@@ -53,6 +56,9 @@ func (d *Day) String() string {
 	fmt.Fprintf(&text, "%s# %d shards, log budget %d, latency %v, flush %v, lease %v\n", d.Scenario, d.Shards, d.LogBudget, d.Latency, d.Flush, d.Lease)
 	fmt.Fprintf(&text, "# segments of %d bytes, history waits %v\n", d.SegmentBytes, d.HistoryWait)
 	fmt.Fprintf(&text, "# extras: %v\n", d.Extras)
+	if d.has(Archive) {
+		fmt.Fprintf(&text, "# local history %d, continuous backup %v\n", d.LocalHistory, d.ContinuousBackup)
+	}
 	for _, m := range d.Mischief {
 		fmt.Fprintf(&text, "# at %v: %s for %v\n", m.At, m.Kind, m.For)
 	}

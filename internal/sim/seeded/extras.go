@@ -27,6 +27,8 @@ const (
 	Reboots Extra = "reboots"
 	// RoughFounding cuts founders off, and restarts them on any disk, while they found their site.
 	RoughFounding Extra = "rough-founding"
+	// Archive gives the sites an archive that misbehaves, and perhaps a limit on local history and a continuous backup.
+	Archive Extra = "archive"
 	// LostDisks ends the day with a repair, and then the loss of two disks while the third copy is away.
 	LostDisks Extra = "lost-disks"
 	// LostFounders ends the day with every founder on an empty disk, beside servers that joined later.
@@ -34,10 +36,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, LostDisks, LostFounders}
+var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, LostDisks: 8, LostFounders: 6}
+var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -84,6 +86,7 @@ func (a *author) extraLoad() {
 }
 
 func (a *author) extraFaults() {
+	a.drawArchive()
 	a.times(WrongClock, 1, func() {
 		a.line("  - {at: %v, for: %v, clock: %s, by: %s}", a.upTo(a.duration/2), 2*time.Second+a.upTo(a.duration/2), pick(a.dice, a.servers...), pick(a.dice, "1m", "8760h", "-8760h"))
 	})

@@ -27,6 +27,7 @@ type fleet struct {
 	plan     *scenario.Plan
 	log      *slog.Logger
 	network  *fault.MemNetwork
+	archive  *fault.Archive
 	machines []*machine
 	sites    []*site
 	// spoke has a channel for each topic of log lines. It offers each process as
@@ -37,7 +38,7 @@ type fleet struct {
 }
 
 func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
-	f := &fleet{day: day, plan: plan, log: log, network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	f := &fleet{day: day, plan: plan, log: log, archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
 	for topic := range f.spoke {
 		f.spoke[topic] = make(chan *machine)
 	}
@@ -71,6 +72,7 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	cfg.SegmentBytes, cfg.HistoryWait = f.day.SegmentBytes, f.day.HistoryWait
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
+		f.giveArchive(&cfg)
 	}
 	m := &machine{
 		fleet: f, cfg: cfg, site: s, dice: newDice(f.day.Seed, uint64(number)+1), disks: map[scenario.Disk]*vfs.MemFS{},

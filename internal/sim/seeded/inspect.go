@@ -92,6 +92,7 @@ func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEnt
 		return m.unlessScarred(err)
 	}
 	defer stored.Close()
+	m.readsArchive(stored)
 	for _, subject := range e.subjects {
 		if !slices.Contains(e.status.Shards[subject.Shard].Replicas, m.cfg.Name) {
 			continue

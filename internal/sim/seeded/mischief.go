@@ -46,6 +46,10 @@ const (
 	LongCut MischiefKind = "long cut"
 	// LateCall gives an operator's decision to a server that is cut off, and then the opposite to another.
 	LateCall MischiefKind = "late call"
+	// ArchiveTrouble makes the archive slow or unreachable, or has it fail calls or spoil writes.
+	ArchiveTrouble MischiefKind = "archive trouble"
+	// ArchiveLoss deletes or damages one of its objects.
+	ArchiveLoss MischiefKind = "archive loss"
 	// BadSector restarts a server with a file that cannot be read in one place.
 	BadSector MischiefKind = "bad sector"
 )
@@ -57,6 +61,8 @@ type meddler struct {
 	*fleet
 	cluster *reach.Cluster
 	joined  atomic.Int32
+	// objectLost says that the archive has lost something.
+	objectLost atomic.Bool
 	// decisions has every call by which an operator changed a server's state or a subject's pin.
 	decisions ledger
 
@@ -130,6 +136,10 @@ func (m *meddler) strike(day context.Context, mischief Mischief) {
 		m.cutLong(day, d, one, mischief.For)
 	case LateCall:
 		m.callLate(day, d, one, mischief.For)
+	case ArchiveTrouble:
+		m.troubleArchive(ctx, d)
+	case ArchiveLoss:
+		m.loseObject(day, d, one.site)
 	case BadSector:
 		say("server", from)
 		one.reboot(diskUnreadable)

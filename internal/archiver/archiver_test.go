@@ -1,0 +1,282 @@
+package archiver_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/archive"
+	"github.com/tessel-freight/tessel/internal/archive/archivetest"
+	"github.com/tessel-freight/tessel/internal/backup"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/store/segment"
+)
+
+const (
+	limit    = 256 << 10
+	subjects = 2
+	folder   = "s/segments/0"
+)
+
+// site has one shard, with small segments.
+type site struct {
+	*nodetest.Site
+	archive *fault.Archive
+	limit   int64
+	client  *client.Client
+	random  *rand.ChaCha8
+	events  int
+}
+
+func onSite(t *testing.T, limit int64, test func(*testing.T, *site)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{Site: nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), archive: fault.NewArchive(1), limit: limit, random: rand.NewChaCha8([32]byte{})}
+		s.Adjust = func(cfg *node.Config) {
+			cfg.Shards, cfg.SegmentBytes, cfg.Archive, cfg.LocalHistoryBytes = 1, 64<<10, s.archive, s.limit
+		}
+		s.client = s.Found().Client()
+		test(t, s)
+	})
+}
+
+func subject(i int) string { return fmt.Sprint("s/log/", i%subjects) }
+
+// write saves events of 16 KiB that do not compress. A subject takes a snapshot after 16.
+func (s *site) write(events int) {
+	s.T.Helper()
+	for range events {
+		data := make([]byte, 16<<10)
+		_, _ = s.random.Read(data)
+		request := nodetest.Append(subject(s.events), "")
+		request.Data = pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: "e", Data: data}}})
+		_, err := s.client.Send(s.T.Context(), request)
+		require.NoError(s.T, err)
+		s.events++
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// local lists a server's segments of entries, oldest first.
+func (s *site) local(server string) (infos []segment.Info, bytes int64) {
+	names, err := s.Disks[server].List("/data/segments")
+	require.NoError(s.T, err)
+	for _, name := range names {
+		if info, ok := segment.ParseName(name); ok && info.Level == 0 {
+			infos, bytes = append(infos, info), bytes+info.Bytes
+		}
+	}
+	slices.SortFunc(infos, func(a, b segment.Info) int { return int(a.After) - int(b.After) })
+	return infos, bytes
+}
+
+func (s *site) awaitLevelling() {
+	s.T.Helper()
+	s.Await("each disk to be within its limit", func(status *tesselv1.SiteStatus) bool {
+		return len(status.Problems) == 0 && status.Archive.GetArchivedSegments() > 0 && status.Archive.WaitingSegments == 0 &&
+			!slices.ContainsFunc(s.Servers(), func(server string) bool {
+				_, bytes := s.local(server)
+				return s.limit > 0 && bytes > s.limit
+			})
+	})
+}
+
+func (s *site) awaitProblem(words string) {
+	s.T.Helper()
+	s.Await(words, func(status *tesselv1.SiteStatus) bool {
+		return strings.Contains(strings.Join(status.Problems, "\n"), words)
+	})
+}
+
+func (s *site) read() (events int, _ error) {
+	for i := range subjects {
+		journal, err := paging.Reader{API: s.client.API(), Timeout: 5 * time.Second}.VerifiedJournal(s.T.Context(), subject(i))
+		if err != nil {
+			return 0, err
+		}
+		for _, e := range journal {
+			events += len(e.Entry.Events)
+		}
+	}
+	return events, nil
+}
+
+func (s *site) requireAllEvents() {
+	s.T.Helper()
+	events, err := s.read()
+	require.NoError(s.T, err)
+	require.Equal(s.T, s.events, events)
+	feed, err := s.client.API().FollowFeed(s.T.Context(), new(tesselv1.FollowFeedRequest))
+	require.NoError(s.T, err)
+	for fed := 0; fed < s.events; {
+		page, err := feed.Recv()
+		require.NoError(s.T, err)
+		for _, e := range page.Entries {
+			fed += len(e.Entry.Events)
+		}
+	}
+}
+
+func TestADiskLevelsOffAndOldEntriesAreStillReadAndFed(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.archive.Set(fault.ArchiveFaults{Delay: 20 * time.Millisecond, Fail: 0.05, Spoil: 0.2})
+		for range 2 {
+			s.write(150)
+			s.awaitLevelling()
+		}
+		kept, _ := s.local("s1")
+		require.NotEmpty(t, kept)
+		for i := range kept[1:] {
+			require.Equal(t, kept[i].Through, kept[i+1].After, "the oldest go first")
+		}
+		s.archive.Set(fault.ArchiveFaults{})
+		s.requireAllEvents()
+
+		s.Kill("s3")
+		delete(s.Disks, "s3")
+		s.Start("s3")
+		s.awaitLevelling()
+		time.Sleep(10 * time.Second)
+		repaired, _ := s.local("s3")
+		kept, _ = s.local("s1")
+		require.Equal(t, kept, repaired, "a repair fetches only what the limit keeps")
+	})
+}
+
+func TestWithNoLimitNothingIsDropped(t *testing.T) {
+	onSite(t, 0, func(t *testing.T, s *site) {
+		s.write(12)
+		s.awaitLevelling()
+		kept, _ := s.local("s2")
+		require.Zero(t, kept[0].After)
+
+		// Nothing reads these, so only the scrub can find them.
+		require.NoError(t, s.archive.Delete(t.Context(), folder+"/"+kept[0].Name()))
+		archivetest.Damage(t, s.archive, folder+"/"+kept[1].Name())
+		time.Sleep(4 * time.Minute)
+		for _, info := range kept[:2] {
+			data, err := s.archive.Get(t.Context(), folder+"/"+info.Name(), 0, info.Bytes)
+			require.NoError(t, err)
+			require.NoError(t, info.Check(data))
+		}
+	})
+}
+
+func TestAnArchiveThatIsDownHoldsUpOnlyReadsOfDroppedEntries(t *testing.T) {
+	for name, faults := range map[string]fault.ArchiveFaults{"refusing": {Fail: 1}, "silent": {Delay: time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, limit, func(t *testing.T, s *site) {
+				_, err := s.client.Send(t.Context(), nodetest.Append("s/log/asleep", "in a dropped segment"))
+				require.NoError(t, err)
+				s.write(60)
+				s.awaitLevelling()
+				s.archive.Set(faults)
+				s.awaitProblem("the archive memory fails")
+				before, _ := s.local("s1")
+				for _, server := range s.Servers() {
+					s.Kill(server)
+					s.write(20)
+					_, err = s.client.Send(t.Context(), nodetest.Append("s/log/asleep", "after a failover"))
+					require.NoError(t, err)
+					s.Start(server)
+					time.Sleep(5 * time.Second)
+				}
+				_, err = s.read()
+				require.True(t, refusal.Is(err, refusal.Unavailable), "%v", err)
+				s.awaitProblem("the archive memory fails")
+				now, _ := s.local("s1")
+				require.Subset(t, now, before)
+				s.archive.Set(fault.ArchiveFaults{})
+				s.awaitLevelling()
+				s.requireAllEvents()
+			})
+		})
+	}
+}
+
+func TestABadObjectIsMendedWhileACopyRemainsAndReportedIfNoneDoes(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.write(40)
+		s.awaitLevelling()
+		kept, _ := s.local("s1")
+		lost, damaged := folder+"/"+kept[0].Name(), folder+"/"+kept[1].Name()
+		require.NoError(t, s.archive.Delete(t.Context(), lost))
+		archivetest.Damage(t, s.archive, damaged)
+		s.write(40)
+		s.awaitLevelling()
+		now, _ := s.local("s1")
+		require.Greater(t, now[0].After, kept[1].After)
+		s.requireAllEvents()
+
+		data, err := s.archive.Get(t.Context(), damaged, 0, 1<<20)
+		require.NoError(t, err)
+		archivetest.Damage(t, s.archive, damaged)
+		_, err = s.read()
+		require.Error(t, err)
+		s.awaitProblem(kept[1].Name())
+		s.write(4)
+		require.NoError(t, s.archive.Put(t.Context(), damaged, archive.Bytes(data)))
+		s.awaitLevelling()
+		s.requireAllEvents()
+	})
+}
+
+func TestAServerWithAnotherArchiveDropsNothingThatItCannotReadThere(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.write(1)
+		odd := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == s.AwaitHealth().Shards[0].Leader })[0]
+		shared := s.archive
+		s.archive = fault.NewArchive(2)
+		s.archive.Set(fault.ArchiveFaults{Spoil: 1})
+		s.Kill(odd)
+		s.Start(odd)
+		s.write(60)
+		s.awaitProblem("missing or damaged")
+		kept, _ := s.local(odd)
+		require.Zero(t, kept[0].After)
+		require.NotEmpty(t, archivetest.Names(t, shared, folder))
+	})
+}
+
+func TestBackupsOfASiteThatHasDroppedHistory(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.write(200)
+		s.awaitLevelling()
+		history := s.archive.Written()
+		_, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		require.Less(t, s.archive.Written()-history, history/2, "it sends no segment again")
+		file := s.Backup()
+
+		s.RestoreFrom(s.archive, "")
+		s.awaitLevelling()
+		s.requireAllEvents()
+
+		s.archive = fault.NewArchive(2)
+		s.Restore(file)
+		s.awaitLevelling()
+		s.requireAllEvents()
+
+		// With no archive, the servers hold it all again.
+		old := s.archive
+		_, err = backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		s.Adjust = func(cfg *node.Config) { cfg.Shards = 1 }
+		s.RestoreFrom(old, "")
+		old.Set(fault.ArchiveFaults{Fail: 1})
+		s.requireAllEvents()
+	})
+}
