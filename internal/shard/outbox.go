@@ -119,16 +119,20 @@ func (m *Machine) commitParcels(d *draft) {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
 		out.parcel.Era = m.restored.GetEpochFloor()
 		m.write(out.queue.parcelKey(at), out.parcel)
-		m.extendQueue(out.queue, at)
+		m.extendQueue(d.head, out.queue, at)
 		d.head.OutboxItems++
 		d.head.OutboxBytes += int64(out.parcel.SizeVT())
 	}
 }
 
-func (m *Machine) extendQueue(q queue, at place) {
+func (m *Machine) extendQueue(h *head, q queue, at place) {
+	var ends span
 	key, first := q.key(queueTable), at
-	if ends, found := m.get(key); found {
-		first = span(ends).first()
+	if h.OutboxItems > 0 { // Only the disk can say that a row is missing.
+		ends, _ = m.get(key)
+	}
+	if ends != nil {
+		first = ends.first()
 	} else {
 		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
 	}
