@@ -28,7 +28,7 @@ for about 250 ms or for the server's own limit. The servers were nginx 1.22, Go 
 | A connection each, with the same | 300,000 | 0 | 9,581 | |
 
 We expected no doubt without a reload, and were wrong. In both long runs thousands of calls were also not sent, and in the second that was because the callers' machine
-had run out of ports. Its load was 35 on 8 cores. So the likely cause is calls held up between the peek and the server for longer than its limit; that was not traced.
+had run out of ports. In the first its load was 35, on 8 cores. So the likely cause is calls held up between the peek and the server for longer than its limit; that was not traced.
 A connection each was not run for as long, and nor does it spare Go's server, whose shutdown also drops new connections.
 
 The reload decides it anyway. nginx loses no call on a new connection, and about 500 for each reload on kept ones at this rate. So reuse is a setting.

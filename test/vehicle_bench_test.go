@@ -25,7 +25,11 @@ import (
 
 // These put one load through every interface: fresh JSON reports of about 800 bytes, from vehicles of which a few are busy.
 
-const fleetSize = 5000
+const (
+	fleetSize = 5000
+	// timerPause makes the callers set about 10,000 timers a second. A burst of them is fired slowly on purpose.
+	timerPause = 200 * time.Millisecond
+)
 
 // report is shaped like a state message of VDA 5050.
 type report struct {
@@ -152,14 +156,18 @@ func BenchmarkVehicles(b *testing.B) {
 			return err
 		})},
 		{"timers", typed(func(s *site, n int) error {
+			time.Sleep(timerPause)
 			_, _, err := fileSoon.Send(s.t.Context(), s.client, someVehicle("vehicle"), newReport(n))
 			return err
 		})},
 		{"uploads", uploadReports},
 	} {
 		b.Run(way.name, func(b *testing.B) {
-			if b.N == 1 || *withTLS && (way.name == "worker" || way.name == "uploads") {
-				return // The first call only sizes the run, and a local cluster has credentials for servers alone.
+			if *withTLS && (way.name == "worker" || way.name == "uploads") {
+				b.Skip("a local cluster has credentials for its servers alone")
+			}
+			if b.N == 1 {
+				return // The first call only sizes the run.
 			}
 			if way.name != "worker" {
 				b.Setenv(serversHostPads, "yes")

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/wait"
@@ -13,10 +14,15 @@ const (
 	alarmRecheck = time.Second
 	// alarmPause gathers the alarms that fall due close together into one batch.
 	alarmPause = time.Millisecond
+	// Alarms that are still falling due streamAfter into a backlog are a steady load, which yielding would leave ever further behind.
+	// Their rate is counted over inflowSpan.
+	streamAfter = time.Second
+	inflowSpan  = 100 * time.Millisecond
 )
 
 // fireAlarms proposes a batch when a timer, a deadline or a failed handler's next try is due. No other batch fires them.
 func (r *Replica) fireAlarms(ctx context.Context, t *tenure) {
+	var stream inflow
 	for noneDueAt := r.Clock.Uptime(); ctx.Err() == nil; {
 		pause := r.untilAlarm(t)
 		if pause <= 0 {
@@ -24,7 +30,7 @@ func (r *Replica) fireAlarms(ctx context.Context, t *tenure) {
 			waited := -max(pause, noneDueAt-r.Clock.Uptime())
 			r.slice(ctx, t, waited, func(most int) bool {
 				asked := r.Clock.Uptime()
-				r.fire(ctx, t, most)
+				r.fire(ctx, t, min(most+r.keepUp(&stream, waited, asked), largestSlice))
 				// What fell due meanwhile is no backlog.
 				return r.untilAlarm(t) <= asked-r.Clock.Uptime()
 			})
@@ -38,6 +44,26 @@ func (r *Replica) fireAlarms(ctx context.Context, t *tenure) {
 		}
 		noneDueAt = r.Clock.Uptime()
 	}
+}
+
+// inflow is the rate at which alarms are falling due behind a backlog.
+type inflow struct {
+	rate              float64
+	countedAt, usedAt time.Duration
+}
+
+// keepUp says how many more alarms a slice must fire, so that a backlog which has waited so long grows no more.
+func (r *Replica) keepUp(f *inflow, waited, now time.Duration) int {
+	since := min(now-f.usedAt, streamAfter)
+	if f.usedAt = now; waited < streamAfter {
+		return 0
+	}
+	if now-f.countedAt >= inflowSpan {
+		wall := r.Clock.Now()
+		count, _ := r.state.CountDue(wall.Add(-inflowSpan).UnixMilli(), wall.UnixMilli(), int(mostRate*inflowSpan.Seconds())) // A replica that fails stops.
+		f.rate, f.countedAt = float64(count)/inflowSpan.Seconds(), now
+	}
+	return int(math.Ceil(f.rate * since.Seconds()))
 }
 
 // untilAlarm is negative if one is overdue.

@@ -204,5 +204,10 @@ func (s *Shard) Front(q shard.Queue) (*pb.Parcels, error) {
 	return read(s, func(r shard.Reader) (*pb.Parcels, error) { return shard.Front(r, q) })
 }
 
+// CountDue is shard.CountDue.
+func (s *Shard) CountDue(fromUnixMS, toUnixMS int64, most int) (int, error) {
+	return read(s, func(r shard.Reader) (int, error) { return shard.CountDue(r, fromUnixMS, toUnixMS, most) })
+}
+
 // Stalled counts what is parked or set aside.
 func (s *Shard) Stalled() (*tesselv1.Stalled, error) { return read(s, shard.Stalled) }
