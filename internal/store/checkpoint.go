@@ -78,12 +78,17 @@ func (s *Shard) save(last *state) (saved checkpoint, slips slip.Stack, err error
 		w.order(last.beforeActive, saved.tape.end)
 		err = w.rows(last.active.Table)
 	}
+	var small smallTables
+	if err == nil {
+		small, err = w.small(last.active)
+	}
 	if err = errors.Join(err, w.tape.Close(), w.old.close()); err != nil {
 		return checkpoint{}, nil, errors.Join(err, w.draft.abandon())
 	}
 	saved.mark, saved.tape.end = last.mark, w.tape.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
 	err = s.ingest(w.draft, w.replaced, runs)
+	s.change(func(next *state) { next.small = small })
 	// This frees the disk at once, where a deletion would wait for a merge. What a crash leaves goes with the next.
 	for _, span := range w.discarded {
 		if err == nil {

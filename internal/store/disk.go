@@ -24,6 +24,7 @@ type disk struct {
 	tape  *tape.Tape
 	slips slip.Stack
 	runs  tier.Set
+	small smallTables
 	still *still
 	front front
 	// Sealed entries are read only if there is a ctx.
@@ -43,7 +44,7 @@ type disk struct {
 }
 
 func (s *Store) diskOf(now *state) *disk {
-	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, still: now.still, front: now.front, history: now.history}
+	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, small: now.small, still: now.still, front: now.front, history: now.history}
 }
 
 func (d *disk) pin() (err error) {
@@ -137,6 +138,10 @@ func (d *disk) Get(key []byte) ([]byte, bool, error) {
 		}
 		return h.row, len(h.row) > 0, nil
 	}
+	if small := d.small[key[0]]; small != nil {
+		value, found := small.get(key)
+		return value, found, nil
+	}
 	if name := shard.GroupOf(key); name != nil {
 		group := d.runs.Group(string(name))
 		switch row, err := d.finder.Find(d, group, key); {
@@ -152,6 +157,10 @@ func (d *disk) Get(key []byte) ([]byte, bool, error) {
 }
 
 func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if small := d.small.holding(from, to); small != nil {
+		small.scan(from, to, visit)
+		return nil
+	}
 	if d.runs.Reaches(from, to) {
 		return d.runs.Scan(d, from, to, visit)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -115,7 +116,9 @@ func (r *rig) passed() int {
 
 func TestScansDoNotSlowWithTraffic(t *testing.T) {
 	const queues = 1000
-	r, w := open(t, vfs.NewMem()), newWriter(job)
+	onDisk := roomy
+	onDisk.smallTable = 0
+	r, w := openRig(t, vfs.NewMem(), onDisk), newWriter(job)
 	r.record(w, 1, 1)
 	send := func(to int) {
 		require.Same(t, pb.Accepted, r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Messages: []*tesselv1.Message{{To: fmt.Sprint("site/job/", to)}}})), false))
@@ -142,6 +145,32 @@ func TestScansDoNotSlowWithTraffic(t *testing.T) {
 	require.NoError(t, r.Flush())
 	r.passed()
 	require.Zero(t, r.passed())
+}
+
+func TestAQueueIsReadFromMemoryWhileItIsShort(t *testing.T) {
+	r, w := open(t, vfs.NewMem()), newWriter(job)
+	r.record(w, 1, 1)
+	// fronts counts the queues that are not empty, and says whether that read the database.
+	fronts := func() (int, bool) {
+		require.NoError(t, r.Flush())
+		d := r.store.diskOf(r.state.Load())
+		found, err := shard.Outgoing(d, nil, 10_000)
+		require.NoError(t, errors.Join(err, d.close()))
+		return len(found), d.points != nil
+	}
+	for _, queues := range []int{3, 2000, 1000, 3} {
+		for count, _ := fronts(); count < queues; count++ {
+			r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Messages: []*tesselv1.Message{{To: fmt.Sprint("site/job/", count)}}})), false)
+		}
+		all, err := r.Outgoing(nil, 10_000)
+		require.NoError(t, err)
+		for _, front := range all[queues:] {
+			r.Do(st.Batch(0, 0, st.Delivered(r.Do(st.Batch(0, 0, st.Deliver(front)), false).Delivered)), false)
+		}
+		count, read := fronts()
+		require.Equal(t, queues, count)
+		require.Equal(t, queues > 3, read, queues)
+	}
 }
 
 func TestOldRequestIDsLeaveTheDisk(t *testing.T) {

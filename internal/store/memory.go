@@ -20,6 +20,7 @@ type bounds struct {
 	// filters is for those of all shards' sorted runs.
 	filters            int64
 	tapeFile, slipFile int64
+	smallTable         int
 }
 
 // headsPerSlipByte is how many bytes of cached heads earn a shard one for slips.

@@ -36,8 +36,8 @@ type rig struct {
 
 // With roomy bounds a test's shard writes only when it is told to, and with tight ones all the time.
 var (
-	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, filters: leastFilterBytes, tapeFile: 1 << 20, slipFile: 1 << 20}
-	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, filters: 1000, tapeFile: 10_000, slipFile: 10_000}
+	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, filters: leastFilterBytes, tapeFile: 1 << 20, slipFile: 1 << 20, smallTable: smallTableBytes}
+	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, filters: 1000, tapeFile: 10_000, slipFile: 10_000, smallTable: 150}
 )
 
 func open(t testing.TB, fs vfs.FS) *rig { return openRig(t, fs, roomy) }

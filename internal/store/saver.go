@@ -37,6 +37,8 @@ type saver struct {
 	spots []tape.Spot
 	// lanes has the rows of the lasting tables that belong in no run.
 	lanes []recent.Row
+	// growth has, for each table whose plain rows were changed, how many more were set than deleted.
+	growth map[byte]int
 }
 
 // journals puts a table's entries on the tape. It returns an amendment for each subject that has new entries, a new row or both.
@@ -162,10 +164,12 @@ func (w *saver) rows(table *recent.Table) (err error) {
 	}
 	defer func() { err = errors.Join(err, stored.Close()) }()
 	var letter byte
+	w.growth = make(map[byte]int)
 	for row := range w.plainRows(table) {
 		w.key = w.old.rowKey(w.key[:0], row.Key)
 		if !row.Deleted {
 			w.draft.set(w.key, row.Value)
+			w.growth[row.Key[0]]++
 			continue
 		}
 		if row.Key[0] != letter {
@@ -178,6 +182,7 @@ func (w *saver) rows(table *recent.Table) (err error) {
 		}
 		if stored.Valid() && bytes.Equal(stored.Key(), w.key) {
 			w.draft.delete(w.key)
+			w.growth[row.Key[0]]--
 		}
 	}
 	return nil

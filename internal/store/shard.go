@@ -72,6 +72,7 @@ type state struct {
 	front          front
 	history        segment.List
 	runs           tier.Set
+	small          smallTables
 	// still, if set, is read in place of the database.
 	still *still
 	// beforeActive counts the entries that are older than the active table.
@@ -98,6 +99,9 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	if d.runs, err = tier.Load(d, runArea.of(nil, s.id), rowArea.of(nil, s.id)); err != nil {
 		return errors.Join(err, d.close())
 	}
+	if d.small, err = d.loadSmall(); err != nil {
+		return errors.Join(err, d.close())
+	}
 	machine, err := shard.Open(d)
 	count, _, failed := d.lastOrder()
 	segments, unlisted := shard.Segments(d)
@@ -107,7 +111,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
 	next.active, next.tape, next.slips, next.beforeActive = recent.New(&s.store.pool).View(), t, slips, count
-	next.runs = d.runs
+	next.runs, next.small = d.runs, d.small
 	next.front, next.history = saved.front, withSegments(segment.List{}, s.id, segments)
 	s.summarize(next, saved.mark)
 	return nil

@@ -108,7 +108,7 @@ func Open(config Config) (*Store, error) {
 	cache := cmp.Or(config.CacheBytes, cacheBytes)
 	return openWithin(config, bounds{
 		recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2),
-		tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes,
+		tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes, smallTable: smallTableBytes,
 	})
 }
 
