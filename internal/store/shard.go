@@ -38,7 +38,7 @@ type Shard struct {
 	recalling sync.Mutex
 
 	// switching keeps the tables and the tape from being replaced while a reader pins them.
-	switching sync.RWMutex
+	switching diskLock
 	state     atomic.Pointer[state]
 	// dropped is set under all three locks.
 	dropped bool
