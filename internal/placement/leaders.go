@@ -13,6 +13,9 @@ const (
 	leaderMargin = 1.3
 	// replicaShare is the work of keeping a replica, over the further work of leading it.
 	replicaShare = 0.6
+	// A site with at most sparseGroups for each server may move up to longestChain leaders together.
+	sparseGroups = 3
+	longestChain = 4
 )
 
 // weights says how much work leading each group is; an average shard weighs 1.
@@ -61,29 +64,66 @@ func (p planner) replaceLeaders() {
 	}
 }
 
-// balanceLeaders moves the one leader that evens the servers' work out the most.
-func (p planner) balanceLeaders() bool {
-	weights := p.weights()
-	burdens := p.burdens(weights)
-	var best struct {
-		group int
-		to    uint64
-		gain  float64
-	}
-	for i, group := range p.Groups {
-		// Without a report the group's load is unknown, and so is the burden of its server.
-		if p.survey.Leaders[i] == nil {
-			return false
+// leaderMove gives a group another leader.
+type leaderMove struct {
+	group int
+	to    uint64
+}
+
+// chainSearch looks for moves in which each new leader passes on another of its groups. Where servers
+// share few groups, a busy one may reach an idle one only in that way.
+type chainSearch struct {
+	planner
+	weights, burdens []float64
+	longest          int
+	moves, best      []leaderMove
+	bestGain         float64
+}
+
+// extend tries each move of a group after those so far, which have lowered the sum of the squares of the burdens by twice gain.
+func (s *chainSearch) extend(group int, gain float64) {
+	from, weight := s.Groups[group].Leader, s.weights[group]
+	for _, to := range s.Groups[group].Want {
+		if to == from || !s.welcomes(to) {
+			continue
 		}
-		for _, to := range group.Want {
-			gain := weights[i] * (burdens[group.Leader] - burdens[to] - leaderMargin*weights[i])
-			if gain > best.gain && p.welcomes(to) {
-				best.group, best.to, best.gain = i, to, gain
+		burdenFrom, burdenTo := s.burdens[from], s.burdens[to]
+		total := gain + weight*(burdenFrom-burdenTo-weight)
+		s.moves = append(s.moves, leaderMove{group, to})
+		if total > s.bestGain {
+			s.best, s.bestGain = slices.Clone(s.moves), total
+		}
+		s.burdens[from], s.burdens[to] = burdenFrom-weight, burdenTo+weight
+		for next := 0; next < len(s.Groups) && len(s.moves) < s.longest; next++ {
+			moved := func(m leaderMove) bool { return m.group == next }
+			if s.Groups[next].Leader == to && s.weights[next] > 0 && !slices.ContainsFunc(s.moves, moved) {
+				s.extend(next, total)
+			}
+		}
+		s.burdens[from], s.burdens[to], s.moves = burdenFrom, burdenTo, s.moves[:len(s.moves)-1]
+	}
+}
+
+// balanceLeaders moves the one leader that evens the servers' work out the most, or else the shortest chain that helps.
+func (p planner) balanceLeaders() bool {
+	// Without a report a group's load is unknown, and so is the burden of its server.
+	if slices.Contains(p.survey.Leaders, nil) {
+		return false
+	}
+	s, longest := chainSearch{planner: p, weights: p.weights()}, 1
+	s.burdens = p.burdens(s.weights)
+	if len(p.Groups) <= sparseGroups*len(stayingServers(p.SiteMap)) {
+		longest = longestChain
+	}
+	for s.longest = 1; s.longest <= longest && s.best == nil; s.longest++ {
+		for i, weight := range s.weights {
+			if weight > 0 {
+				s.extend(i, -(leaderMargin-1)*weight*weight)
 			}
 		}
 	}
-	if best.to != 0 {
-		p.Groups[best.group].Leader = best.to
+	for _, m := range s.best {
+		p.Groups[m.group].Leader = m.to
 	}
-	return best.to != 0
+	return s.best != nil
 }
