@@ -82,7 +82,7 @@ answer. It cannot be told together with the entry either (`NOTE_EARLY`), unless 
 | option | verdict |
 | --- | --- |
 | Notes every 100 ms, as before | Loses what is newer than the last note. |
-| Witnesses keep the log's tail | One round, but twice the leader's traffic. Not built. |
+| Witnesses keep the log's tail | One round, but twice the leader's traffic. Built [later](one-round.md). |
 | Always four of five | Any two crashes in a group stop it, and it cannot commit the change that would replace a witness. |
 | Four of five, and three while two are silent or a tick or two late (chosen) | To lose such a step unnoticed, all five must fail: two late, two forgetful and one away. |
 
