@@ -37,7 +37,7 @@ const (
 	stepsPerTurn = 128
 	// hostLoads is shared out among the shards, so that one with no leader cannot use it all. A server of a large
 	// site runs the subjects of only two or three shards, so each share must be enough by itself.
-	hostLoads      = 1536
+	hostLoads      = 768
 	minShardLoads  = 2
 	maxShardLoads  = 32
 	maxWakeBacklog = 20_000 // For each shard.

@@ -11,9 +11,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/sitemap"
 )
 
-// DefaultShards is for new sites. It divides evenly among 3, 4, 6, 8, 12, 16 or 24 servers, and gives
-// each of 100 a replica. More would cost a small site more Raft entries; see journal/many-shards.md.
-const DefaultShards = 48
+// DefaultShards is for new sites. It gives each of 24 servers a shard to lead, and each of 75 a replica.
+// Twice as many made steps on three servers an eighth slower; see journal/many-shards.md.
+const DefaultShards = 24
 
 // The default has not always been the same. So a process whose settings name no number
 // of shards takes that of its data folder, or else that of the site which it finds.

@@ -8,8 +8,8 @@ import (
 )
 
 func TestASiteThatGrewFromThreeServersSpreadsEveryDuty(t *testing.T) {
-	const shards = 48
-	for _, c := range []struct{ servers, mostLed, mostWitnessed int }{{6, 9, 24}, {24, 3, 9}, {100, 1, 2}} {
+	for _, c := range []struct{ shards, servers, mostLed, mostWitnessed int }{{24, 6, 5, 12}, {24, 24, 1, 4}, {24, 75, 1, 2}, {48, 100, 1, 2}} {
+		shards := c.shards
 		s := found(Copies, shards+1)
 		witnesses := make([][]uint64, shards)
 		for _, servers := range []int{5, c.servers} {
