@@ -6,20 +6,18 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-// archive gives nothing on a site that has none.
+// archive gives zeros on a site that has none.
 func archive(out sink, a *tesselv1.ArchiveStatus, now time.Time) {
-	if a == nil {
-		return
-	}
-	var failing int64
-	if a.Failure != "" {
+	var failing, age int64
+	if a.GetFailure() != "" {
 		failing = 1
 	}
-	out.gauge("archive_failing", "1 while a server's calls to the archive fail.", failing)
-	out.gauge("archive_segments", "Segments of the site that are in its archive.", int64(a.ArchivedSegments))
-	out.gauge("archive_segments_waiting", "Segments of the site that have yet to reach its archive.", int64(a.WaitingSegments))
-	out.gauge("archive_objects_bad", "Objects in the archive that were found missing or damaged, and are not yet mended.", int64(a.BadObjects))
-	if a.ContinuousBackup {
-		out.gauge("backup_age_seconds", "The age of the continuous backup. It counts from 1970 while none is known.", int64(now.Sub(a.BackedUp.AsTime()).Seconds()))
+	if a.GetContinuousBackup() {
+		age = int64(now.Sub(a.BackedUp.AsTime()).Seconds())
 	}
+	out.gauge("archive_failing", "1 while a server's calls to the archive fail.", failing)
+	out.gauge("archive_segments", "Segments of the site that are in its archive.", int64(a.GetArchivedSegments()))
+	out.gauge("archive_segments_waiting", "Segments of the site that have yet to reach its archive.", int64(a.GetWaitingSegments()))
+	out.gauge("archive_objects_bad", "Objects in the archive that were found missing or damaged, and are not yet mended.", int64(a.GetBadObjects()))
+	out.gauge("backup_age_seconds", "The age of the continuous backup, if the site keeps one. It counts from 1970 while none is known.", age)
 }
