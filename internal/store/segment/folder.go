@@ -41,6 +41,7 @@ type Folder struct {
 	bytes   int64
 
 	drafts, losses atomic.Uint64
+	handles        handles
 }
 
 // OpenFolder makes the folder if need be, and deletes what a crash left unfinished.
@@ -86,6 +87,7 @@ func (f *Folder) add(segment Info) {
 }
 
 func (f *Folder) forget(segment Info) (had bool) {
+	f.handles.drop(segment)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, had = f.sound[segment.Shard][segment]; had {
@@ -170,6 +172,7 @@ func (f *Folder) Keep(file File) error {
 	if err := env.SyncDir(f.fs, f.dir); err != nil {
 		return err
 	}
+	f.handles.drop(segment)
 	f.add(segment)
 	return f.removeDamaged(segment)
 }
@@ -224,6 +227,7 @@ func (f *Folder) ReadAt(_ context.Context, segment Info, p []byte, at int64) err
 
 // Verified returns the whole copy, checked against its hash.
 func (f *Folder) Verified(ctx context.Context, segment Info) (data []byte, _ error) {
+	f.handles.drop(segment) // It must be the file that has the name now.
 	err := f.open(segment, func(file Source) (err error) {
 		data, err = Read(ctx, file, segment)
 		return err
@@ -236,7 +240,7 @@ func (f *Folder) open(segment Info, use func(Source) error) error {
 	if !f.Has(segment) {
 		return ErrNotHere
 	}
-	file, err := f.fs.Open(f.path(segment))
+	file, err := f.handles.get(segment, func(segment Info) (vfs.File, error) { return f.fs.Open(f.path(segment)) })
 	if err == nil {
 		err = errors.Join(use(openFile{file}), file.Close())
 	}
