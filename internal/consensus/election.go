@@ -43,14 +43,24 @@ func (g *Group) mayCampaign() bool {
 }
 
 // preference orders the voters. After the preferred leader the order differs
-// from group to group, so that a dead server's groups spread out.
+// from group to group, so that a dead server's groups spread out. In a failover, a cold voter comes after a warm one.
 func (g *Group) preference() []NodeID {
 	voters := g.members.voters
 	if len(voters) < 2 {
 		return voters
 	}
 	turn := 1 + int(g.log.id)%(len(voters)-1)
-	return slices.Concat(voters[:1], voters[turn:], voters[1:turn])
+	order := slices.Concat(voters[:1], voters[turn:], voters[1:turn])
+	if lost, colder := g.election.lost, g.engine.config.Colder; lost != 0 && colder != nil {
+		for i := range order {
+			for j := i + 1; j < len(order); j++ {
+				if order[i] != lost && order[j] != lost && colder(order[i], order[j]) {
+					order[i], order[j] = order[j], order[i]
+				}
+			}
+		}
+	}
+	return order
 }
 
 // rank counts the voters that should campaign before this one.

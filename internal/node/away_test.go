@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -68,4 +69,21 @@ func TestABusyWorkerIsReplacedLongBeforeItIsSilent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAServerThatHasJustStartedLeavesAFailoverToAWarmOne(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		load := s.StartLoad(24, 40*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		s.Kill("s3")
+		s.Start("s3")
+		time.Sleep(4 * time.Second)
+		s.Kill("s1")
+		time.Sleep(time.Second)
+		load.Verify()
+		status := s.Await("any status", func(*tesselv1.SiteStatus) bool { return true })
+		for _, shard := range status.Shards {
+			require.Equal(t, "s2", shard.Leader)
+		}
+	})
 }
