@@ -20,10 +20,16 @@ const (
 	followEvery = 10 * time.Millisecond
 	// Past followRate commands a second, after a burst of followBurst, the cores are better spent on callers, and none is followed.
 	followRate, followBurst = 100_000, 300_000
+	// Nor is any followed for followPause, once that has taken over a third of a core for a while: a kind's events may be costly to decode.
+	followShare, followTimeBurst, followPause = 3, time.Second, 10 * time.Second
+	// A command is charged longestFollow at most, so that a freeze does not count.
+	longestFollow = 500 * time.Microsecond
 	// maxFollowBytes bounds the commands that wait.
 	maxFollowBytes = 64 << 20
 	// Loads for standbys take one part in warmingShare of the time of one core, and save up to warmingBurst of it.
 	warmingShare, warmingBurst = 8, 5 * time.Millisecond
+	// A host that runs no steps, as one that has just returned, has no callers to spare. It loads for idleWarming in each pass.
+	idleWarming = 40 * time.Millisecond
 	// fatalFollows is how many processes in a row must end while they follow, before one waits for followRest first.
 	fatalFollows, followRest = 2, time.Hour
 )
@@ -43,19 +49,22 @@ type follower struct {
 	replicas Replicas
 	due      wait.Bell
 
-	mu         sync.Mutex
-	batches    []appliedBatch
-	bytes      int
-	credit     float64
-	creditedAt time.Time
+	mu                      sync.Mutex
+	batches                 []appliedBatch
+	bytes                   int
+	credit                  float64
+	creditedAt, pausedUntil time.Time
 
 	// The rest belongs to the goroutine.
 	command pb.Command
 	asStep  pb.Command_Step
 	step    pb.Step
 	entry   tesselv1.Entry
-	// warming is how long loads may take now.
-	warming, warmedAt time.Duration
+	// warming is how long loads may take now, and following how long all else may.
+	warming, following, warmedAt time.Duration
+	// ownSteps is how many the host had saved at steppedAt.
+	ownSteps  uint64
+	steppedAt time.Duration
 }
 
 type appliedBatch struct {
@@ -75,7 +84,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 	// What is turned down is charged too, so that a lasting excess stops all following.
 	now := time.Now()
 	f.credit = max(min(f.credit+followRate*now.Sub(f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
-	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes {
+	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes || now.Before(f.pausedUntil) {
 		return
 	}
 	for _, command := range commands {
@@ -86,7 +95,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 }
 
 func (h *Host) startFollowing(replicas Replicas) {
-	h.follower = &follower{host: h, replicas: replicas, due: wait.NewBell(), credit: followBurst, creditedAt: time.Now()}
+	h.follower = &follower{host: h, replicas: replicas, due: wait.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
 	h.goroutines.Go(func() { h.follower.run(h.ctx) })
 }
 
@@ -109,13 +118,32 @@ func (f *follower) run(ctx context.Context) {
 		pass.Go(func() { f.pass(ctx, batches) })
 		pass.Wait()
 		f.replicas.MarkFollowing(0)
+		if f.following < 0 {
+			f.pause()
+		}
 	}
+}
+
+// pause drops what comes for followPause.
+func (f *follower) pause() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.batches, f.bytes, f.pausedUntil = nil, 0, time.Now().Add(followPause)
 }
 
 func (f *follower) pass(ctx context.Context, batches []appliedBatch) {
 	now := f.host.clock.Uptime()
+	f.following = min(f.following+(now-f.warmedAt)/followShare, followTimeBurst)
 	f.warming, f.warmedAt = min(f.warming+(now-f.warmedAt)/warmingShare, warmingBurst), now
+	if steps := f.host.stepsSaved(); steps != f.ownSteps {
+		f.ownSteps, f.steppedAt = steps, now
+	} else if now-f.steppedAt > time.Second {
+		f.warming = idleWarming
+	}
+	warming, most := f.warming, time.Duration(0)
+	defer func() { f.following -= min(f.host.clock.Uptime()-now-(warming-f.warming), most) }()
 	for _, batch := range batches {
+		most += time.Duration(len(batch.commands)) * longestFollow
 		for i, command := range batch.commands {
 			f.asStep.Step, f.command.Command, f.step = &f.step, &f.asStep, pb.Step{}
 			if batch.results[i].Verdict != pb.Verdict_ACCEPTED || f.command.UnmarshalVTUnsafe(command) != nil {
@@ -225,4 +253,11 @@ func (t *table) followSnapshot(save *pb.SaveSnapshot) {
 func (h *Host) kindOf(id string) *hostedKind {
 	parsed, _ := subject.Parse(id)
 	return h.kinds[parsed.Kind]
+}
+
+func (h *Host) stepsSaved() (steps uint64) {
+	for _, t := range h.tables {
+		steps += t.stepsSaved.Load()
+	}
+	return steps
 }

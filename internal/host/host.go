@@ -185,11 +185,10 @@ func (h *Host) Runs() []uint64 {
 // Stats returns the counters.
 func (h *Host) Stats() Stats {
 	stats := Stats{
-		FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(), HandlerFailures: h.failures.total.Load(),
+		StepsSaved: h.stepsSaved(), FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(), HandlerFailures: h.failures.total.Load(),
 		Awake: h.awake.Load(), Bytes: h.bytes.Load(), Actions: h.actions.Load(), Releases: h.releases.Load(), WarmLoads: h.warmLoads.Load(),
 	}
 	for _, t := range h.tables {
-		stats.StepsSaved += t.stepsSaved.Load()
 		stats.Standbys += int64(t.standbys.count())
 	}
 	return stats

@@ -66,6 +66,8 @@ type scripted struct {
 	// padding is added to each snapshot.
 	padding int
 	applied *atomic.Int64
+	// applyTakes is how long each event takes.
+	applyTakes time.Duration
 }
 
 func (scripted) Name() string      { return "k" }
@@ -93,6 +95,7 @@ func (c *counter) Apply(_ uint64, event *tesselv1.Event) error {
 	if c.kind.applied != nil {
 		c.kind.applied.Add(1)
 	}
+	time.Sleep(c.kind.applyTakes)
 	if c.kind.exits {
 		runtime.Goexit()
 	}

@@ -215,3 +215,19 @@ func TestAStepAsksForALeaseThatFollowsRecentSaves(t *testing.T) {
 		require.Zero(t, asked.Load())
 	})
 }
+
+func TestFollowingThatTakesTooLongIsPaused(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var applied atomic.Int64
+		a := s.start("a")
+		s.standBy("b", scripted{applied: &applied, applyTakes: 400 * time.Microsecond}, new(replicas))
+		for range 400 {
+			for i := range 20 {
+				a.begin(script{Note: "n"}.to("s/k/" + strconv.Itoa(i)))
+			}
+			pass(10 * time.Millisecond)
+		}
+		// It would take four fifths of the time, and has a third and the burst.
+		require.InDelta(t, 4500, applied.Load(), 1000)
+	})
+}
