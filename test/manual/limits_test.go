@@ -103,6 +103,7 @@ var limitSources = map[string]string{
 	"A target's `Retry-After`":                                              "host.longestRetryAfter",
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
 	"Commands that a server follows for its standbys":                       "host.followRate host.followBurst",
+	"Time spent on following them":                                          "",
 	"Time spent on loading standbys, as after a restart":                    "",
 	"Processes that end in a row while they run a kind's code for standbys": "host.fatalFollows",
 	"A lease that is extended because saves are slow":                       "limits.MaxExtendedLease",
