@@ -36,7 +36,8 @@ func runBaseline(ctx context.Context, program string, cores []int, shape bench.S
 	if err := child.Start(); err != nil {
 		return bench.Figures{}, err
 	}
-	for child.Running() && wait.Sleep(ctx, 100*time.Millisecond) {
+	for child.Running() && ctx.Err() == nil {
+		wait.Sleep(ctx, 100*time.Millisecond)
 	}
 	child.Stop()
 	output, err := os.ReadFile(child.LogPath)

@@ -33,10 +33,8 @@ func startEchoing(t *testing.T, secure, reuse bool) *echoing {
 		_, _ = w.Write(body)
 	}))
 	e.Config.ConnState = func(_ net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			e.made.Add(1)
-		} else if state == http.StateClosed {
-			e.closed.Add(1)
+		if count := map[http.ConnState]*atomic.Int32{http.StateNew: &e.made, http.StateClosed: &e.closed}[state]; count != nil {
+			count.Add(1)
 		}
 	}
 	t.Cleanup(e.Close)

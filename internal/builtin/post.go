@@ -55,7 +55,7 @@ func newEndpoint(address string, target Target, reuse bool) *endpoint {
 	}
 	if request.Write(head) == nil {
 		e.head = bytes.TrimSuffix(bytes.Replace(head.Bytes(), []byte("\r\nContent-Length: 0\r\n"), []byte("\r\n"), 1), []byte("\r\n"))
-		e.conns.open(net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), defaultPorts[to.Scheme])), to.Scheme == "https", reuse)
+		e.open(net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), defaultPorts[to.Scheme])), to.Scheme == "https", reuse)
 	}
 	return e
 }
@@ -158,8 +158,9 @@ func appendEscaped(to []byte, text string) []byte {
 // a request, so a failure to write counts only through the reply.
 func (c *conn) exchange(head, body []byte) (_ reply, reusable bool, _ error) {
 	if len(body) <= smallBody {
-		c.request = append(head, body...)
-		_, unwritten := c.Write(c.request)
+		head = append(head, body...)
+		c.request = head
+		_, unwritten := c.Write(head)
 		answer, reusable, err := c.readReply()
 		return answer, reusable && unwritten == nil, err
 	}
@@ -175,7 +176,7 @@ func (c *conn) exchange(head, body []byte) (_ reply, reusable bool, _ error) {
 
 func (c *conn) readReply() (answer reply, reusable bool, _ error) {
 	c.limit.N = replyBytes
-	response, err := readFinal(c.reader)
+	response, err := readFinal(c.reader) //nolint:bodyclose // Closing the body would read it to its end, which an endless one does not have.
 	if err != nil {
 		return reply{}, false, fmt.Errorf("no reply: %w", err)
 	}
@@ -183,7 +184,6 @@ func (c *conn) readReply() (answer reply, reusable bool, _ error) {
 	if answer.status == http.StatusSwitchingProtocols {
 		return answer, false, nil
 	}
-	// Closing the body would read it to its end, which an endless one does not have.
 	c.limit.N = unlimited
 	if answer.body, err = readBody(response); err != nil {
 		return reply{}, false, fmt.Errorf("the reply broke off after HTTP %d: %w", answer.status, err)
