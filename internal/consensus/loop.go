@@ -172,8 +172,8 @@ func (e *Engine) advance() {
 		clear(e.flushing)
 		e.flushing, e.flushes = e.flushing[:0], e.flushes+1
 	}
-	for i := 0; i < len(e.active); i++ {
-		if g := e.active[i]; !g.stopped {
+	for _, g := range e.active {
+		if !g.stopped {
 			g.releaseFlushed(flushed)
 			g.handleReady()
 			g.serveChanges()
@@ -188,8 +188,7 @@ func (e *Engine) advance() {
 			}
 		}
 	}
-	for i := 0; i < len(e.active); i++ {
-		g := e.active[i]
+	for _, g := range e.active {
 		if g.stopped {
 			continue
 		}

@@ -168,9 +168,9 @@ func (q *writeQueue) release() {
 
 // iocb and ioEvent are as in linux/aio_abi.h, on a little-endian machine. On another the kernel refuses the request.
 type iocb struct {
-	data                    uint64
-	key, writeFlags         uint32
-	opcode, priority        uint16
+	_                       uint64
+	_, writeFlags           uint32
+	opcode, _               uint16
 	fd                      uint32
 	buffer, size, offset, _ uint64
 	flags, resultFd         uint32

@@ -133,11 +133,15 @@ func (m *Mesh) Close() error {
 // Send queues a frame and takes ownership of it; the frame is only read. It
 // never blocks. It reports false if the frame was dropped, because there is no
 // link to the peer, the queue is full or the frame is over MaxFrame.
-func (m *Mesh) Send(to string, ch Channel, frame []byte) bool { return m.send(to, dataFrame(ch, frame), false) }
+func (m *Mesh) Send(to string, ch Channel, frame []byte) bool {
+	return m.send(to, dataFrame(ch, frame), false)
+}
 
 // Offer is Send for a caller that will try again. It declines the frame before
 // the queue is full. That is no loss, so Peer.Generation stays as it is.
-func (m *Mesh) Offer(to string, ch Channel, frame []byte) bool { return m.send(to, dataFrame(ch, frame), true) }
+func (m *Mesh) Offer(to string, ch Channel, frame []byte) bool {
+	return m.send(to, dataFrame(ch, frame), true)
+}
 
 func (m *Mesh) send(to string, f frame, offered bool) bool {
 	if len(f.body) > MaxFrame {
