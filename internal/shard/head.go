@@ -21,8 +21,8 @@ type head struct {
 // A machine's is good until the end of the command.
 func (v *view) head(subject string) *head { return v.headOf(subject, fingerprint.OfString(subject)) }
 
-func (v *view) headOf(subject string, print fingerprint.Print) *head {
-	h, fresh := v.heads.take(subject, print)
+func (v *view) headOf(subject string, key fingerprint.Print) *head {
+	h, fresh := v.heads.take(subject, key)
 	if !fresh {
 		return h
 	}

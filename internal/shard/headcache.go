@@ -53,7 +53,7 @@ func (hs *heads) clone(subject string) string {
 }
 
 // take returns the present command's copy of a head, which is empty if it is fresh.
-func (hs *heads) take(subject string, print fingerprint.Print) (h *head, fresh bool) {
+func (hs *heads) take(subject string, key fingerprint.Print) (h *head, fresh bool) {
 	switch {
 	case hs == nil:
 		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
@@ -73,15 +73,15 @@ func (hs *heads) take(subject string, print fingerprint.Print) (h *head, fresh b
 		h = &head{SubjectRow: new(pb.SubjectRow), subject: hs.clone(subject)}
 		hs.others[h.subject] = h
 	}
-	h.print = print
+	h.print = key
 	return h, true
 }
 
 func (hs *heads) endCommand() { hs.first.SubjectRow, hs.others = nil, nil }
 
 // exists reports whether a subject is known to have a journal.
-func (hs *heads) exists(print fingerprint.Print) bool {
-	cached := hs.cached.get(print)
+func (hs *heads) exists(key fingerprint.Print) bool {
+	cached := hs.cached.get(key)
 	return cached != nil && cached.position > 0
 }
 

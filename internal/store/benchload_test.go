@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	benchShards = 48
-	benchLanes  = 200
+	benchShards = 24
+	benchLanes  = 350
 	benchRun    = 0x9e3779b97f4a7c15
 	// benchTail is how many entries a host lets pass between snapshots.
 	benchTail = 256

@@ -173,6 +173,29 @@ func TestAQueueIsReadFromMemoryWhileItIsShort(t *testing.T) {
 	}
 }
 
+func TestACommitmentThatIsOpenAtACheckpointIsStillReadFromMemory(t *testing.T) {
+	r, w := open(t, vfs.NewMem()), newWriter(job)
+	state := func(id string) (tesselv1.CommitmentState, bool) {
+		require.NoError(t, r.Flush())
+		d := r.store.diskOf(r.state.Load())
+		value, _, err := d.Get([]byte("c" + job + "\x00" + id))
+		row := new(pb.CommitmentRow)
+		require.NoError(t, errors.Join(err, d.close(), row.UnmarshalVT(value)))
+		return row.Commitment.GetState(), d.points == nil
+	}
+	for _, id := range []string{"b", "c", "a"} {
+		r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Commitments: []*st.Change{st.Open(id, new(tesselv1.Promise)), st.Release(id)}})), false)
+	}
+	for _, id := range []string{"a", "b", "c"} {
+		got, fromMemory := state(id)
+		require.Equal(t, tesselv1.CommitmentState_OPEN, got)
+		require.True(t, fromMemory)
+	}
+	r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Commitments: []*st.Change{st.Settle("a", tesselv1.CommitmentState_FULFILLED, tesselv1.Basis_REPORT)}})), false)
+	got, _ := state("a")
+	require.Equal(t, tesselv1.CommitmentState_FULFILLED, got)
+}
+
 func TestOldRequestIDsLeaveTheDisk(t *testing.T) {
 	r, w, day := open(t, vfs.NewMem()), newWriter(job), uint64(limits.RequestMemory.Milliseconds())
 	for clock := uint64(0); clock <= 6*day; clock += day {

@@ -11,12 +11,21 @@ import (
 	"github.com/tessel-freight/tessel/internal/store/recent"
 )
 
-// smallTableBytes bounds a table that is kept in memory too.
-const smallTableBytes = 32 << 10
+const (
+	// smallTableBytes bounds a table that is kept in memory too.
+	smallTableBytes = 32 << 10
+	// openFactor is how many times as much the copies of open commitments may take.
+	openFactor = 8
+)
 
-// smallTables has a copy of each of the state machine's tables that is small on disk, by its letter. It never changes.
-// Those are mostly queues, which are read for every item and would each time cost a search of Pebble for rows that are not there.
-type smallTables map[byte]*smallTable
+// smallTables has copies of some of a shard's rows on disk. It never changes.
+type smallTables struct {
+	// whole has each table that is small, by its letter. Those are mostly queues, which are
+	// read for every item and would each time cost a search of Pebble for rows that are not there.
+	whole map[byte]*smallTable
+	// open has commitments that the last checkpoint wrote unsettled. Most are about to be settled.
+	open smallTable
+}
 
 // smallTable has each row's key and then its value in one stretch of bytes.
 type smallTable struct {
@@ -33,23 +42,21 @@ func mayBeSmall(letter byte) bool {
 
 // reread returns the copies with some tables read again. Those that take over most bytes are nil.
 func (s smallTables) reread(from shard.RowReader, letters []byte, most int) (smallTables, error) {
-	next := make(smallTables, len(s))
-	maps.Copy(next, s)
+	next := smallTables{whole: make(map[byte]*smallTable, len(s.whole))}
+	maps.Copy(next.whole, s.whole)
 	for _, letter := range letters {
 		t := new(smallTable)
 		if err := from.Scan([]byte{letter}, []byte{letter + 1}, func(key, value []byte) bool {
-			at := len(t.bytes)
-			if at+len(key)+len(value) > most {
+			if len(t.bytes)+len(key)+len(value) > most {
 				t = nil
 				return false
 			}
-			t.bytes = append(append(t.bytes, key...), value...)
-			t.rows = append(t.rows, smallRow{uint32(at), uint32(at + len(key)), uint32(len(t.bytes))})
+			t.add(key, value)
 			return true
 		}); err != nil {
-			return nil, err
+			return smallTables{}, err
 		}
-		next[letter] = t
+		next.whole[letter] = t
 	}
 	return next, nil
 }
@@ -62,19 +69,44 @@ func (d *disk) loadSmall() (smallTables, error) {
 			letters = append(letters, letter)
 		}
 	}
-	return smallTables(nil).reread(d, letters, d.store.bounds.smallTable)
+	return smallTables{}.reread(d, letters, d.store.bounds.smallTable)
 }
 
 // small returns the small tables as a checkpoint leaves them. A large table is tried again only once it has shrunk.
 func (w *saver) small(view recent.View) (smallTables, error) {
 	var letters []byte
 	for letter, growth := range w.growth {
-		if mayBeSmall(letter) && (w.old.small[letter] != nil || growth < 0) {
+		if mayBeSmall(letter) && (w.old.small.whole[letter] != nil || growth < 0) {
 			letters = append(letters, letter)
 		}
 	}
 	slices.Sort(letters)
-	return w.old.small.reread(view.Over(w.old), letters, w.old.store.bounds.smallTable)
+	rows, most := view.Over(w.old), w.old.store.bounds.smallTable
+	next, err := w.old.small.reread(rows, letters, most)
+	if err == nil {
+		next.open, err = copyOpen(view.Table, rows, openFactor*most)
+	}
+	return next, err
+}
+
+// copyOpen copies up to most bytes of the commitments that were opened in a table and are unsettled.
+func copyOpen(table *recent.Table, rows shard.RowReader, most int) (open smallTable, _ error) {
+	for listed := range table.Rows(shard.UnsettledTable) {
+		if listed.Deleted {
+			continue
+		}
+		key := shard.UnsettledKey(listed.Key, listed.Value)
+		value, found, err := rows.Get(key)
+		if err != nil {
+			return smallTable{}, err
+		}
+		if !found || len(open.bytes)+len(key)+len(value) > most {
+			break
+		}
+		open.add(key, value)
+	}
+	slices.SortFunc(open.rows, func(a, b smallRow) int { return bytes.Compare(open.key(a), open.key(b)) })
+	return open, nil
 }
 
 // holding returns the copy of the table that has all rows from one key up to another, or nil.
@@ -82,7 +114,13 @@ func (s smallTables) holding(from, to []byte) *smallTable {
 	if len(from) == 0 || bytes.Compare(to, []byte{from[0] + 1}) > 0 {
 		return nil
 	}
-	return s[from[0]]
+	return s.whole[from[0]]
+}
+
+func (t *smallTable) add(key, value []byte) {
+	at := len(t.bytes)
+	t.bytes = append(append(t.bytes, key...), value...)
+	t.rows = append(t.rows, smallRow{uint32(at), uint32(at + len(key)), uint32(len(t.bytes))})
 }
 
 func (t *smallTable) key(row smallRow) []byte { return t.bytes[row.key:row.value:row.value] }

@@ -96,14 +96,14 @@ type arrival struct {
 
 // add returns room for a value under a key. The write joins its series later, by when
 // the key's place in the index has reached the processor's cache.
-func add[K string | []byte](t *Table, s *series, key K, print fingerprint.Print, valueBytes int) (*write, []byte) {
+func add[K string | []byte](t *Table, s *series, key K, hashed fingerprint.Print, valueBytes int) (*write, []byte) {
 	if len(t.arrivals) == maxArrivals {
 		t.settle()
 	}
-	s.newest.Expect(print)
+	s.newest.Expect(hashed)
 	at, room := t.allocate(len(key) + valueBytes)
 	copy(room, key)
-	t.arrivals = append(t.arrivals, arrival{s, print, write{at: at, keyBytes: uint32(len(key)), valueBytes: uint32(valueBytes)}})
+	t.arrivals = append(t.arrivals, arrival{s, hashed, write{at: at, keyBytes: uint32(len(key)), valueBytes: uint32(valueBytes)}})
 	return &t.arrivals[len(t.arrivals)-1].write, room[len(key):]
 }
 

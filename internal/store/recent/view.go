@@ -88,15 +88,15 @@ func (v View) newest(place **series, key fingerprint.Print) (*write, history) {
 
 // row returns the value that was last written to a key, which is nil if that deleted it.
 func (v View) row(key []byte) (value []byte, written bool) {
-	t, print := v.Table, fingerprint.Of(key)
+	t, hashed := v.Table, fingerprint.Of(key)
 	if v.limit == everything {
 		for i := len(t.arrivals) - 1; i >= 0; i-- {
-			if a := &t.arrivals[i]; a.key == print && a.series != t.entries {
+			if a := &t.arrivals[i]; a.key == hashed && a.series != t.entries {
 				return t.blocks.value(&a.write), true
 			}
 		}
 	}
-	if w, h := v.newest(&t.rows[key[0]], print); w != nil {
+	if w, h := v.newest(&t.rows[key[0]], hashed); w != nil {
 		return h.blocks.value(w), true
 	}
 	return nil, false

@@ -25,6 +25,11 @@ func (g *Group) Expect(key []byte) {
 	}
 }
 
+// NewestMayHave is false for nearly all keys that the group's newest run lacks.
+func (g *Group) NewestMayHave(key []byte) bool {
+	return len(g.runs) > 0 && g.runs[len(g.runs)-1].filter.mayHave(hashOf(key))
+}
+
 // Finder looks rows up. Its zero value is ready.
 type Finder struct {
 	key   []byte
