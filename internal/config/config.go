@@ -23,7 +23,7 @@ type Process struct {
 	Servers []Member `yaml:"servers"`
 	// Contacts lists later servers to find the site through, if no founder is left.
 	Contacts []Member `yaml:"contacts,omitempty"`
-	// Shards is fixed when the site is founded. 0 means the default.
+	// Shards is fixed when the site is founded. 0 means the site's number, or the default for a new site.
 	Shards int `yaml:"shards,omitempty"`
 	// Credential is the path of this process's credential, and turns TLS on.
 	// Revocations is that of the cluster's list of revoked ones.
