@@ -85,10 +85,14 @@ func (a *incarnation) snapshot() {
 		return
 	}
 	a.tail = tailAfter(snapshot)
-	save := &pb.SaveSnapshot{Subject: a.id, Snapshot: snapshot}
-	a.table.submit(&pb.Command{Command: &pb.Command_Snapshot{Snapshot: save}}, func(result *pb.Result) {
+	a.table.saveSnapshot(a.id, snapshot)
+}
+
+func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) {
+	save := &pb.SaveSnapshot{Subject: id, Snapshot: snapshot}
+	t.submit(&pb.Command{Command: &pb.Command_Snapshot{Snapshot: save}}, func(result *pb.Result) {
 		if result.Verdict == pb.Verdict_ACCEPTED {
-			h.snapshots.Add(1)
+			t.host.snapshots.Add(1)
 		}
 	})
 }
