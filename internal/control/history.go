@@ -26,10 +26,8 @@ func describeRepair(m *pb.SiteMap, host *tesselv1.HostStatus, report *pb.History
 			continue
 		}
 		shards, repair.Segments, repair.Bytes = append(shards, shard), repair.Segments+lacking.Missing, repair.Bytes+lacking.MissingBytes
-		for _, former := range m.Groups[shard].Formers {
-			if former.StandIn == m.Groups[shard].Waits && former.StandIn == m.ID(host.Name) {
-				awaited, repair.WaitingBytes = append(awaited, former.Server), repair.WaitingBytes+lacking.MissingBytes
-			}
+		if former := m.Groups[shard].Awaited(m.ID(host.Name)); former != nil && lacking.WaitingBytes > 0 {
+			awaited, repair.WaitingBytes = append(awaited, former.Server), repair.WaitingBytes+lacking.WaitingBytes
 		}
 	}
 	if repair.Segments == 0 {

@@ -122,6 +122,8 @@ type sightings map[string]sighting
 type sighting struct {
 	heard bool
 	since time.Duration
+	// history is the last that it reported.
+	history *pb.HistoryReport
 }
 
 func (s *sightings) survey(m *pb.SiteMap, view *roster.View, now time.Duration) placement.Survey {
@@ -132,14 +134,17 @@ func (s *sightings) survey(m *pb.SiteMap, view *roster.View, now time.Duration) 
 		member, heard := view.Heard[name]
 		seen, known := earlier[name]
 		if !known || seen.heard != heard {
-			seen = sighting{heard, now}
+			seen.heard, seen.since = heard, now
+		}
+		if heard {
+			seen.history = member.GetHistory()
 		}
 		(*s)[name] = seen
 		survey.Servers[name] = placement.Sighting{
 			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(),
 			// A slow server's copy is better than none, so it still takes replicas.
 			Unwell:  member.GetDraining() && member.GetStatus().GetSlowness() == "" || member.GetStatus().GetTrouble() != "",
-			Drained: member.GetStatus().GetSafeToStop(), History: member.GetHistory(),
+			Drained: member.GetStatus().GetSafeToStop(), History: seen.history,
 		}
 	}
 	for _, server := range m.Servers {

@@ -49,14 +49,14 @@ type failure struct {
 }
 
 // plan queues what should be fetched now, taking from the shards in turn.
-func (k *Keeper) plan(m *pb.SiteMap, now time.Duration) {
-	r, self := &k.repair, m.ID(k.Roster.Name())
+func (k *Keeper) plan(now time.Duration) {
+	r := &k.repair
 	r.age(now)
 	var left [][]segment.Info
 	copying := false
 	for _, shard := range slices.Sorted(maps.Keys(k.surveys)) {
 		s := k.surveys[shard]
-		if copying = copying || s.of.replica.State().Importing(); len(s.absent) > 0 && m.Groups[shard].Waits != self {
+		if copying = copying || s.of.replica.State().Importing(); len(s.absent) > 0 {
 			left = append(left, s.absent)
 		}
 	}

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +18,8 @@ const (
 	recountEvery = 30 * time.Second
 	// progressEvery spaces the reports that only show progress, since each is news to the whole site.
 	progressEvery = time.Second
+	// heldEvery does the same for those that only show new segments.
+	heldEvery = 5 * time.Second
 )
 
 // survey is what this server lacks of one shard's history.
@@ -30,9 +31,11 @@ type survey struct {
 	// indexes has those that can be made here.
 	indexes []segment.Info
 	// missing counts only the absent ones that are not archived.
-	missing      uint32
-	missingBytes int64
-	strays       bool
+	missing                    uint32
+	missingBytes, waitingBytes int64
+	// held is the last entry before the first segment that is neither here nor archived.
+	held   uint64
+	strays bool
 }
 
 // life is short while there is work, which the archive's word may spare.
@@ -48,6 +51,8 @@ type inventory struct {
 	replica        *replica.Replica
 	segments, held int
 	freed, losses  uint64
+	// waiting is the last entry whose segments are not to be fetched yet.
+	waiting uint64
 }
 
 func (k *Keeper) watch(ctx context.Context) {
@@ -69,12 +74,12 @@ func (k *Keeper) Survey() {
 			delete(k.surveys, shard)
 			continue
 		}
-		found := inventory{r, len(r.State().Segments()), k.folder.Count(shard), r.State().Freed(), k.folder.Losses()}
+		found := inventory{r, len(r.State().Segments()), k.folder.Count(shard), r.State().Freed(), k.folder.Losses(), m.Groups[shard].Awaited(m.ID(k.Roster.Name())).GetHeld()}
 		if last := k.surveys[shard]; last == nil || last.of != found || k.Archive != nil && now-last.at >= last.life() {
 			k.surveys[shard] = k.count(found, now)
 		}
 	}
-	k.plan(m, now)
+	k.plan(now)
 	k.announce(k.report(m), now)
 }
 
@@ -83,6 +88,9 @@ func (k *Keeper) count(of inventory, now time.Duration) *survey {
 	// elsewhere has the segments that neither are here nor can be made here.
 	elsewhere := map[segment.Info]bool{}
 	for _, info := range list.All() {
+		if info.Level == 0 && info.After == s.held && (k.folder.Has(info) || k.archived(info)) {
+			s.held = info.Through
+		}
 		switch {
 		case k.folder.Has(info):
 			of.held--
@@ -92,13 +100,25 @@ func (k *Keeper) count(of inventory, now time.Duration) *survey {
 		case info.Level > 0 && !slices.ContainsFunc(list.Below(info), func(below segment.Info) bool { return elsewhere[below] }):
 			s.indexes = append(s.indexes, info)
 		default:
-			if elsewhere[info], s.absent = true, append(s.absent, info); !k.archived(info) {
-				s.missing, s.missingBytes = s.missing+1, s.missingBytes+info.Bytes
-			}
+			elsewhere[info] = true
+			s.lack(info, k.archived(info))
 		}
 	}
 	s.strays = of.held > 0
 	return s
+}
+
+func (s *survey) lack(info segment.Info, archived bool) {
+	waits := info.Through <= s.of.waiting
+	if !waits {
+		s.absent = append(s.absent, info)
+	}
+	if archived {
+		return
+	}
+	if s.missing, s.missingBytes = s.missing+1, s.missingBytes+info.Bytes; waits {
+		s.waitingBytes += info.Bytes
+	}
 }
 
 func (k *Keeper) unmadeIndexes(shard uint32) []segment.Info {
@@ -115,7 +135,7 @@ func (k *Keeper) unmadeIndexes(shard uint32) []segment.Info {
 func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 	report := &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{}}
 	for shard, s := range k.surveys {
-		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes}
+		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held}
 		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() {
 			said.Since = place.Since
 		}
@@ -138,17 +158,31 @@ func (k *Keeper) announce(report *pb.HistoryReport, now time.Duration) {
 	if report.SizeVT() == 0 {
 		report = nil
 	}
-	if proto.Equal(report, k.announced) || onlyProgress(k.announced, report) && now-k.announcedAt < progressEvery {
+	if proto.Equal(report, k.announced) || now-k.announcedAt < newsAfter(k.announced, report) {
 		return
 	}
 	k.announced, k.announcedAt = report, now
 	k.Roster.Announce(func(p *pb.Presence) { p.History = report })
 }
 
-func onlyProgress(before, after *pb.HistoryReport) bool {
-	return before != nil && after != nil && maps.EqualFunc(before.Shards, after.Shards, func(a, b *pb.ShardHistory) bool {
-		return a.Since == b.Since && (a.Missing == 0) == (b.Missing == 0)
-	})
+// newsAfter is how long after the last report another is worth sending.
+func newsAfter(before, after *pb.HistoryReport) time.Duration {
+	pause := heldEvery
+	if after.GetObstacle() != before.GetObstacle() || after.GetDisputed() != before.GetDisputed() {
+		pause = progressEvery
+	}
+	for _, report := range []*pb.HistoryReport{before, after} {
+		for shard := range report.GetShards() {
+			a, b := before.GetShards()[shard], after.GetShards()[shard]
+			if a.GetSince() != b.GetSince() || (a.GetMissing() == 0) != (b.GetMissing() == 0) || b.GetHeld() < a.GetHeld() {
+				return 0
+			}
+			if b.GetMissing() > 0 {
+				pause = progressEvery
+			}
+		}
+	}
+	return pause
 }
 
 // discard deletes the segments of shards that have three whole replicas elsewhere, and files that lost their place in a log to others.

@@ -48,7 +48,7 @@ func inAgedSite(t *testing.T, servers int, test func(*testing.T, *nodetest.Site,
 			require.NoError(t, err)
 			time.Sleep(50 * time.Millisecond)
 		}
-		time.Sleep(5 * time.Second)
+		time.Sleep(10 * time.Second)
 		test(t, s, load)
 	})
 }
@@ -226,6 +226,23 @@ func TestARebootMovesNoHistory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStandInDoesNotWaitWithWhatTheAbsentServerLacks(t *testing.T) {
+	inAgedSite(t, 4, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		old := segmentsOn(t, s, "s1")
+		s.Kill("s1")
+		for i := range 8 {
+			pad(t, s, noisy(i), 2)
+		}
+		load.Verify()
+		time.Sleep(placement.RepairAfter + 20*time.Second)
+		var missed []segment.Info
+		for _, server := range s.Servers() {
+			missed = append(missed, slices.DeleteFunc(segmentsOn(t, s, server), func(info segment.Info) bool { return slices.Contains(old, info) })...)
+		}
+		requireThreeCopies(t, s, missed)
+	})
 }
 
 func TestHistoryIsRebuiltWhenItsServerStaysAway(t *testing.T) {

@@ -266,7 +266,11 @@ type ShardHistory struct {
 	Missing      uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
 	MissingBytes int64  `protobuf:"varint,2,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	// While the shard has former holders: the `since` of its placement, once the replica has the live state.
-	Since         uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// The part of missing_bytes that waits for an absent server.
+	WaitingBytes int64 `protobuf:"varint,4,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
+	// It has the segments up to this entry, and perhaps more.
+	Held          uint64 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +326,20 @@ func (x *ShardHistory) GetSince() uint64 {
 	return 0
 }
 
+func (x *ShardHistory) GetWaitingBytes() int64 {
+	if x != nil {
+		return x.WaitingBytes
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 var File_tessel_cluster_history_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_history_proto_rawDesc = "" +
@@ -347,11 +365,13 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\bdisputed\x18\x05 \x01(\tR\bdisputed\x1aW\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\x9c\x01\n" +
 	"\fShardHistory\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\rR\amissing\x12#\n" +
 	"\rmissing_bytes\x18\x02 \x01(\x03R\fmissingBytes\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x04R\x05sinceB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
+	"\x05since\x18\x03 \x01(\x04R\x05since\x12#\n" +
+	"\rwaiting_bytes\x18\x04 \x01(\x03R\fwaitingBytes\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\x04R\x04heldB.Z,github.com/tessel-freight/tessel/internal/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_history_proto_rawDescOnce sync.Once

@@ -273,7 +273,7 @@ type Placement struct {
 	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// Servers that keep the shard's segments until all of `want` have them.
 	Formers []*Former `protobuf:"bytes,160,rep,name=formers,proto3" json:"formers,omitempty"`
-	// The server of `want` that fetches no history yet, since the one that it stands in for may come back.
+	// The server of `want` that does not yet fetch what the one that it stands in for has, since that may come back.
 	Waits         uint64 `protobuf:"varint,161,opt,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -356,7 +356,9 @@ type Former struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server uint64                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
 	// If it lost the replica by its absence: the server that has it until it returns.
-	StandIn       uint64 `protobuf:"varint,2,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	StandIn uint64 `protobuf:"varint,2,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	// The last entry that it was known to have in its segments. Its stand-in never waits with later ones.
+	Held          uint64 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,13 @@ func (x *Former) GetServer() uint64 {
 func (x *Former) GetStandIn() uint64 {
 	if x != nil {
 		return x.StandIn
+	}
+	return 0
+}
+
+func (x *Former) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
 	}
 	return 0
 }
@@ -646,10 +655,11 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x121\n" +
 	"\aformers\x18\xa0\x01 \x03(\v2\x16.tessel.cluster.FormerR\aformers\x12\x15\n" +
-	"\x05waits\x18\xa1\x01 \x01(\x04R\x05waits\";\n" +
+	"\x05waits\x18\xa1\x01 \x01(\x04R\x05waits\"O\n" +
 	"\x06Former\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x19\n" +
-	"\bstand_in\x18\x02 \x01(\x04R\astandIn\"}\n" +
+	"\bstand_in\x18\x02 \x01(\x04R\astandIn\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x04R\x04held\"}\n" +
 	"\fControlState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

@@ -48,5 +48,13 @@ func (p *Placement) HoldsHistory(id uint64) bool {
 	return p.Keeps(id) || slices.ContainsFunc(p.Formers, func(f *Former) bool { return f.Server == id })
 }
 
+// Awaited returns the former holder whose history a server does not fetch yet, or nil.
+func (p *Placement) Awaited(by uint64) *Former {
+	if i := slices.IndexFunc(p.Formers, func(f *Former) bool { return f.StandIn == by }); i >= 0 && by == p.Waits && by != 0 {
+		return p.Formers[i]
+	}
+	return nil
+}
+
 // Moving reports whether the group has yet to become what is wanted.
 func (p *Placement) Moving() bool { return len(p.Leaving) > 0 }

@@ -33,7 +33,7 @@ func (p planner) replace(group *pb.Placement, from, to uint64) {
 			former.StandIn, standIn = standIn, 0
 		}
 	}
-	group.Formers = append(group.Formers, &pb.Former{Server: from, StandIn: standIn})
+	group.Formers = append(group.Formers, &pb.Former{Server: from, StandIn: standIn, Held: p.history(from, slices.Index(p.Groups, group)).GetHeld()})
 }
 
 // callOff gives one replica back to a server that has returned, and so still has most of its history.
@@ -63,7 +63,7 @@ func (p planner) history(id uint64, group int) *pb.ShardHistory {
 func (p planner) settled(i int) bool {
 	group := p.Groups[i]
 	lacks := func(id uint64) bool {
-		return p.history(id, i).GetSince() != group.Since || p.history(id, i).Missing > 0
+		return !p.sighting(id).Heard || p.history(id, i).GetSince() != group.Since || p.history(id, i).Missing > 0
 	}
 	return !group.Moving() && (len(group.Formers) == 0 || p.survey.Leaders[i].GetCopies() >= Copies && !slices.ContainsFunc(group.Want, lacks))
 }

@@ -209,3 +209,15 @@ func (m *Machine) repeats(h *head, link Link, step *pb.Step) bool {
 	}
 	return m.hashAt(h, link.Position) == link.Hash
 }
+
+// SegmentIn returns the segment that a row lists, or nil if it is another row.
+func SegmentIn(key, value []byte) *pb.Segment {
+	if len(key) != 1+numberBytes || table(key[0]) != segmentTable {
+		return nil
+	}
+	segment := new(pb.Segment)
+	if segment.UnmarshalVT(value) != nil || len(segment.Hash) != sha256.Size {
+		return nil
+	}
+	return segment
+}

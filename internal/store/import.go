@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -25,6 +27,7 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
 		in.next.mark, in.next.tape.end, in.next.slips.end = mark, in.tape.End(), in.slips.End()
+		in.secureTape()
 		return in.install(in.next, in.nextTape)
 	}
 	// A bad copy is the sender's fault, and must not fail the store.
@@ -49,6 +52,8 @@ type intake struct {
 	// key is the last that draft was given.
 	draft *draft
 	key   []byte
+	// replacing has the copy's segments that may hold entries which this replica has only on its tape or in its log.
+	replacing []*pb.Segment
 }
 
 // begin starts the tape where the sender's does, since the index has offsets on it.
@@ -117,6 +122,7 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 		if rest, err = cutFields(payload[1:], f[:]); err == nil && in.follows(f[0]) {
 			in.key = append(shardPrefix(in.key[:0], in.id), f[0]...)
 			in.draft.set(in.key, f[1])
+			in.noteSegment(f[0], f[1])
 			return rest, nil
 		}
 	}
@@ -145,6 +151,37 @@ func (in *intake) takeSlipPart(part []byte) bool {
 
 func (in *intake) follows(key []byte) bool {
 	return len(key) > 0 && area(key[0]) > frontArea && area(key[0]) < markArea && (in.key == nil || bytes.Compare(key, in.key[shardPrefixBytes:]) > 0)
+}
+
+func (in *intake) noteSegment(key, value []byte) {
+	if area(key[0]) != rowArea {
+		return
+	}
+	s := shard.SegmentIn(key[1:], value)
+	if s == nil || s.Level > 0 || in.Count() == 0 {
+		return
+	}
+	// The log may go a little further than what was applied, so one more segment is taken.
+	enough := len(in.replacing) > 0 && in.replacing[len(in.replacing)-1].After >= in.Count()
+	if !enough && s.Through > max(in.Freed(), in.next.front.kept) && s.After < in.next.front.freed {
+		in.replacing = append(in.replacing, s)
+	}
+}
+
+// secureTape fetches those segments before the copy takes the tape's place, since a saved step may have only one other copy.
+// One that nobody can supply must not keep the replica out for good.
+func (in *intake) secureTape() {
+	for _, s := range in.replacing {
+		if info := infoOf(in.id, s); !in.store.Segments().Has(info) {
+			file, err := in.store.Fetch(in.store.ended, info)
+			if err == nil {
+				err = in.store.Segments().Keep(file)
+			}
+			if err != nil {
+				in.store.config.Log.Warn("taking a copy without the segment that replaces this server's entries", "error", err)
+			}
+		}
+	}
 }
 
 // install puts the copy in the shard's place, with one change of the database.

@@ -258,6 +258,20 @@ func TestTheTapeIsKeptUntilItsSegmentIsHereAndItsSealIsDurable(t *testing.T) {
 	require.EqualValues(t, 5, follower.Freed())
 }
 
+func TestACopyTakesNoEntriesFromAReplica(t *testing.T) {
+	r, follower, w := open(t, vfs.NewMem()), open(t, vfs.NewMem()), newWriter(job)
+	r.record(w, 3, 100)
+	follower.replay(r.log)
+	for range 4 {
+		r.record(w, 2, 100)
+		r.sealAll()
+	}
+	follower.readFrom(r)
+	mark, content := r.export()
+	require.NoError(t, follower.Import(mark, bytes.NewReader(content)))
+	require.ElementsMatch(t, r.Segments()[:2], follower.store.Segments().Of(shardID))
+}
+
 func TestASealThatDoesNotFollowIsIgnored(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	r.record(newWriter(job), 9, 10)
@@ -319,6 +333,13 @@ func TestALoadNeedsNoSegmentThatWasDropped(t *testing.T) {
 	require.Len(t, r.Query(st.Describe(job)).GetDescription().Recent, 2)
 	_, content = r.export()
 	require.Less(t, len(content), 20_000)
+
+	// A subject that has fallen silent loses its tail too.
+	r.snapshot(quiet)
+	r.sealAll()
+	r.dropAll()
+	from, to := positionKey(nil, tailArea, shardID, quiet.subject, 0), positionKey(nil, tailArea, shardID, quiet.subject, math.MaxUint64)
+	r.scanKeys(from, to, func(key []byte) { t.Errorf("%q is kept", key) })
 }
 
 func TestACrashAtAnyWriteOfSealingLosesNothing(t *testing.T) {

@@ -38,9 +38,13 @@ func (s *Store) SegmentBytes() int64 {
 
 func withSegments(list segment.List, id uint32, more []*pb.Segment) segment.List {
 	for _, s := range more {
-		list = list.With(segment.Info{Shard: id, Level: s.Level, After: s.After, Through: s.Through, Bytes: s.Bytes, Hash: segment.Hash(s.Hash)})
+		list = list.With(infoOf(id, s))
 	}
 	return list
+}
+
+func infoOf(id uint32, s *pb.Segment) segment.Info {
+	return segment.Info{Shard: id, Level: s.Level, After: s.After, Through: s.Through, Bytes: s.Bytes, Hash: segment.Hash(s.Hash)}
 }
 
 // Seal is what a batch says of a segment.

@@ -29,6 +29,8 @@ type Shard struct {
 	// taken in this order: turn, writing, switching.
 	turn  chan struct{}
 	saved checkpoint
+	// tailsSweptTo is where the next sweep of kept tails begins. The turn guards it too.
+	tailsSweptTo []byte
 
 	// writing guards the machine and the active table, and is held to replace the state.
 	writing sync.Mutex

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +20,9 @@ import (
 
 // longestTail is far beyond what a host lets gather. A longer one is of a subject that cannot take snapshots.
 const longestTail = 1 << 16
+
+// sweptTails is more rows than a segment usually adds.
+const sweptTails = 1 << 14
 
 // Kept is the number of the last entry that no load needs from a segment. Later segments belong on every replica.
 func (s *Shard) Kept() uint64 { return s.state.Load().front.kept }
@@ -37,6 +42,9 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 		file, err := s.store.Fetch(ctx, next[0])
 		if err == nil {
 			err = s.keepTails(file)
+		}
+		if err == nil {
+			err = s.sweepTails(int(min(file.Through-file.After, sweptTails)))
 		}
 		if err != nil {
 			return err
@@ -75,6 +83,36 @@ func (s *Shard) keepTails(file segment.File) error {
 		return errors.Join(err, rows.abandon())
 	}
 	return err
+}
+
+// sweepTails looks at so many more kept rows, and deletes those that a snapshot has passed.
+func (s *Shard) sweepTails(rows int) error {
+	return s.inTurn(func() error {
+		now, draft := s.state.Load(), s.store.newDraft()
+		d := s.store.diskOf(now)
+		from, subject, after := slices.Concat(tailArea.of(nil, s.id), s.tailsSweptTo), "", uint64(0)
+		s.tailsSweptTo = nil
+		var err error
+		failed := d.scan(from, (tailArea+1).of(nil, s.id), func(key, _ []byte) bool {
+			name, last, _ := bytes.Cut(key[areaPrefixBytes:], []byte{0})
+			if rows--; rows < 0 || len(last) != 8 {
+				s.tailsSweptTo = slices.Clone(key[areaPrefixBytes:])
+				return false
+			}
+			if string(name) != subject {
+				subject = string(name)
+				after, _, err = shard.Tail(d, subject)
+			}
+			if err == nil && binary.BigEndian.Uint64(last) <= after {
+				draft.delete(key)
+			}
+			return err == nil
+		})
+		if err = errors.Join(err, failed, d.close()); err != nil || len(draft.paths) == 0 {
+			return errors.Join(err, draft.abandon())
+		}
+		return s.ingest(draft, pebble.KeyRange{}, now.runs)
+	})
 }
 
 // draftTails also deletes the older rows of the segment's subjects, as far as a snapshot has passed them.
