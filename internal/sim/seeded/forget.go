@@ -166,8 +166,11 @@ func (f *forgetting) awaitRepair(ctx context.Context, gone string) *tesselv1.Sit
 	unrepaired := func(group *tesselv1.ShardStatus) bool {
 		return group.GetMoving() || group.GetCopies() < placement.Copies || slices.Contains(group.Replicas, gone)
 	}
+	// The history that waits is on the disk of the server that is gone.
+	fetching := func(host *tesselv1.HostStatus) bool { return host.Repair.GetBytes() > host.Repair.GetWaitingBytes() }
 	for wait.Sleep(ctx, time.Second) {
-		if status, err := f.at.Client.Admin().GetSite(ctx, new(tesselv1.GetSiteRequest)); err == nil && !slices.ContainsFunc(append(status.Shards, status.Control), unrepaired) {
+		status, err := f.at.Client.Admin().GetSite(ctx, new(tesselv1.GetSiteRequest))
+		if err == nil && !slices.ContainsFunc(append(status.Shards, status.Control), unrepaired) && !slices.ContainsFunc(status.Hosts, fetching) {
 			return status
 		}
 	}
