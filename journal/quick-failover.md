@@ -52,7 +52,6 @@ acknowledgement, sent that entry only after the next heartbeat, up to 100 ms lat
 - Under a closed loop at full speed, servers do suspect each other, and one run in two had a needless fence. No request failed.
 - One run on separate machines had waits of 12 s, and a p99 over 100 ms before any fault. The first release was as bad on the same machines a few minutes later, and both were well on others.
 
-## Not built
+## What came next
 
-A successor that keeps busy subjects warm is the next step, since loads are now the largest stage. The fence does not ride in the first entry. A lease is still at least 500 ms,
-so actions start again no sooner than that. A cut in one direction is still found by silence.
+Loads were then the largest stage, and a lease was at least 500 ms. [warm-successor.md](warm-successor.md) goes on from there. A cut in one direction is still found by silence.
