@@ -24,6 +24,11 @@ const (
 	// its room earns a multiple of the excess. Go's count of scanned bytes would not do: it includes garbage.
 	usualLive   = 1<<30 - maxRoom
 	roomPerLive = 2
+	// A process that keeps filling its room in under a second gets a second's, up to flatOutRoom. That
+	// raises a server's peak by a quarter, and costs memory only while it lasts; see journal/batches.md.
+	flatOutRoom = 768 << 20
+	// steadyLooks is about how many looks it takes to believe a rate, so that a burst earns little.
+	steadyLooks = 8
 	// smallestHeap is the heap below which Go counts its percentage from this size instead.
 	smallestHeap = 4 << 20
 	lookEvery    = 250 * time.Millisecond
@@ -50,11 +55,13 @@ func TuneWithin(ctx context.Context, spacing time.Duration, maxRoom float64) {
 	tune(ctx, spacing, roomBounds{maxRoom, maxRoom})
 }
 
-// roomBounds are the most room that a heap of the usual size gets, and that a large one does.
+// roomBounds are the most room that a heap of the usual size gets, and that a large or very busy one does.
 type roomBounds struct{ usual, large float64 }
 
-func (b roomBounds) of(heap reading) float64 {
-	return min(b.usual+roomPerLive*max(0, float64(heap.live)-usualLive), b.large)
+// of also takes the bytes that the process allocates in a second.
+func (b roomBounds) of(heap reading, rate float64) float64 {
+	forSize := b.usual + roomPerLive*max(0, float64(heap.live)-usualLive)
+	return min(max(forSize, min(rate, flatOutRoom)), b.large)
 }
 
 func tune(ctx context.Context, spacing time.Duration, bounds roomBounds) {
@@ -64,7 +71,7 @@ func tune(ctx context.Context, spacing time.Duration, bounds roomBounds) {
 	defer owner.Unlock()
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	last, room := read(), 0.0
+	last, room, steadyRate := read(), 0.0, 0.0
 	for chosen := goDefault; ; {
 		select {
 		case <-ctx.Done():
@@ -78,9 +85,11 @@ func tune(ctx context.Context, spacing time.Duration, bounds roomBounds) {
 		if now.percent != chosen {
 			return
 		}
-		maxRoom := bounds.of(now)
+		rate := float64(now.allocated-last.allocated) / lookEvery.Seconds()
+		steadyRate += (rate - steadyRate) / steadyLooks
+		maxRoom := bounds.of(now, steadyRate)
 		// It shrinks slowly, so that a lull does not bring on a collection.
-		room = max(float64(now.allocated-last.allocated)*float64(spacing/lookEvery), min(room, maxRoom)*0.98)
+		room = max(rate*spacing.Seconds(), min(room, maxRoom)*0.98)
 		last = now
 		// Each change stops the program for a moment.
 		if want := percent(now, room, maxRoom); want > chosen*5/4 || want < chosen*9/10 {

@@ -23,9 +23,17 @@ func TestRoomFollowsTheGarbageWithinBounds(t *testing.T) {
 
 func TestALargeHeapEarnsRoomUpToABound(t *testing.T) {
 	bounds := roomBounds{usual: maxRoom, large: 2 << 30}
-	require.EqualValues(t, maxRoom, bounds.of(reading{live: 768 << 20, scanned: 1 << 30}))
-	require.EqualValues(t, 1256<<20, bounds.of(reading{live: 1268 << 20}))
-	require.EqualValues(t, 2<<30, bounds.of(reading{live: 4 << 30}))
+	require.EqualValues(t, maxRoom, bounds.of(reading{live: 768 << 20, scanned: 1 << 30}, 0))
+	require.EqualValues(t, 1256<<20, bounds.of(reading{live: 1268 << 20}, 0))
+	require.EqualValues(t, 2<<30, bounds.of(reading{live: 4 << 30}, 0))
+}
+
+func TestOnlyAProcessThatRunsFlatOutEarnsRoomForItsRate(t *testing.T) {
+	bounds, heap := roomBounds{usual: maxRoom, large: 2 << 30}, reading{live: 300 << 20}
+	require.EqualValues(t, maxRoom, bounds.of(heap, 200<<20))
+	require.EqualValues(t, 500<<20, bounds.of(heap, 500<<20))
+	require.EqualValues(t, flatOutRoom, bounds.of(heap, 4<<30))
+	require.EqualValues(t, 300<<20, roomBounds{usual: maxRoom, large: 300 << 20}.of(heap, 4<<30), "a small machine's bound holds")
 }
 
 var garbage []byte
