@@ -82,19 +82,32 @@ func (m *Machine) writeEnded(id uint64, run *pb.RunRow) {
 
 // CachedQuery is Query, if all that it needs is in memory. Otherwise it returns nil.
 func (m *Machine) CachedQuery(q *pb.Query) (answer *pb.Answer) {
-	m.fromMemory(func() { answer = m.answer(q) })
+	m.fromMemory(unreadable{}, func() { answer = m.answer(q) })
 	return answer
 }
 
+// QuickQuery is CachedQuery, but may also look rows up with get, which must show the tables as the last Apply left them.
+func (m *Machine) QuickQuery(get func(key []byte) ([]byte, bool, error), q *pb.Query) (answer *pb.Answer) {
+	m.fromMemory(lookups{get: get}, func() { answer = m.answer(q) })
+	return answer
+}
+
+type lookups struct {
+	unreadable
+	get func(key []byte) ([]byte, bool, error)
+}
+
+func (l lookups) Get(key []byte) ([]byte, bool, error) { return l.get(key) }
+
 // CachedAuthority is Authority for a subject that is in memory, and otherwise nil.
 func (m *Machine) CachedAuthority(subject string) (authority *pb.Authority) {
-	m.fromMemory(func() { authority = m.authority(m.head(subject).SubjectRow) })
+	m.fromMemory(unreadable{}, func() { authority = m.authority(m.head(subject).SubjectRow) })
 	return authority
 }
 
-// fromMemory ends work at its first read of the tables.
-func (m *Machine) fromMemory(work func()) {
-	m.tables = unreadable{}
+// fromMemory ends work at its first read of the tables that fails.
+func (m *Machine) fromMemory(tables Reader, work func()) {
+	m.tables = tables
 	_ = guard(work)
 	m.tables = nil
 	m.heads.endCommand()

@@ -30,6 +30,8 @@ type disk struct {
 	// Sealed entries are read only if there is a ctx.
 	history segment.List
 	ctx     context.Context
+	// unread makes whatever needs the database fail.
+	unread bool
 	// points serves lookups. Each scan has a clone, since its visitor may read too.
 	points *pebble.Iterator
 	key    []byte
@@ -47,9 +49,14 @@ func (s *Store) diskOf(now *state) *disk {
 	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, small: now.small, still: now.still, front: now.front, history: now.history}
 }
 
+var errUnread = errors.New("it is not in memory")
+
 func (d *disk) pin() (err error) {
 	if d.points != nil {
 		return nil
+	}
+	if d.unread {
+		return errUnread
 	}
 	if options := (pebble.IterOptions{UseL6Filters: d.store.small.Load()}); d.still != nil {
 		d.points, err = d.still.newIter(&options)

@@ -97,3 +97,20 @@ func TestTheRunsOfOldIDsFreeTheirDiskAtOnce(t *testing.T) {
 	require.NoError(t, r.Flush())
 	require.Zero(t, stored())
 }
+
+func TestANewIDIsRuledOutFromMemoryAndAKnownOneNever(t *testing.T) {
+	r, w := open(t, vfs.NewMem()), newWriter(job)
+	outcome := func(id int) *pb.Query {
+		return &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: fmt.Sprint("id-", id)}}}
+	}
+	r.ask(w, 0)
+	require.NoError(t, r.Flush())
+	r.ask(w, 1)
+	for id := range 2 {
+		require.Nil(t, r.outcomeFromMemory(outcome(id)))
+		require.EqualValues(t, id+1, r.Query(outcome(id)).GetOutcome().GetReceipt().GetPosition())
+	}
+	fresh := r.outcomeFromMemory(outcome(2)).GetOutcome()
+	require.NotNil(t, fresh)
+	require.Nil(t, fresh.Receipt)
+}

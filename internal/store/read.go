@@ -95,6 +95,11 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 			return cached
 		}
 	}
+	if asked := q.GetOutcome(); asked != nil && asked.Sequence == 0 {
+		if answer := s.outcomeFromMemory(q); answer != nil {
+			return answer
+		}
+	}
 	ctx := s.store.ended
 	if q.GetDescribe() != nil {
 		var cancel context.CancelFunc
@@ -112,6 +117,22 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 		description.Shard = s.id
 	}
 	return answer
+}
+
+// outcomeFromMemory answers for a chosen id from the cached head and the filters, or returns nil. A host asks
+// this for each such request, and most are new. It waits for nothing.
+func (s *Shard) outcomeFromMemory(q *pb.Query) *pb.Answer {
+	if !s.writing.TryLock() {
+		return nil
+	}
+	defer s.writing.Unlock()
+	if !s.usable() {
+		return nil
+	}
+	now := s.state.Load()
+	d := s.store.diskOf(now)
+	d.unread = true
+	return s.machine.QuickQuery(now.active.Over(now.frozen.Over(d)).Get, q)
 }
 
 // Peek is Query for one who can do without an answer, and gets nil instead of a refusal. Damage that it meets does not fail
