@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/recent"
-	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
 
@@ -30,8 +29,7 @@ func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) b
 	// The disk may have the frozen table's entries too, so it is read only up to those.
 	before, more := now.beforeActive-uint64(now.frozen.Count()), true
 	if freed := now.front.freed; after < freed {
-		room := int(s.store.shareOf(segment.WindowBytes * 3 / 4))
-		if more, err = s.store.sealed.Feed(s.store.ended, now.history, after, freed, room, visit); err != nil {
+		if more, err = s.store.sealed.Feed(s.store.ended, now.history, after, freed, visit); err != nil {
 			err = &shard.SealedError{Cause: err}
 		}
 		after = freed

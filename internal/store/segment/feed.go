@@ -13,11 +13,11 @@ import (
 // Entries that were saved one after another lie all over their segment. So a feed unpacks
 // the whole file for a window of them, which is kept for its next reads.
 const (
-	// WindowBytes bounds the windows of all feeds.
-	WindowBytes = 96 << 20
+	// windowBytes bounds the windows of all feeds.
+	windowBytes = 96 << 20
 	windowLife  = 10 * time.Second
 	// usualRatio guesses a segment's size when it is unpacked, if no window says more.
-	usualRatio = 6
+	usualRatio = 4
 )
 
 type window struct {
@@ -53,6 +53,13 @@ func (c *windows) find(segment Info, after uint64) (found *window, entryBytes in
 	return found, entryBytes
 }
 
+// room is the size of the next window. It shrinks as more are in use, until they all fit.
+func (c *windows) room() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return windowBytes / (len(c.kept)*3/2 + 6)
+}
+
 func (c *windows) keep(fresh *window) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -60,7 +67,7 @@ func (c *windows) keep(fresh *window) {
 	c.kept = slices.DeleteFunc(c.kept, func(w *window) bool { return w.of == fresh.of && w.after+uint64(len(w.entries)) == fresh.after })
 	c.kept = append(c.kept, fresh)
 	for i, size := len(c.kept)-1, 0; i > 0; i-- {
-		if size += c.kept[i].bytes; size+c.kept[i-1].bytes > WindowBytes {
+		if size += c.kept[i].bytes; size+c.kept[i-1].bytes > windowBytes {
 			c.kept = slices.Delete(c.kept, 0, i)
 			break
 		}
@@ -74,8 +81,8 @@ func (c *windows) keep(fresh *window) {
 }
 
 // Feed visits a shard's entries after one number, through another, and reports whether visit wants more.
-// room is the shard's share of WindowBytes. Its only error is ErrUnavailable.
-func (r *Reader) Feed(ctx context.Context, list List, after, through uint64, room int, visit func(subject []byte, link shard.Link) bool) (more bool, _ error) {
+// Its only error is ErrUnavailable.
+func (r *Reader) Feed(ctx context.Context, list List, after, through uint64, visit func(subject []byte, link shard.Link) bool) (more bool, _ error) {
 	for after < through {
 		holding := list.After(0, after, 1)
 		if len(holding) == 0 {
@@ -84,7 +91,7 @@ func (r *Reader) Feed(ctx context.Context, list List, after, through uint64, roo
 		w, entryBytes := r.windows.find(holding[0], after)
 		if w == nil {
 			var err error
-			if w, err = r.readWindow(ctx, holding[0], after, room, entryBytes); err != nil {
+			if w, err = r.readWindow(ctx, holding[0], after, r.windows.room(), entryBytes); err != nil {
 				return false, err
 			}
 			r.windows.keep(w)
