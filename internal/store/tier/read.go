@@ -18,8 +18,9 @@ type Database interface {
 }
 
 // Expect starts to fetch what Find will need of the filters.
-func (g *Group) Expect(key []byte) {
-	hash := hashOf(key)
+func (g *Group) Expect(key []byte) { g.expect(hashOf(key)) }
+
+func (g *Group) expect(hash uint64) {
 	for _, r := range g.runs {
 		prefetch.Value(r.filter.line(hash))
 	}
@@ -39,6 +40,8 @@ type Finder struct {
 // Find returns the newest row with a key in a group's runs, or nil. It is good until the database's iterator moves.
 func (f *Finder) Find(db Database, g *Group, key []byte) (*Row, error) {
 	hash := hashOf(key)
+	// Not every caller has said what it expects, and the misses overlap only if all start at once.
+	g.expect(hash)
 	for _, r := range slices.Backward(g.runs) {
 		if !r.filter.mayHave(hash) && shard.LookedUp(key[0]) {
 			continue
