@@ -23,6 +23,11 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Some shards of {{ $labels.site }} have fewer than three copies"}
+      - alert: TesselHistoryMissing
+        expr: max by (site) (tessel_history_missing_bytes) > 0 and max by (site) (delta(tessel_history_missing_bytes[10m])) >= 0
+        for: 20m
+        labels: {severity: page}
+        annotations: {summary: "Some history of {{ $labels.site }} has fewer than three copies, and is not being repaired"}
       - alert: TesselServerSilent
         expr: min by (site) (tessel_servers_silent) > 0
         for: 5m

@@ -86,6 +86,17 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: "Messages from east are not being delivered"}
+  - name: one repair of history is stuck, and another goes on
+    interval: 1m
+    input_series:
+      - {series: 'tessel_history_missing_bytes{site="east", instance="s1"}', values: 5000+0x30}
+      - {series: 'tessel_history_missing_bytes{site="west", instance="s1"}', values: 5000-100x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: TesselHistoryMissing
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "Some history of east has fewer than three copies, and is not being repaired"}
   - name: an archive fails, has lost an object, and holds up the backup
     interval: 1m
     input_series:

@@ -63,9 +63,18 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	s.shards(out, status)
 	s.hosts(out, status)
 	s.breakers(out, status)
+	history(out, status)
 	stalled(out, status.Stalled)
 	archive(out, status.Archive, time.Now().Add(-s.Skew()))
 	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())
+}
+
+func history(out sink, status *tesselv1.SiteStatus) {
+	var missing int64
+	for _, host := range status.Hosts {
+		missing += host.Repair.GetBytes()
+	}
+	out.gauge("history_missing_bytes", "Bytes of segments that the site's replicas lack, and that are not archived.", missing)
 }
 
 // stalled gives the whole site's counts, since workers and tractors have no metrics of their own.
