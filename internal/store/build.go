@@ -32,8 +32,9 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 			stopped = ErrNotOnTape
 			return nil
 		}
-		if buffer == nil {
-			buffer = make([]byte, 0, s.store.SegmentBytes())
+		// Go cannot interrupt the copying of a buffer that grows, so its collector would stop the whole server for that long.
+		if room := int(s.store.SegmentBytes()) * 3 / 2; cap(buffer) < room {
+			buffer = make([]byte, 0, room)
 		}
 		w, added, size := segment.NewWriter(s.id, after, through, buffer), uint64(0), 0
 		err := d.merge(spans, func(subject []byte, entry segment.Entry) bool {
