@@ -158,6 +158,13 @@ func (k *Keeper) fetchOne(ctx context.Context, info segment.Info) error {
 		}
 		failed = err
 	}
+	// An index holds nothing that the segments below it do not.
+	if r := k.Replicas.Get(info.Shard); r != nil && info.Level > 0 {
+		list := r.State().History()
+		if file, err := k.merge(ctx, list, list.Below(info)); err == nil {
+			return k.folder.Install(info, file.Data)
+		}
+	}
 	return failed
 }
 

@@ -250,7 +250,7 @@ func (k *Keeper) index(ctx context.Context, t *tape) (made bool, _ error) {
 	list := t.State().History()
 	for _, logged := range k.unmadeIndexes(t.shard) {
 		if below := list.Below(logged); !k.folder.Has(logged) && len(below) > 0 && !slices.ContainsFunc(below, k.lacks) {
-			file, err := k.merge(ctx, below)
+			file, err := k.merge(ctx, list, below)
 			if err != nil {
 				return false, err
 			}
@@ -266,7 +266,7 @@ func (k *Keeper) index(ctx context.Context, t *tape) (made bool, _ error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, retryAfter)
 	defer cancel()
-	file, err := k.merge(ctx, due)
+	file, err := k.merge(ctx, list, due)
 	if err != nil {
 		k.Log.Debug("could not index history", "shard", t.shard, "error", err)
 		t.indexNotBefore = k.Clock.Uptime() + indexRetryAfter
@@ -279,11 +279,18 @@ const indexRetryAfter = time.Minute
 
 func (k *Keeper) lacks(info segment.Info) bool { return !k.folder.Has(info) }
 
-func (k *Keeper) merge(ctx context.Context, below []segment.Info) (segment.File, error) {
+// merge makes the index of some segments, wherever they are. An index among them that is lost is made again too.
+func (k *Keeper) merge(ctx context.Context, list segment.List, below []segment.Info) (segment.File, error) {
+	if len(below) == 0 {
+		return segment.File{}, segment.ErrUnavailable
+	}
 	files := make([]segment.File, len(below))
 	for i, info := range below {
 		var err error
-		if files[i], err = k.Store.Fetch(ctx, info); err != nil {
+		if files[i], err = k.Store.Fetch(ctx, info); err != nil && info.Level > 0 {
+			files[i], err = k.merge(ctx, list, list.Below(info))
+		}
+		if err != nil {
 			return segment.File{}, err
 		}
 		files[i] = files[i].WithoutEntries()

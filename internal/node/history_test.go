@@ -339,6 +339,26 @@ func TestASegmentThatIsLostEverywhereIsReportedAndStopsNoStep(t *testing.T) {
 	})
 }
 
+func TestAnIndexThatNoServerHasIsMadeAgain(t *testing.T) {
+	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		load.Verify()
+		sealed := segmentsOn(t, s, "s1")
+		s.Kill("s1", "s2", "s3")
+		// No server has all the segments below any index.
+		for i, info := range sealed {
+			for n, server := range []string{"s1", "s2", "s3"} {
+				if info.Level > 0 || i%3 == n {
+					require.NoError(t, s.Disks[server].Remove(path.Join("/data/segments", info.Name())))
+				}
+			}
+		}
+		s.Start("s1", "s2", "s3")
+		s.AwaitHealth()
+		time.Sleep(2 * time.Second)
+		requireThreeCopies(t, s, sealed)
+	})
+}
+
 func TestAStoreThatIsSetAsideKeepsItsSegments(t *testing.T) {
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		s.Kill("s1")

@@ -38,7 +38,8 @@ func makeSegment(t testing.TB, s *Shard, of segment.Info, below []segment.Info) 
 		require.NoError(t, err)
 		files = append(files, file.WithoutEntries())
 	}
-	file, err := segment.File{}, error(nil)
+	var file segment.File
+	var err error
 	if len(files) > 0 {
 		file, err = segment.Merge(files)
 	} else {

@@ -121,9 +121,11 @@ func (d *disk) draftTails(tables shard.Reader, file segment.File, rows *draft) (
 	var subject, value []byte
 	var links []shard.Link
 	put := func() {
-		for count := 0; len(links) > 0; links = links[count:] {
+		for len(links) > 0 {
+			var count int
 			value, count = tape.AppendChunk(value[:0], subject, links)
 			rows.set(positionKey(nil, tailArea, id, subject, links[count-1].Position), value)
+			links = links[count:]
 		}
 	}
 	unread := file.Entries(func(next []byte, last uint64) bool {
