@@ -28,7 +28,7 @@ A release is the "attempt started" record, written early. Only what is released 
   setting it first. Whoever sets it knows that the other side never will.
 - **A release takes its slot first.** Each action of each kind has 1,024 slots on a host, and a subject may use
   256. The rest wait unreleased. Queueing released actions behind a semaphore is simpler, but a crash would put
-  the whole queue in doubt.
+  the whole queue in doubt. A quick action has since been let [earn more](cost-of-a-commitment.md).
 - **An action that was not sent is handed back while it waits.** That costs two entries a try, so tries are spaced from
   250 ms up to 30 s. The test of a five-minute outage allows 14 to 18 tries.
 - **An outcome goes by a step while its epoch lasts, and by a report afterwards.**

@@ -55,3 +55,24 @@ not repeated, so small differences mean little. The chosen settings are bold.
 The kernel's count of bytes written by a process gave 8,449 for each PostgreSQL event in a 1 s trial, probably because it
 charges whole cached folios. The disk's own count is used instead, so it needs a quiet machine. Bytes on disk leave out
 PostgreSQL's log, but include the others' preallocated files, which inflate a short run.
+
+## The outbox
+
+For commitments PostgreSQL must save the intent on two servers before the action, let only the owner start it, save the answer before the caller hears, and refuse
+a chosen key that is taken. Each batch is two transactions. The action runs in the client, on the load's cores, whereas Tessel's servers run theirs.
+
+Single runs of 8 s with 16,384 in flight, on PostgreSQL 18:
+
+| Form | Connections, and batch | Thousands a second | With keys |
+| --- | --- | --- | --- |
+| A table of commitments, whose rows are updated | 16, 500 | 79 | |
+| | 4, 2,000 | 48 | |
+| | 8, 1,000 | 138 | 121 |
+| The commitment in its event's row, and settlements appended | 16, 500 | 179 | |
+| | 32, 500 | 180 | |
+| | 4, 2,000 | 181 | |
+| | **8, 1,000** | 207 | 184 |
+| | 8, 2,000 | 207 | |
+
+The faster form is kept; the other is in the commit "Compare commitments with a PostgreSQL outbox, in two forms". Neither has an index of what is open, as Tessel does,
+so an owner would have to search for its doubts after a crash. That favours PostgreSQL.
