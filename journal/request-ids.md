@@ -50,8 +50,7 @@ The shard makes the check itself, in log order. A host's own lookup only saves i
 
 ## Not tried
 
-Ids that carry their age, a filter in memory in front of the chosen ids, and writing lanes back less often than
-once a step.
+Ids that carry their age, and writing lanes back less often than once a step. A filter in memory in front of the chosen ids [came later](sorted-runs.md).
 
 ## One lane id on two subjects
 

@@ -67,10 +67,11 @@ func TestIDsAreRememberedThroughMergesAndPowerCuts(t *testing.T) {
 		for id := range checkpoints * each {
 			require.Equal(t, pb.Verdict_DUPLICATE, r.ask(w, id))
 		}
+		want := r.content()
 		for _, disk := range crashes {
 			survivor := openRig(t, disk, bounds)
 			survivor.replay(r.log)
-			survivor.requireSame(r)
+			require.Equal(t, want, survivor.content())
 		}
 		mark, stream := r.export()
 		copied := open(t, vfs.NewMem())
