@@ -13,7 +13,7 @@ import (
 // cannot do soon then waits with its caller, where it costs no work and none of the server's memory.
 const (
 	// crowdRequests in flight keep a server busy, and more would only wait.
-	crowdRequests = 16 << 10
+	crowdRequests = 8 << 10
 	// A stream with under fewRequests in flight is never held back.
 	fewRequests = 256
 	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.

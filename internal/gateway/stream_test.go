@@ -121,7 +121,7 @@ func TestASlowClientHoldsUpOnlyItself(t *testing.T) {
 
 func TestABusyServerReadsNoFasterThanItAnswers(t *testing.T) {
 	inRig(t, func(r *rig) {
-		const crowd, perBatch, batches = 16 << 10, 1024, 60
+		const crowd, perBatch, batches = 8 << 10, 1024, 60
 		held := make(chan func(*tesselv1.Receipt), batches*perBatch+1)
 		r.backend.OnSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) { held <- done })
 		busy := r.openStream()
@@ -147,7 +147,7 @@ func TestABusyServerReadsNoFasterThanItAnswers(t *testing.T) {
 
 func TestAStreamOfSlowRequestsLeavesOthersTheirShare(t *testing.T) {
 	inRig(t, func(r *rig) {
-		const crowd, perBatch, batches = 16 << 10, 1024, 40
+		const crowd, perBatch, batches = 8 << 10, 512, 40
 		slow, quick := make(chan func(*tesselv1.Receipt), batches*perBatch), make(chan func(*tesselv1.Receipt), batches*perBatch)
 		r.backend.OnSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 			if len(req.Data) == 0 {
