@@ -103,6 +103,25 @@ func TestASlowHandlerHoldsBackNoneOfItsBatch(t *testing.T) {
 	})
 }
 
+func TestNoStepWaitsForAKindThatHasBeenSlow(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{})
+		slow := script{Sleep: 500 * time.Microsecond}
+		var lesson []*tesselv1.SendRequest
+		for range 16 {
+			lesson = append(lesson, slow.to(other))
+		}
+		a.save(other, script{})
+		a.offerBatch(lesson...)
+		pass(time.Second)
+
+		batch := a.offerBatch(script{}.to(box), slow.to(other))
+		pass(time.Second)
+		batch.requireSaved(0, 0)
+	})
+}
+
 func TestAClosingHostAnswersEveryOffer(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")

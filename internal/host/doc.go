@@ -8,18 +8,19 @@
 //
 // Each shard has a table, which owns that shard's subjects on this host. Work reaches it and leaves it in batches:
 //
-//		Offer ─▶ arrivals ─▶ each subject's mail ─▶ its turn ─▶ proposal ─▶ Cluster.Propose
-//		                                                                           │
-//		Receiver ◀─ replies ◀─ each subject's flights ◀─ proposal.land ◀─ results ◀┘
+//			Offer ─▶ arrivals ─▶ each subject's mail ─▶ its turn ─▶ proposal ─▶ Cluster.Propose
+//			                                                                           │
+//			Receiver ◀─ replies ◀─ each subject's flights ◀─ proposal.land ◀─ results ◀┘
 //
-//	 1. Offer leaves a batch of requests with the table, and returns (arrival.go).
-//	 2. The table's crew, usually one goroutine, runs the loop in runBatches (crew.go). It gives each request to its subject,
-//	    and each subject with something to do a turn.
-//	 3. In a turn the subject decides its requests in order (request.go). Each step is a flight until it has a result (flight.go).
-//	    The next is decided on the unsaved state, so a subject never waits for the disk.
-//	 4. Steps gather in a proposal, which leaves when no more are about to be decided, or it is full (propose.go).
-//	 5. The goroutine that brings a proposal's results gives each of its subjects a short turn, in which the flights land.
-//	    Their receipts leave together (kit.go).
+//		 1. Offer leaves a batch of requests with the table, and returns (arrival.go).
+//		 2. The table's crew, usually one goroutine, runs the loop in runBatches (crew.go). It gives each request to its subject,
+//		    and each subject with something to do a turn.
+//		 3. In a turn the subject decides its requests in order (request.go). Each step is a flight until it has a result (flight.go).
+//		    The next is decided on the unsaved state, so a subject never waits for the disk.
+//		 4. Steps gather in a proposal, which leaves when no more are about to be decided, or it is full (propose.go).
+//	    It also leaves before a handler of a kind that has been slow (slowness.go).
+//		 5. The goroutine that brings a proposal's results gives each of its subjects a short turn, in which the flights land.
+//		    Their receipts leave together (kit.go).
 //
 // # A subject's states
 //

@@ -88,7 +88,7 @@ func (a *incarnation) flightsFull() bool {
 // for good, the draft runs no handler. The subject's own work may have lost a
 // race, so it gets a second try first.
 func (a *incarnation) draftStep(cause any) *flight {
-	a.kit.deliver()
+	a.beginDeciding()
 	f := &flight{work: a.work, view: a.view, cause: cause}
 	a.drafted = f
 	a.draft.Start(a.view, a, a.kit.stepTime())
@@ -102,6 +102,7 @@ func (a *incarnation) draftStep(cause any) *flight {
 
 // takeOff seals the draft and submits it.
 func (a *incarnation) takeOff(f *flight) {
+	a.endDeciding()
 	a.draft.Seal()
 	step := a.draft.Step()
 	a.noteReleases(f, step.Released)

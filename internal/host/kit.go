@@ -13,6 +13,9 @@ type kit struct {
 	draft decide.Draft
 	// now is for the turn's first step, and zero once that has used it.
 	now time.Time
+	// steps counts those that it began, and began is when the latest did, if that is timed.
+	steps uint32
+	began time.Time
 	// replies are not yet delivered, and answered is the weight of their requests.
 	replies  reply.Buffer
 	answered int64

@@ -14,8 +14,9 @@ import (
 // outside system holds up no other.
 type hostedKind struct {
 	kind.Kind
-	code    *tesselv1.KindCode
-	actions map[string]*action
+	code     *tesselv1.KindCode
+	actions  map[string]*action
+	slowness slowness
 }
 
 type action struct {
