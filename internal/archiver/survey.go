@@ -69,7 +69,10 @@ func (s *survey) archivedThrough(level uint32) uint64 {
 	return s.through[level]
 }
 
-func (s *survey) holds(info segment.Info) bool { return info.Through <= s.archivedThrough(info.Level) }
+// holds is false for a file that a leader made and never had sealed, which may cover the same entries as one that was.
+func (s *survey) holds(info segment.Info) bool {
+	return s != nil && info.Through <= s.archivedThrough(info.Level) && s.state.History().Has(info)
+}
 
 // evicts keeps each index that no other covers, since every read of old entries starts at those.
 func (s *survey) evicts(info segment.Info) bool {
