@@ -64,8 +64,9 @@ func (s *site) fillBulk(mib int) {
 	}
 }
 
-func (s *site) awaitStatus(what string, ok func(*tesselv1.SiteStatus) bool) (status *tesselv1.SiteStatus) {
+func (s *site) awaitStatus(what string, ok func(*tesselv1.SiteStatus) bool) {
 	s.t.Helper()
+	var status *tesselv1.SiteStatus
 	defer func() {
 		if s.t.Failed() {
 			s.t.Logf("the status: %q, %v", status.GetProblems(), status.GetArchive())
@@ -76,7 +77,6 @@ func (s *site) awaitStatus(what string, ok func(*tesselv1.SiteStatus) bool) (sta
 		status, _ = s.client.Admin().GetSite(s.context(), new(tesselv1.GetSiteRequest))
 		return status != nil && ok(status)
 	})
-	return status
 }
 
 func (s *site) awaitProblem(words string) {

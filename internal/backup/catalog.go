@@ -71,8 +71,6 @@ type point struct {
 	series series
 }
 
-func pointOf(p *pb.BackupProgress) point { return point{p.Cut.GetTaken().AsTime(), seriesOf(p)} }
-
 func (p point) String() string { return p.taken.Format(timeLayout) + "-" + p.series.String() }
 
 func parsePoint(name string) (p point, ok bool) {
@@ -97,17 +95,6 @@ func (c Catalog) points(ctx context.Context) (points []point, _ error) {
 }
 
 func partName(of series, part *pb.BackupPart) string { return fmt.Sprintf("%s.%x", of, part.Hash) }
-
-func (c Catalog) addPart(ctx context.Context, p *pb.BackupProgress, data []byte) error {
-	hash := sha256.Sum256(data)
-	part := &pb.BackupPart{Hash: hash[:], Bytes: int64(len(data))}
-	// A write that is given up may still be reading.
-	if err := archive.PutChecked(ctx, c.Store, c.folder("parts/"+partName(seriesOf(p), part)), archive.Bytes(bytes.Clone(data)), hash); err != nil {
-		return err
-	}
-	p.Parts = append(p.Parts, part)
-	return nil
-}
 
 func (c Catalog) readPart(ctx context.Context, of series, part *pb.BackupPart, to io.Writer) error {
 	var hash archive.Hash
@@ -141,8 +128,17 @@ func (c Catalog) load(ctx context.Context, name string) (*pb.BackupProgress, err
 	return p, nil
 }
 
-func (c Catalog) publish(ctx context.Context, p *pb.BackupProgress) error {
-	return c.save(ctx, "points/"+pointOf(p).String(), p)
+// publish names a point for its time. If a clock that was ahead has named one, this one goes just after it, so that it is still the newest.
+func (c Catalog) publish(ctx context.Context, p *pb.BackupProgress, now time.Time) (name string, _ error) {
+	points, err := c.points(ctx)
+	if err != nil {
+		return "", err
+	}
+	next := point{p.Cut.GetTaken().AsTime(), seriesOf(p)}
+	if len(points) > 0 && points[len(points)-1].taken.After(now) {
+		next.taken = points[len(points)-1].taken.Add(time.Millisecond)
+	}
+	return next.String(), c.save(ctx, "points/"+next.String(), p)
 }
 
 // latestCut names the object that says how far a site had come, whether or not a backup got that far.

@@ -42,11 +42,19 @@ func (s *Service) Standing() (backedUp time.Time, failure error) {
 	return time.Time{}, nil
 }
 
+// Later picks the later of two backups' times. One that is well after now came from a wrong clock, and would hide all that follow.
+func Later(a, b, now time.Time) time.Time {
+	if limit := now.Add(MostLoss); a.After(limit) || b.After(a) && !b.After(limit) {
+		return b
+	}
+	return a
+}
+
 // note records a point, if taken is set, and the outcome of the last try.
 func (s *Service) note(taken time.Time, failure error) {
 	for {
 		old := s.standing.Load()
-		next := &standing{slices.MaxFunc([]time.Time{old.backedUp, taken}, time.Time.Compare), failure}
+		next := &standing{Later(old.backedUp, taken, s.Clock.Now()), failure}
 		if !s.standing.CompareAndSwap(old, next) {
 			continue
 		}
@@ -131,7 +139,7 @@ func (s *Service) lastProgress(ctx context.Context) (*pb.BackupProgress, error) 
 			continue
 		}
 		if err == nil {
-			s.note(p.taken, nil)
+			s.note(progress.Cut.GetTaken().AsTime(), nil)
 		}
 		return progress, err
 	}
@@ -159,7 +167,7 @@ const mostWaiting = 16
 func (c *continuous) run(ctx context.Context) {
 	defer c.hangUp()
 	c.deliver = func(ctx context.Context) error {
-		_, err := c.storePart(ctx)
+		_, err := c.storeParts(ctx)
 		return err
 	}
 	for c.broken == nil && ctx.Err() == nil {
@@ -171,7 +179,7 @@ func (c *continuous) run(ctx context.Context) {
 		if err == nil && began-c.audited >= auditEvery {
 			c.audited, err = began, c.audit(ctx)
 		}
-		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > seriesCuts+int(p.StateBytes/partBytes) {
+		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > seriesCuts+int((p.StateBytes+p.LogBytes)/partBytes) {
 			c.spent.Ring()
 		}
 		c.note(time.Time{}, err)
@@ -202,7 +210,7 @@ func (c *continuous) publish(ctx context.Context) error {
 		return nil
 	}
 	p := c.waiting[ready-1]
-	if err := shelf.publish(ctx, p); err != nil {
+	if _, err := shelf.publish(ctx, p, c.Clock.Now()); err != nil {
 		return err
 	}
 	c.waiting = slices.Delete(c.waiting, 0, ready)

@@ -94,7 +94,7 @@ func (p *player) play(records <-chan *pb.BackupRecord) error {
 func (p *player) abandonCopy() {
 	if p.copying != nil {
 		p.copying.CloseWithError(errBegunAgain)
-		<-p.imported
+		_ = <-p.imported //nolint:staticcheck // It fails, and leaves the shard as it was.
 	}
 	p.copying, p.early = nil, nil
 }

@@ -17,8 +17,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/replica"
 )
 
-// listedAtOnce is how many segments a report names.
-const listedAtOnce = 4096
+// A report names up to listedAtOnce segments, or holds about logPartBytes of log.
+const (
+	listedAtOnce = 4096
+	logPartBytes = 2 << 20
+)
 
 // source is one server's end of a stream from one that takes a backup. Each order and report is a section.
 type source struct {
@@ -141,15 +144,17 @@ func (src *source) readLog(r *replica.Replica, order *pb.BackupOrder) (*pb.Backu
 	applied := r.State().Mark().Index
 	after := consensus.Mark{Index: order.After.GetIndex(), Term: order.After.GetTerm()}
 	report := &pb.BackupReport{Shards: []*pb.ShardReport{{Index: applied}}}
-	batches, reached, err := r.Raft().Committed(after, min(applied, cmp.Or(order.Through, applied)))
+	batches, reached, err := r.Committed(after, min(applied, cmp.Or(order.Through, applied)), logPartBytes)
 	if errors.Is(err, consensus.ErrTrimmed) {
 		return report, nil
+	} else if err != nil {
+		return nil, err
 	}
 	entries := pb.Encode(&pb.LogEntries{Batches: batches})
 	report.Log = &pb.LogPart{
 		After: after.Index, Through: &pb.CopyMark{Index: reached.Index, Term: reached.Term}, Data: src.compressor.EncodeAll(entries, nil), Bytes: uint64(len(entries)),
 	}
-	return report, err
+	return report, nil
 }
 
 // sendState sends the last part only if all of the copy could be read.

@@ -39,6 +39,8 @@ type stream struct {
 	deliver func(context.Context) error
 	// atCut says that the last record is a cut.
 	atCut bool
+	// uploads are the parts on their way to an archive, oldest first.
+	uploads []*upload
 	// pace holds back copies and segments. Logs cannot wait.
 	pace              *rate.Limiter
 	followed, wroteAt time.Duration
@@ -96,6 +98,9 @@ func (st *stream) insist(ctx context.Context, work func(context.Context) error) 
 		if err == nil {
 			return nil
 		}
+		if errors.Is(err, errOutrun) {
+			st.Log.Warn("a backup has fallen behind, and copies a shard again")
+		}
 		if st.hangUp(); st.Clock.Uptime()-st.wroteAt > giveUpAfter || !wait.Sleep(ctx, retryPause) {
 			return err
 		}
@@ -113,10 +118,8 @@ func (st *stream) reachCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for shard, reached := range cut.Shards {
-		if err := st.copyLog(ctx, uint32(shard), reached.Index); err != nil {
-			return err
-		}
+	if err := st.copyLogs(ctx, -1, cut); err != nil {
+		return err
 	}
 	st.progress.Cut = cut
 	return st.write(ctx, &pb.BackupRecord{Record: &pb.BackupRecord_Cut{Cut: cut}})
@@ -164,52 +167,6 @@ func (st *stream) copyState(ctx context.Context, shard uint32) error {
 		if st.progress.Marks[shard].Index == 0 {
 			return errOutrun
 		}
-	}
-	return nil
-}
-
-// followLogs reads the log of each shard whose copy is whole or under way, if that is due.
-func (st *stream) followLogs(ctx context.Context, copying int) error {
-	if st.Clock.Uptime()-st.followed < followEvery {
-		return nil
-	}
-	st.followed = st.Clock.Uptime()
-	for shard, whole := range st.progress.Whole {
-		if !whole && shard != copying {
-			continue
-		}
-		if err := st.copyLog(ctx, uint32(shard), 0); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copyLog goes up to an index, or with 0 to where the log ends now.
-func (st *stream) copyLog(ctx context.Context, shard uint32, through uint64) error {
-	for exact := through > 0; through == 0 || st.progress.Marks[shard].Index < through; {
-		after := st.progress.Marks[shard]
-		report, err := st.ask(ctx, shard, &pb.BackupOrder{Stage: pb.BackupOrder_SEND_LOG, After: after, Through: through})
-		switch {
-		case err != nil:
-			return err
-		case report.Log == nil:
-			st.progress.Marks[shard], st.progress.Whole[shard] = new(pb.CopyMark), false
-			return errOutrun
-		case report.Log.Through.GetIndex() == after.Index && exact:
-			return fmt.Errorf("the leader of shard %d is behind", shard)
-		case report.Log.Through.GetIndex() == after.Index:
-			return nil
-		}
-		through, st.progress.Marks[shard] = cmp.Or(through, report.Shards[0].Index), report.Log.Through
-		st.progress.LogBytes += report.Log.Bytes
-		if err := st.write(ctx, &pb.BackupRecord{Shard: shard, Record: &pb.BackupRecord_Log{Log: report.Log}}); err != nil {
-			return err
-		}
-	}
-	if st.progress.Marks[shard].Index > through {
-		st.progress.Marks[shard], st.progress.Whole[shard] = new(pb.CopyMark), false
-		return fmt.Errorf("the log of shard %d has gone back", shard)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -135,10 +136,11 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 	shelf := st.catalog()
 	tell := func() error { return send(&tesselv1.BackupPiece{Resume: pb.Encode(st.saved())}) }
 	st.deliver = func(ctx context.Context) error {
-		if stored, err := st.storePart(ctx); err != nil || !stored {
-			return err
+		stored, err := st.storeParts(ctx)
+		if stored != nil {
+			err = cmp.Or(send(&tesselv1.BackupPiece{Resume: stored}), err)
 		}
-		return tell()
+		return err
 	}
 	if st.progress.Cut == nil {
 		if err := st.insist(ctx, st.reachStoredCut); err != nil {
@@ -166,13 +168,17 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 			return ctx.Err()
 		}
 	}
-	if err := st.insist(ctx, func(ctx context.Context) error { return shelf.publish(ctx, st.saved()) }); err != nil {
+	var name string
+	if err := st.insist(ctx, func(ctx context.Context) (err error) {
+		name, err = shelf.publish(ctx, st.saved(), st.Clock.Now())
+		return err
+	}); err != nil {
 		return err
 	}
 	if err := shelf.prune(ctx, st.progress, st.Clock.Now()); err != nil {
 		st.Log.Warn("could not delete what earlier backups left in the archive", "error", err)
 	}
-	return send(&tesselv1.BackupPiece{Name: pointOf(st.progress).String(), Taken: st.progress.Cut.Taken})
+	return send(&tesselv1.BackupPiece{Name: name, Taken: st.progress.Cut.Taken})
 }
 
 // unarchived counts the segments of a cut that the archive lacks, by a later report.
@@ -181,28 +187,4 @@ func unarchived(cut *pb.Cut, now []*pb.ShardReport) (segments uint64) {
 		segments += then.Segments - min(then.Segments, now[shard].GetArchived())
 	}
 	return segments
-}
-
-// partBytes is the size at which a stream's records become an object, if no cut comes first.
-const partBytes = 8 << 20
-
-// storePart puts what is unsent in the archive, if it is large or ends with a cut.
-func (st *stream) storePart(ctx context.Context) (stored bool, _ error) {
-	if st.unsent.Len() < partBytes && (st.unsent.Len() == 0 || !st.atCut) {
-		return false, nil
-	}
-	if err := st.catalog().addPart(ctx, st.progress, st.unsent.Bytes()); err != nil {
-		return false, err
-	}
-	st.unsent.Reset()
-	return true, nil
-}
-
-// reachStoredCut first stores what an earlier try could not, which bounds what is unsent.
-func (st *stream) reachStoredCut(ctx context.Context) error {
-	hadCut := st.atCut && st.unsent.Len() > 0
-	if err := st.deliver(ctx); err != nil || hadCut {
-		return err
-	}
-	return st.reachCut(ctx)
 }

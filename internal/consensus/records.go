@@ -236,11 +236,15 @@ func (s *store) entry(l *groupLog, index uint64) (*raftpb.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	return entryIn(record, l.id, index)
+}
+
+func entryIn(record []byte, group GroupID, index uint64) (*raftpb.Entry, error) {
 	d := decoder{rest: record}
 	kind, id := d.number(), GroupID(d.number())
 	_, _, e := d.entry()
-	if d.err != nil || kind != recordEntry || id != l.id || e.GetIndex() != index {
-		return nil, fmt.Errorf("%w: entry %d of group %d is not where it was written", wal.ErrDamaged, index, l.id)
+	if d.err != nil || kind != recordEntry || id != group || e.GetIndex() != index {
+		return nil, fmt.Errorf("%w: entry %d of group %d is not where it was written", wal.ErrDamaged, index, group)
 	}
 	return e, nil
 }

@@ -71,9 +71,7 @@ func (n *lifetime) keepArchive() {
 		for ok := true; ok; ok = wait.Sleep(ctx, announceArchiveEvery) {
 			status := g.archiver.Status()
 			own, failure := g.backups.Standing()
-			if own.After(backedUp) {
-				backedUp = own
-			}
+			backedUp = backup.Later(backedUp, own, n.clock.Now())
 			if status.ContinuousBackup = n.cfg.ContinuousBackup; !backedUp.IsZero() {
 				status.BackedUp = timestamppb.New(backedUp)
 			}
@@ -113,8 +111,8 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 		}
 		all.ArchivedSegments, all.WaitingSegments, all.BadObjects = all.ArchivedSegments+own.ArchivedSegments, all.WaitingSegments+own.WaitingSegments, all.BadObjects+own.BadObjects
 		all.BadObjectExample, all.BackupFailure = cmp.Or(all.BadObjectExample, own.BadObjectExample), cmp.Or(all.BackupFailure, own.BackupFailure)
-		if all.ContinuousBackup = all.ContinuousBackup || own.ContinuousBackup; own.BackedUp.AsTime().After(all.BackedUp.AsTime()) {
-			all.BackedUp = own.BackedUp
+		if all.ContinuousBackup = all.ContinuousBackup || own.ContinuousBackup; own.BackedUp != nil {
+			all.BackedUp = timestamppb.New(backup.Later(all.BackedUp.AsTime(), own.BackedUp.AsTime(), now))
 		}
 	}
 	all := status.Archive

@@ -75,6 +75,7 @@ func (m machine) Apply(entries []consensus.Entry, through consensus.Mark) error 
 }
 
 func (m machine) apply(entries []consensus.Entry, batches []*pb.Batch, through consensus.Mark) error {
+	m.recent.add(m.Applied(), entries, through, m.Clock.Uptime())
 	applied, err := m.state.Apply(batches, store.Mark(through))
 	if err != nil {
 		return err

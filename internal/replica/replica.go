@@ -28,6 +28,7 @@ type Replica struct {
 	followers  followers
 	grown      wait.Signal
 	comparison comparison
+	recent     recentLog
 	watch      stopwatch
 	knowsTime  atomic.Bool
 	commands   atomic.Uint64

@@ -143,16 +143,26 @@ func (l *Log) Trim(before Position) { l.open.trim = before }
 
 // Read returns a copy of a record that has not been trimmed, flushed or not.
 func (l *Log) Read(ref Ref) ([]byte, error) {
-	raw := make([]byte, recordHeaderSize+int(ref.Size))
+	var unflushed []byte
 	switch {
 	case ref.At >= l.open.at:
-		copy(raw, l.open.data[ref.At-l.open.at:])
+		unflushed = l.open.data[ref.At-l.open.at:]
 	case ref.At >= l.sealed.at:
-		copy(raw, l.sealed.data[ref.At-l.sealed.at:])
+		unflushed = l.sealed.data[ref.At-l.sealed.at:]
 	default:
-		if err := l.segments.read(raw, ref.At); err != nil {
-			return nil, fmt.Errorf("wal: read at %d: %w", ref.At, err)
-		}
+		return l.ReadFlushed(ref)
+	}
+	raw := make([]byte, recordHeaderSize+int(ref.Size))
+	copy(raw, unflushed)
+	return parseRecord(raw)
+}
+
+// ReadFlushed reads a record that is before Flushed. Any goroutine may call it. If the record
+// has been trimmed meanwhile it fails, or gives another record.
+func (l *Log) ReadFlushed(ref Ref) ([]byte, error) {
+	raw := make([]byte, recordHeaderSize+int(ref.Size))
+	if err := l.segments.read(raw, ref.At); err != nil {
+		return nil, fmt.Errorf("wal: read at %d: %w", ref.At, err)
 	}
 	return parseRecord(raw)
 }

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/consensus"
+)
+
+const (
+	// A replica keeps what it has applied for recentFor, as long as a backup has read its log within that time.
+	recentFor   = 2 * time.Second
+	recentBytes = 8 << 20
+)
+
+// recentLog spares a backup that keeps up a disk read for each entry. The log itself is not in the page cache.
+type recentLog struct {
+	wantedUntil atomic.Int64
+
+	mu sync.Mutex
+	// The spans follow one another from after.
+	after consensus.Mark
+	spans []span
+	bytes int
+}
+
+// span is what one call of Apply took.
+type span struct {
+	at        time.Duration
+	proposals [][]byte
+	bytes     int
+	through   consensus.Mark
+}
+
+func (l *recentLog) add(after consensus.Mark, entries []consensus.Entry, through consensus.Mark, now time.Duration) {
+	until := time.Duration(l.wantedUntil.Load())
+	if until == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now > until || len(l.spans) == 0 || l.spans[len(l.spans)-1].through.Index != after.Index {
+		l.after, l.spans, l.bytes = after, nil, 0
+	}
+	if now > until {
+		l.wantedUntil.CompareAndSwap(int64(until), 0)
+		return
+	}
+	s := span{at: now, through: consensus.Mark{Index: through.Index, Term: through.Term}}
+	for _, e := range entries {
+		s.proposals, s.bytes = append(s.proposals, e.Data), s.bytes+len(e.Data)
+	}
+	l.spans, l.bytes = append(l.spans, s), l.bytes+s.bytes
+	for len(l.spans) > 0 && (l.bytes > recentBytes || now-l.spans[0].at > recentFor) {
+		l.after, l.bytes = l.spans[0].through, l.bytes-l.spans[0].bytes
+		l.spans[0], l.spans = span{}, l.spans[1:]
+	}
+}
+
+// read gives whole spans only, and so perhaps nothing.
+func (l *recentLog) read(after consensus.Mark, through, bytes uint64) (proposals [][]byte, reached consensus.Mark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isAfter := func(m consensus.Mark) bool { return m.Index == after.Index && m.Term == after.Term }
+	first, size := slices.IndexFunc(l.spans, func(s span) bool { return isAfter(s.through) })+1, uint64(0)
+	if reached = after; first == 0 && !isAfter(l.after) {
+		return nil, after
+	}
+	for _, s := range l.spans[first:] {
+		if s.through.Index > through || size >= bytes {
+			break
+		}
+		proposals, size, reached = append(proposals, s.proposals...), size+uint64(s.bytes), s.through
+	}
+	return proposals, reached
+}
+
+// Committed is consensus.Group.Committed, from memory if it can be.
+func (r *Replica) Committed(after consensus.Mark, through, bytes uint64) ([][]byte, consensus.Mark, error) {
+	r.recent.wantedUntil.Store(int64(r.Clock.Uptime() + recentFor))
+	if proposals, reached := r.recent.read(after, through, bytes); reached.Index > after.Index || after.Index >= through {
+		return proposals, reached, nil
+	}
+	return r.group.Committed(after, through, bytes)
+}
