@@ -56,4 +56,6 @@ Virtual machines of 4 cores, 50,000 steps a second for 10 s, one run each. Their
 | 48 shards, tails switched off | 20.4 | 65 | |
 | With tails | 15.0 | 36 | |
 
-[Performance](../docs/performance.md#on-separate-machines) has the sites of 3, 5 and 20 side by side.
+With 24 shards, three runs each in turn, the median was 8.8 ms on three servers, 12.2 on five and 10.9 on twenty. That is **1.38 and 1.24 times**, against an aim of 1.25.
+A step on three servers waits for the quicker of two others, and with witnesses for the third of four. Five servers also [keep their rounds in step](cost-of-a-round.md#choices), which twenty do not. The one pair of runs
+without that showed no gain (15.7 ms against 15.0), so the cause of the difference between five and twenty is not known.
