@@ -10,7 +10,7 @@ Inline data was checked for UTF-8, for depth and for syntax, scanned again at ea
 
 The codec now translates between JSON and a message's binary form, from a table made of its descriptor. Data is checked once, passed over once and copied.
 Unusual values still go to protojson, one field at a time, so its rules and errors hold. Filling messages by reflection was the alternative, and was not built: it pays for each field that is unset.
-The feed's own writer of common entries is gone; a feed's pages were not timed again.
+The feed's own writer of common entries is gone. In one run each, its pages then caught up at 183,000 a second against 195,000. CloudEvents, which never used that writer, fell as much.
 
 A test compares every message of the API with protojson, both ways. The old codec and the new also agreed on 344,000 fuzzed documents.
 
@@ -35,4 +35,5 @@ On a quiet real machine both builds keep up with 10,000 a second, so that shows 
 
 - A typed kind spends 45% of its servers' CPU in `encoding/json`: a command is decoded, and its event encoded and decoded again. Another library would read some values differently, and old journals must replay alike.
 - Standbys decode each event twice more, which took a typed step from 140 to about 180 µs in these runs.
+- Followers cost about 80 µs for each entry that each gets, as before.
 - A message is four commands and a read of the inbox. Its profile is flat.
