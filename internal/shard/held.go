@@ -21,7 +21,8 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 	v.scanUnder(releaseTable.key().number(q.GetRun()), func(rest, _ []byte) bool {
 		// One in doubt may stay unsettled for days, and loses nothing if its run stops.
 		c := v.indexedCommitment(cutText(rest)).Commitment
-		if c.State == tesselv1.CommitmentState_OPEN && !(run.GetYielded() && v.reported(&head{subject: c.Subject, SubjectRow: v.subjectRow(c.Subject)}, c)) {
+		reported := run.GetYielded() && v.reported(&head{subject: c.Subject, SubjectRow: v.subjectRow(c.Subject)}, c)
+		if c.State == tesselv1.CommitmentState_OPEN && !reported {
 			held.Releases++
 		}
 		return true
