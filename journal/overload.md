@@ -64,3 +64,5 @@ Still open:
 - Such a subject still slows the other requests on its own stream.
 - In one overloaded run the client saw leaders change. The cause was not looked for; the disk was shared with other work.
 - The simulator's callers use a goroutine for each retry. On 4 cores shared with the servers they took three, and little was saved. That was not run again after the third cure.
+
+The 16,384 was [later halved](batches.md#bystanders).

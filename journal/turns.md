@@ -16,7 +16,7 @@ and the same replica. And the one that [fetched a step's memory](memory-waits.md
 | Option | Verdict |
 | --- | --- |
 | Decide on the goroutine that reads the stream | Not built. A slow handler would stop the stream, and one core would bound a client. |
-| Carry a batch as one unit, from decoding to its receipts | Not built. Its requests part ways at every layer: a subject is asleep, fenced, slow or elsewhere. Each layer's rules would be written twice. After the row below, the closures, locks and lists that it would save come to an estimated 1 to 1.5 µs. |
+| Carry a batch as one unit, from decoding to its receipts | Not built then, and [built later](batches.md). Its requests part ways at every layer: a subject is asleep, fenced, slow or elsewhere. Each layer's rules would be written twice. After the row below, the closures, locks and lists that it would save come to an estimated 1 to 1.5 µs. |
 | One goroutine for each shard, joined by others when turns wait | Kept. Slow handlers now delay their shard's other subjects by 1 to 10 ms. |
 
 ## Kept

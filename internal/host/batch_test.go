@@ -104,7 +104,7 @@ func TestASlowHandlerHoldsBackNoneOfItsBatch(t *testing.T) {
 }
 
 func TestNoStepWaitsForAKindThatHasBeenSlow(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
+	run(t, func(_ *testing.T, s *site) {
 		a := s.start("a")
 		a.save(box, script{})
 		slow := script{Sleep: 500 * time.Microsecond}
