@@ -26,3 +26,14 @@ A tractor that answers within 500 ms costs nothing more, and a slower one costs 
 Between the discard and its entry, a retry hears `unknown` and not the refusal, since the same id may still be sent on board and run.
 
 The mark was first a field of the request. Clearing it would have changed the size by which the inbox is counted, so it is a field of the item.
+
+## A retry on board
+
+The black-box check later found one more way, in one run of several. A caller on board was told `QUEUED` while the subject was arriving. The handler failed, and the request was parked.
+33 ms later the caller's retry ran on board, failed again, and was saved as refused. That was the request's first result, so the parked copy left without running.
+
+A server's shard would have called that retry a repeat, but it leaves ids to a tractor. The tractor now remembers which ids it has parked, or has heard to be queued,
+and a failure under one of them is retryable and not recorded. A success stands, as before.
+
+Making every failure on board retryable would cover a copy that the tractor has not heard of, but an offline program would then retry a mistyped command for ever. That was not built.
+In that case the caller who retried gets the refusal, and the first result stands.

@@ -23,10 +23,11 @@ const inTouchBytes = 256 << 10
 // changes only by a record that goes to the spool, and is rebuilt from those.
 type ledger struct {
 	*Config
-	self  *tesselv1.Host
-	data  *folder.Folder
-	spool *spool.Spool
-	tasks *wait.Group
+	self   *tesselv1.Host
+	data   *folder.Folder
+	spool  *spool.Spool
+	tasks  *wait.Group
+	queued queuedIDs
 	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.
 	changed                                   wait.Signal
 	flushDue, uploadDue, stewardDue, learnDue wait.Bell
@@ -149,6 +150,7 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 		return denied
 	}
 	l.head, l.tail = step.Position, append(l.tail, step.Entry)
+	l.queued.follow(entry)
 	if entry.Parked != nil {
 		l.parkedAt = step.Position
 	}

@@ -87,7 +87,7 @@ func (l *ledger) checkRepeat(entry *tesselv1.Entry) *pb.Result {
 	}
 	switch known := l.requests.outcome(id.Name, id.Sequence); {
 	case known == nil:
-		return nil
+		return l.queued.spare(entry)
 	case entry.Takes == 0:
 		receipt := repeat(known, entry.Request.Digest)
 		return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Receipt: receipt, Refusal: receipt.Refusal}

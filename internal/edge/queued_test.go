@@ -58,3 +58,21 @@ func TestARequestThatWasSaidToBeQueuedIsNotGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryOnBoardThatFailsDoesNotUseUpTheQueuedCopy(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startFussy().awaitHolding()
+		request := tr.request("bad")
+		request.QueueSeconds = 3600
+		queued, err := y.direct().Send(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, queued.Status)
+		time.Sleep(time.Second)
+		retried, _ := tr.Send(t.Context(), request)
+		require.True(t, retried.Refusal.Retryable(), "%v", retried)
+		tr.kill()
+		tr.start()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"bad"}, tr.events())
+	})
+}

@@ -18,7 +18,7 @@ func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal fun
 	l := &ledger{
 		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
 		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(), learnDue: wait.NewBell(),
-		archive: archive{pinned: map[requestKey]int{}},
+		archive: archive{pinned: map[requestKey]int{}}, queued: queuedIDs{},
 	}
 	if err := l.recoverOrSalvage(); err != nil {
 		return nil, err

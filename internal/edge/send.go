@@ -189,7 +189,13 @@ func (t *Tractor) forward(ctx context.Context, r *trip) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTime)
 	defer cancel()
 	if r.req.RequestId != "" {
-		r.first(t.sendToSite(ctx, r.req))
+		receipt := t.sendToSite(ctx, r.req)
+		if receipt.Status == tesselv1.Status_QUEUED && r.req.Subject == t.cfg.Subject {
+			t.ledger.mu.Lock()
+			t.ledger.queued.add(r.req.RequestId, r.req.Sequence)
+			t.ledger.mu.Unlock()
+		}
+		r.first(receipt)
 		return
 	}
 	id, req := t.lanes.Take(subject.HashOf(r.req.Subject)), r.req.CloneVT()
