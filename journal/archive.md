@@ -9,7 +9,7 @@ Reading its source (core 1.49.0, S3 1.116.1) changed these defaults:
 
 | The SDK | What Tessel does |
 | --- | --- |
-| Three attempts, up to 20 s apart | Up to 1 s apart. A reader is waiting, and uploads are retried from outside. |
+| Three attempts, up to 20 s apart | Up to 250 ms apart. A reader is waiting, and uploads are retried from outside. |
 | A quota of 500 retry tokens, at 14 a retry | None. An outage would spend it in 36 retries. |
 | Times out a dial and a handshake, and no whole call | 15 s for each call, and more by size |
 | Asks the EC2 metadata address when it finds no credentials | Only if the operator says so. Off EC2 that address may be anyone's. |

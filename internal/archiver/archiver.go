@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/archive"
 	"github.com/tessel-freight/tessel/internal/env"
@@ -49,7 +51,8 @@ type Config struct {
 type Archiver struct {
 	Config
 	// surveys has nil for a shard with no replica here.
-	surveys []atomic.Pointer[survey]
+	surveys  []atomic.Pointer[survey]
+	underWay *semaphore.Weighted
 
 	mu sync.Mutex
 	// bad has the objects that were found missing or damaged, and are not yet mended.
@@ -76,7 +79,7 @@ type failure struct {
 
 // New returns an archiver that does nothing but answer until it is run.
 func New(cfg Config) *Archiver {
-	return &Archiver{Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), bad: map[segment.Info]error{}}
+	return &Archiver{Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{}}
 }
 
 // Run works until the context ends.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,10 +19,11 @@ import (
 )
 
 const (
-	// atOnce is how many shards a job works on. Each upload holds a segment in memory.
-	atOnce = 3
+	// atOnce is how many shards a job works on, and bytesAtOnce bounds all their segments. An upload holds one in memory.
+	atOnce      = 4
+	bytesAtOnce = 64 << 20
 	// turn is how many of a shard's segments a job takes before the next shard's.
-	turn = 8
+	turn = 16
 	// recordTime bounds the wait for a shard that has lost its leader. The next one uploads the segment again.
 	recordTime = 5 * time.Second
 )
@@ -43,20 +45,41 @@ func (a *Archiver) eachShard(work func(shard uint32, s *survey) error) error {
 func (a *Archiver) upload(ctx context.Context) error {
 	return a.eachShard(func(shard uint32, s *survey) error {
 		// The survey may be from before the last upload.
-		first := s.state.Archived()
-		for next := first; next < min(uint64(len(s.all)), first+turn) && a.Leads(shard); next++ {
-			if err := a.put(ctx, s.all[next]); err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(ctx, recordTime)
-			recorded := a.Record(ctx, shard, next+1) == nil
-			// A shard that cannot save is no fault of the archive's, and the status says so already.
-			if cancel(); !recorded {
-				break
-			}
+		first := int(min(s.state.Archived(), uint64(len(s.all))))
+		if !a.Leads(shard) {
+			return nil
 		}
-		return nil
+		done, err := a.leading(ctx, s.all[first:], a.put)
+		if len(done) > 0 {
+			ctx, cancel := context.WithTimeout(ctx, recordTime)
+			defer cancel()
+			// A shard that cannot save is no fault of the archive's, and the status says so already.
+			_ = a.Record(ctx, shard, uint64(first+len(done)))
+		}
+		return err
 	})
+}
+
+// leading works on a turn's segments at once, so that a slow archive is not waited for once for each.
+// It returns those before the first that failed.
+func (a *Archiver) leading(ctx context.Context, infos []segment.Info, work func(context.Context, segment.Info) error) ([]segment.Info, error) {
+	infos = infos[:min(len(infos), turn)]
+	errs := make([]error, len(infos))
+	var tasks sync.WaitGroup
+	for i, info := range infos {
+		weight := min(info.Bytes, bytesAtOnce)
+		if errs[i] = a.underWay.Acquire(ctx, weight); errs[i] == nil {
+			tasks.Go(func() {
+				defer a.underWay.Release(weight)
+				errs[i] = work(ctx, info)
+			})
+		}
+	}
+	tasks.Wait()
+	if failed := slices.IndexFunc(errs, func(err error) bool { return err != nil }); failed >= 0 {
+		return infos[:failed], errs[failed]
+	}
+	return infos, nil
 }
 
 // put leaves a sound object alone, since an earlier leader may have had it recorded, and a bad write could spoil it.
@@ -84,16 +107,17 @@ func (a *Archiver) drop(ctx context.Context) error {
 		if len(doomed) == 0 {
 			s.dropped.Store(int64(a.Local.Count(shard)))
 		}
-		for _, info := range doomed[:min(len(doomed), turn)] {
-			if a.isBad(info) {
-				return nil
-			}
-			if err := a.Check(ctx, info); err != nil {
-				return a.judge(info, err)
-			}
+		if bad := slices.IndexFunc(doomed, a.isBad); bad >= 0 {
+			doomed = doomed[:bad]
+		}
+		sound, unsound := a.leading(ctx, doomed, a.Check)
+		for _, info := range sound {
 			if err := s.state.DropSegment(ctx, info); err != nil {
 				return fmt.Errorf("dropping %v: %w", info, err)
 			}
+		}
+		if unsound != nil {
+			return a.judge(doomed[len(sound)], unsound)
 		}
 		return nil
 	})

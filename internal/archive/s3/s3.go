@@ -28,7 +28,7 @@ import (
 )
 
 // retryPause replaces the SDK's 20 s. Callers try again by themselves, and a reader is waiting.
-const retryPause = time.Second
+const retryPause = 250 * time.Millisecond
 
 // Open returns the store at an address, which may also be a folder's. It makes no call.
 func Open(ctx context.Context, address string) (archive.Store, error) {
