@@ -139,6 +139,35 @@ func TestAContinuousBackupLosesOnlySecondsThroughFaults(t *testing.T) {
 	})
 }
 
+func TestAFirstContinuousBackupGoesOnWhereItsLastKeeperStopped(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().fill(16)
+		y.Kill(y.Servers()...)
+		objects := fault.NewArchive(1)
+		y.withArchive(objects, true)
+		// Nothing is sealed, so all of it is live state. The backup's cut comes long after its first part.
+		adjust := y.Adjust
+		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.SegmentBytes = 0 }
+		objects.Set(fault.ArchiveFaults{Delay: 2 * time.Second})
+		y.Start("yard1", "yard2", "yard3")
+		y.await("progress is noted", func() bool {
+			objects.Set(fault.ArchiveFaults{})
+			defer objects.Set(fault.ArchiveFaults{Delay: 2 * time.Second})
+			return slices.ContainsFunc(archivetest.Names(t, objects, "yard/backups/test"), func(name string) bool { return strings.HasPrefix(name, "unfinished") })
+		})
+		y.Kill(y.Servers()...)
+		objects.Set(fault.ArchiveFaults{})
+		require.Empty(t, archivetest.Names(t, objects, "yard/backups/test/points"))
+		series, _, _ := strings.Cut(archivetest.Names(t, objects, parts)[0], ".")
+		y.Start("yard1", "yard2", "yard3")
+		y.AwaitHealth()
+		require.Contains(t, y.RestoreFrom(objects, "").Name, series)
+		for i := range 32 {
+			require.NotEmpty(t, y.journal(fmt.Sprint("yard/log/", i)))
+		}
+	})
+}
+
 func (y *yard) awaitProblem(words string) {
 	y.T.Helper()
 	y.Await(words, func(s *tesselv1.SiteStatus) bool { return strings.Contains(strings.Join(s.Problems, "\n"), words) })

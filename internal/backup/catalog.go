@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -106,7 +107,7 @@ func (c Catalog) readPart(ctx context.Context, of series, part *pb.BackupPart, t
 func (c Catalog) save(ctx context.Context, name string, p *pb.BackupProgress) error {
 	var data bytes.Buffer
 	w := newFrameWriter(&data)
-	manifest := &pb.Manifest{Cluster: c.Cluster, Site: c.Site, Taken: p.Cut.Taken, Shards: uint32(len(p.Cut.Shards))}
+	manifest := &pb.Manifest{Cluster: c.Cluster, Site: c.Site, Taken: cmp.Or(p.Cut.GetTaken(), timestamppb.New(time.UnixMilli(p.BeganUnixMs))), Shards: uint32(max(len(p.Cut.GetShards()), len(p.Marks)))}
 	if err := errors.Join(w.begin(manifest), w.send(pb.Encode(p))); err != nil {
 		return err
 	}
@@ -143,6 +144,9 @@ func (c Catalog) publish(ctx context.Context, p *pb.BackupProgress, now time.Tim
 
 // latestCut names the object that says how far a site had come, whether or not a backup got that far.
 func latestCut(siteID uint64) string { return fmt.Sprintf("latest-cut-%x", siteID) }
+
+// unfinished names the progress of a series that has no point yet.
+func unfinished(siteID uint64) string { return fmt.Sprintf("unfinished-%x", siteID) }
 
 // kept picks the points of a site's continuous backup that stay. The newest series has two, in case one is lost.
 func kept(points []point, now time.Time) (keep []point) {

@@ -100,9 +100,16 @@ func (s *Service) keepSeries(ctx context.Context) {
 	for ; err != nil && wait.Sleep(ctx, time.Second); progress, err = s.lastProgress(ctx) {
 		s.note(time.Time{}, err)
 	}
+	// Copying a large live state may take longer than a server leads. If that progress is lost, the copy only begins again.
+	next, _ := s.catalog().load(ctx, unfinished(s.Map().GetSiteId()))
+	if next.GetBeganUnixMs() <= progress.GetBeganUnixMs() {
+		next = nil
+	} else if progress == nil {
+		progress, next = next, nil
+	}
 	older := wait.NewGroup()
 	defer func() { older.Stop() }()
-	for ; ctx.Err() == nil; progress = nil {
+	for ; ctx.Err() == nil; progress, next = next, nil {
 		st, err := s.newStream(progress, 0)
 		if err != nil {
 			s.note(time.Time{}, err)
@@ -155,8 +162,8 @@ type continuous struct {
 	// spent rings when the series should be replaced.
 	spent wait.Bell
 	// waiting has the cuts whose segments are not yet all in the archive, oldest first.
-	waiting []*pb.BackupProgress
-	audited time.Duration
+	waiting        []*pb.BackupProgress
+	audited, noted time.Duration
 	// broken is set once a part is known to be lost.
 	broken error
 }
@@ -167,7 +174,11 @@ const mostWaiting = 16
 func (c *continuous) run(ctx context.Context) {
 	defer c.hangUp()
 	c.deliver = func(ctx context.Context) error {
-		_, err := c.storeParts(ctx)
+		stored, err := c.storeParts(ctx)
+		if now := c.Clock.Uptime(); stored != nil && !c.hasPoint.Load() && now-c.noted >= cutEvery {
+			var p pb.BackupProgress
+			c.noted, err = now, errors.Join(err, p.UnmarshalVT(stored), c.catalog().save(ctx, unfinished(c.progress.SiteId), &p))
+		}
 		return err
 	}
 	for c.broken == nil && ctx.Err() == nil {

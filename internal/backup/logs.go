@@ -15,7 +15,8 @@ func (st *stream) followLogs(ctx context.Context, copying int) error {
 	if st.Clock.Uptime()-st.followed < followEvery {
 		return nil
 	}
-	st.followed = st.Clock.Uptime()
+	// Counted from its end, or logs that are slow to read would leave a copy no time.
+	defer func() { st.followed = st.Clock.Uptime() }()
 	return st.copyLogs(ctx, copying, nil)
 }
 
