@@ -60,6 +60,9 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 	m.awake += counted
 	workerBusy := m.cfg.Listener == nil && m.offeredToAny()
 	for _, p := range m.peers {
+		if p.Silent || elapsed >= SilenceLimit { // One end has been away.
+			p.suspicion.settling = settleTime
+		}
 		p.listen(counted)
 		if p.Suspect != p.suspicion.suspect {
 			p.Suspect = p.suspicion.suspect

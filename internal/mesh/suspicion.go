@@ -22,6 +22,8 @@ const (
 	// A gap is half forgotten after noiseHalfLife, and one that raised a false alarm after alarmHalfLife.
 	noiseHalfLife = 10 * time.Second
 	alarmHalfLife = 10 * time.Minute
+	// A server stalls as it starts or catches up, and that says little of its next ten minutes. So for settleTime a false alarm is only noise.
+	settleTime = 10 * time.Second
 )
 
 // suspicion is the detector of one peer. It has no clock or lock.
@@ -30,11 +32,13 @@ type suspicion struct {
 	gap time.Duration
 	// noise and falseAlarm are the longest gaps that ended, without and with an alarm. Both fade.
 	noise, falseAlarm float64
+	// settling is what is left of settleTime.
+	settling time.Duration
 	// seconded says that another server suspects the peer, in this gap.
 	seconded, suspect bool
 }
 
-func newSuspicion() suspicion { return suspicion{noise: float64(firstNoise)} }
+func newSuspicion() suspicion { return suspicion{noise: float64(firstNoise), settling: settleTime} }
 
 // patience is the gap that makes a suspect. A link that is too noisy never has one before it is silent.
 func (s *suspicion) patience() time.Duration {
@@ -48,16 +52,18 @@ func (s *suspicion) patience() time.Duration {
 func (s *suspicion) pass(span time.Duration, arrived bool) {
 	s.noise *= math.Exp2(-float64(span) / float64(noiseHalfLife))
 	s.falseAlarm *= math.Exp2(-float64(span) / float64(alarmHalfLife))
+	s.settling = max(s.settling-span, 0)
 	if !arrived {
 		s.gap += span
 		s.suspect = s.suspect || s.gap >= s.patience()
 		return
 	}
 	// A stall that comes again keeps the memory of its alarm fresh.
-	if s.suspect || s.falseAlarm > float64(leastPatience) && float64(s.gap) <= 1.5*s.falseAlarm {
+	again := s.falseAlarm > float64(leastPatience) && float64(s.gap) <= 1.5*s.falseAlarm
+	if s.settling == 0 && (s.suspect || again) {
 		s.falseAlarm = max(s.falseAlarm, float64(s.gap))
 	}
-	if !s.suspect {
+	if !s.suspect || s.settling > 0 {
 		s.noise = max(s.noise, float64(s.gap))
 	}
 	s.clear()

@@ -57,6 +57,14 @@ func TestAFalseAlarmIsNotRaisedAgain(t *testing.T) {
 	require.Equal(t, leastPatience, s.timeToSuspect())
 }
 
+func TestAFalseAlarmAsAServerStartsIsSoonForgotten(t *testing.T) {
+	s := newSuspicion()
+	s.live(3*time.Second, 10*time.Millisecond)
+	require.Equal(t, 1, s.live(400*time.Millisecond, 100*time.Millisecond))
+	s.live(30*time.Second, 10*time.Millisecond)
+	require.Equal(t, leastPatience, s.timeToSuspect())
+}
+
 func TestOnlyABusyLinkIsBrisk(t *testing.T) {
 	var p pulse
 	for i := range 1000 {
