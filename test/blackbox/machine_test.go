@@ -3,9 +3,12 @@
 package blackbox
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -45,11 +48,15 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 			env: append(env, "CRANE="+l.Crane, "SHAKY="+l.shaky, "GOMAXPROCS=2")}
 		t.Cleanup(m.processes[name].kill)
 	}
+	// With so little local history, the faults also meet uploads, drops and reads from the archive.
+	archive, err := filepath.Abs(dir + "/archive")
+	must(errors.Join(err, os.Mkdir(archive, 0o700)))
 	for site, size := range sizes {
 		for i := range size {
 			name, front, behind := fmt.Sprint(site, i+1), at.free(), at.free()
 			l.Sites[site] = append(l.Sites[site], place{name, at.free(), front})
-			add(name, "serve", "TESSEL_PEER_LISTEN="+behind)
+			add(name, "serve", "TESSEL_PEER_LISTEN="+behind,
+				"TESSEL_ARCHIVE=file://"+archive, "TESSEL_LOCAL_HISTORY_MIB=1", "TESSEL_CONTINUOUS_BACKUP=true")
 			m.processes[name].front, m.processes[name].behind = front, behind
 		}
 	}
