@@ -91,3 +91,9 @@ A listing showed `control-state`, `site-map`, `store` and one empty folder. The 
 We infer that the trial's own log line set off the last two ambushes: each names that host, and each delay is one that an ambush draws. The queued request and a message stayed in the inbox, and new requests were refused as `subject_stopped`.
 It is the product's known limit, which the simulator aims at. The day should bring such a subject back as an operator would, once it has checked that four kills hit its trials, and then demand the work.
 The product could make it rarer by not counting a death that other servers shared, as the one at 38 ms was.
+
+## A replica that had just moved away
+
+Three days in about 20,000 (8462700, 9722455, 9932949) ended with a replica that had none of a journal. In 9722455 the log shows why: the site was healthy, a restarted server then counted as steady,
+and a shard moved to it between the last status and the stop. Its old holder had rightly erased it. The judge was wrong, since it watched the replicas for 1 s and a move can begin after 2 s.
+It now watches them for 3.5 s. A follower still has only 1 s to catch up with what was described.

@@ -41,12 +41,16 @@ func (f *fleet) inspect(ctx context.Context, cluster *reach.Cluster) (endings []
 	return endings, nil
 }
 
+// rebalancing is how long a healthy site may take to begin moving replicas to a server that has just restarted.
+const rebalancing = 2500 * time.Millisecond
+
 // look succeeds if a site is healthy and has the same replicas before and after its subjects are described.
 func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (err error) {
 	at := cluster.Sites[number]
 	if e.status, err = healthOf(ctx, at); err != nil {
 		return err
 	}
+	wait.Sleep(ctx, rebalancing)
 	e.subjects = nil
 	for _, subject := range cluster.Plan.Sites[number].AllSubjects() {
 		found, err := at.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: cluster.IDs[subject]})
