@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,6 +78,7 @@ func (l *line) use(exchange func() error) error {
 type leaders struct {
 	*Service
 	lines      map[string]*line
+	shunned    map[string]time.Duration
 	failedCuts int
 }
 
@@ -96,8 +98,41 @@ func (s *Service) leaderOf(shard uint32) (string, error) {
 
 func (ls *leaders) lineTo(ctx context.Context, shard uint32) (*line, error) {
 	name, err := ls.leaderOf(shard)
-	if err != nil || ls.lines[name] != nil {
-		return ls.lines[name], err
+	if err != nil {
+		return nil, err
+	}
+	return ls.lineToServer(ctx, name)
+}
+
+// shunFor is how long a replica that failed to give its log is passed over.
+const shunFor = 30 * time.Second
+
+// logLine reads a shard's log from the same replica whoever leads the shard or takes the backup, since that one
+// has its last seconds in memory. The leader stands in for a replica that has failed.
+func (ls *leaders) logLine(ctx context.Context, shard uint32) (*line, error) {
+	m := ls.Map()
+	replicas := slices.Sorted(slices.Values(m.Groups[shard].Want))
+	name := m.Server(replicas[int(shard)%len(replicas)]).GetName()
+	if member, heard := ls.Roster.View().Heard[name]; heard && member.Recovered && !member.Behind && ls.Clock.Uptime() >= ls.shunned[name] {
+		l, err := ls.lineToServer(ctx, name)
+		if err != nil {
+			ls.shun(name)
+		}
+		return l, err
+	}
+	return ls.lineTo(ctx, shard)
+}
+
+func (ls *leaders) shun(server string) {
+	if ls.shunned == nil {
+		ls.shunned = map[string]time.Duration{}
+	}
+	ls.shunned[server] = ls.Clock.Uptime() + shunFor
+}
+
+func (ls *leaders) lineToServer(ctx context.Context, name string) (*line, error) {
+	if l := ls.lines[name]; l != nil {
+		return l, nil
 	}
 	l, err := ls.dial(ctx, name)
 	if err != nil {

@@ -21,14 +21,14 @@ func (st *stream) followLogs(ctx context.Context, copying int) error {
 }
 
 // copyLogs reads the log of each shard whose copy is whole or under way, up to a cut if there is one.
-// It asks all leaders at once, since on busy servers the round trips would otherwise take longer than the logs do to grow.
+// It asks all servers at once, since on busy servers the round trips would otherwise take longer than the logs do to grow.
 func (st *stream) copyLogs(ctx context.Context, copying int, cut *pb.Cut) error {
 	led := map[*line][]uint32{}
 	for shard := range uint32(st.Shards) {
 		if !st.progress.Whole[shard] && int(shard) != copying {
 			continue
 		}
-		l, err := st.lineTo(ctx, shard)
+		l, err := st.logLine(ctx, shard)
 		if err != nil {
 			return err
 		}
@@ -61,6 +61,12 @@ func (st *stream) copyLog(ctx context.Context, l *line, turn chan struct{}, shar
 		defer func() { <-turn }()
 		return change()
 	}
+	passOver := func(why error) error {
+		return inTurn(func() error {
+			st.shun(l.server)
+			return why
+		})
+	}
 	beginAgain := func() error {
 		st.progress.Marks[shard], st.progress.Whole[shard] = new(pb.CopyMark), false
 		return errOutrun
@@ -70,11 +76,13 @@ func (st *stream) copyLog(ctx context.Context, l *line, turn chan struct{}, shar
 		report, err := l.order(&pb.BackupOrder{Stage: pb.BackupOrder_SEND_LOG, Shards: []uint32{shard}, After: after, Through: through})
 		switch {
 		case err != nil:
-			return err
+			return passOver(err)
+		case report.Log == nil && l.server != st.Roster.View().Leaders[shard].Link.Name:
+			return passOver(fmt.Errorf("%s has trimmed the log of shard %d", l.server, shard))
 		case report.Log == nil:
 			return inTurn(beginAgain)
 		case report.Log.Through.GetIndex() == after.Index && exact:
-			return fmt.Errorf("the leader of shard %d is behind", shard)
+			return passOver(fmt.Errorf("%s is behind in shard %d", l.server, shard))
 		case report.Log.Through.GetIndex() == after.Index:
 			return nil
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/replica"
+	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // A report names up to listedAtOnce segments, or holds about logPartBytes of log.
@@ -22,6 +23,8 @@ const (
 	listedAtOnce = 4096
 	logPartBytes = 2 << 20
 )
+
+const followerTime = 2 * time.Second
 
 // source is one server's end of a stream from one that takes a backup. Each order and report is a section.
 type source struct {
@@ -90,7 +93,7 @@ func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupR
 		src.state, report.Mark = state, &pb.CopyMark{Index: mark.Index, Term: mark.Term}
 		return report, err
 	case pb.BackupOrder_SEND_LOG:
-		return src.readLog(replicas[0], order)
+		return src.readLog(ctx, replicas[0], order)
 	case pb.BackupOrder_LIST_SEGMENTS:
 		all := replicas[0].State().Segments()
 		for i := order.Skip; i < uint64(len(all)) && len(report.Segments) < listedAtOnce; i++ {
@@ -140,7 +143,13 @@ func describe(ctx context.Context, replicas []*replica.Replica) (*pb.BackupRepor
 	return report, reads.Wait()
 }
 
-func (src *source) readLog(r *replica.Replica, order *pb.BackupOrder) (*pb.BackupReport, error) {
+func (src *source) readLog(ctx context.Context, r *replica.Replica, order *pb.BackupOrder) (*pb.BackupReport, error) {
+	// A follower applies a moment after its leader.
+	ctx, cancel := context.WithTimeout(ctx, followerTime)
+	defer cancel()
+	for r.State().Mark().Index < order.Through && wait.Sleep(ctx, 10*time.Millisecond) {
+		continue
+	}
 	applied := r.State().Mark().Index
 	after := consensus.Mark{Index: order.After.GetIndex(), Term: order.After.GetTerm()}
 	report := &pb.BackupReport{Shards: []*pb.ShardReport{{Index: applied}}}

@@ -13,7 +13,7 @@ import (
 var ErrTrimmed = errors.New("consensus: the log does not go on from there")
 
 // readsAtOnce hides the disk's latency, since each entry is a read of its own.
-const readsAtOnce = 8
+const readsAtOnce = 32
 
 // Committed returns about so many bytes of the proposals after a mark, and the mark of the last entry that it passed.
 // It stops at an index, which the machine must have applied. It reads the disk off the loop.

@@ -11,8 +11,9 @@ import (
 
 const (
 	// A replica keeps what it has applied for recentFor, as long as a backup has read its log within that time.
-	recentFor   = 2 * time.Second
-	recentBytes = 8 << 20
+	// That reaches back to a continuous backup's last point, from which its next keeper goes on.
+	recentFor   = 12 * time.Second
+	recentBytes = 12 << 20
 )
 
 // recentLog spares a backup that keeps up a disk read for each entry. The log itself is not in the page cache.
@@ -50,7 +51,7 @@ func (l *recentLog) add(after consensus.Mark, entries []consensus.Entry, through
 	}
 	s := span{at: now, through: consensus.Mark{Index: through.Index, Term: through.Term}}
 	for _, e := range entries {
-		s.proposals, s.bytes = append(s.proposals, e.Data), s.bytes+len(e.Data)
+		s.proposals, s.bytes = append(s.proposals, slices.Clone(e.Data)), s.bytes+len(e.Data) // It may point into a larger frame.
 	}
 	l.spans, l.bytes = append(l.spans, s), l.bytes+s.bytes
 	for len(l.spans) > 0 && (l.bytes > recentBytes || now-l.spans[0].at > recentFor) {
