@@ -72,6 +72,11 @@ The simulation also lost an index. A leader had logged it after its followers ha
 
 We first let a former holder go as soon as its stand-in lacked nothing. For a shard with no segments that was at once, so a returning server did not get that shard back, and balancing could give it one with history instead.
 
+## Under an overload
+
+Filling three small machines with 100 MB a second overloaded them, and sealing fell 8 GB behind in two minutes. It caught up in 65 s under 50,000 events a second, while the p99 was
+110 to 185 ms where it was otherwise about 50. An empty disk in that time took 17 s to count, since what is unsealed is live state.
+
 ## Not solved
 
 Settled commitments and claimed keys are still live state, so a site that keeps commitments has copies that grow with age. Their sorted runs never change once merged, but replicas
