@@ -61,6 +61,6 @@ func decide(d *tessel.Decision, b Bay, a Append) (uint64, error) {
 	if a.After != nil && (*a.After < b.LastAt || *a.After > d.Position()) {
 		return 0, tessel.Refuse("overtaken", "the last event is at %d", b.LastAt)
 	}
-	Event.Record(d, Appended{Payload: a.Payload, Position: d.Position(), Slots: a.Slots})
+	Event.Record(d, Appended{Payload: a.Payload, Position: d.Position() + 1, Slots: a.Slots})
 	return b.Events + 1, nil
 }
