@@ -77,7 +77,15 @@ func (s *Service) KeepContinuous(ctx context.Context) {
 		}
 	}
 	defer stop()
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
 	for {
+		// Any replica may have to stand in for one that dies, and a busy server's disk cannot make up the gap in time.
+		for shard := range uint32(s.Shards) {
+			if r := s.Replicas.Get(shard); r != nil {
+				r.KeepLog()
+			}
+		}
 		view, changed := s.Roster.Watch()
 		if view.Leaders[0].Link.Name != s.Roster.Name() {
 			stop()
@@ -90,6 +98,7 @@ func (s *Service) KeepContinuous(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-tick.C:
 		}
 	}
 }

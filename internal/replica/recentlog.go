@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A replica keeps what it has applied for recentFor, as long as a backup has read its log within that time.
+	// A replica keeps what it has applied for recentFor, as long as a backup has asked for its log within that time.
 	// That reaches back to a continuous backup's last point, from which its next keeper goes on.
 	recentFor   = 12 * time.Second
 	recentBytes = 12 << 20
@@ -78,9 +78,12 @@ func (l *recentLog) read(after consensus.Mark, through, bytes uint64) (proposals
 	return proposals, reached
 }
 
+// KeepLog has the replica keep the last seconds of its log in memory, for a while.
+func (r *Replica) KeepLog() { r.recent.wantedUntil.Store(int64(r.Clock.Uptime() + recentFor)) }
+
 // Committed is consensus.Group.Committed, from memory if it can be.
 func (r *Replica) Committed(after consensus.Mark, through, bytes uint64) ([][]byte, consensus.Mark, error) {
-	r.recent.wantedUntil.Store(int64(r.Clock.Uptime() + recentFor))
+	r.KeepLog()
 	if proposals, reached := r.recent.read(after, through, bytes); reached.Index > after.Index || after.Index >= through {
 		return proposals, reached, nil
 	}
