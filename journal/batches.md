@@ -131,3 +131,19 @@ Two things were worse at first.
 
 The first two rows alone pass the aim. The third is what the prototype had no counterpart for: a subject there was a row of a flat table, with no state of the application's,
 no repeats that join a request in flight, and no handler that may hang.
+
+## The whole, with everything else that changed
+
+`bench/run --tests peak,waits` on a quiet machine with its disk, three runs, after the store, the log and sealing had changed too.
+Tessel and 09dcc66 held their peaks for 30 s, and PostgreSQL for 6. Waits were taken for 5 s at 50,000/s. Every answer was right.
+
+| | Now | 09dcc66 | PostgreSQL |
+| --- | --- | --- | --- |
+| Peak, thousands a second | 341, 397, 360 | 392, 393, 400 | 347, 423, 377 |
+| CPU for a step, µs | 29, 24, 28 | 25, 24, 23 | 17, 13, 15 |
+| p99 at 50,000/s, ms | 6.5, 6.8, 4.5 | 4.6, 4.0, 5.0 | 5.2, 4.4, 4.8 |
+| Its CPU for a step, µs | 132, 132, 129 | 107, 108, 110 | 69, 68, 68 |
+
+So both aims are missed, and none of the gains above shows in a run of 30 s. Every other figure here came from runs of a few seconds in memory, which was my mistake:
+those end about when sealing begins. One busy profile, 12 s into a run on a disk with two cores a server, had applying at 23%, checkpoints at 20%, the host's turns at 15%,
+sealing at 10% and compactions at 3%. That run cost 17.7 µs a step, so it does not explain the 24 to 29. No run of 30 s was profiled, and the larger heap was not tried by itself in one.
