@@ -26,6 +26,9 @@ Three servers of 4 cores on separate, busy virtual machines, under `tessel bench
 | Build | First 5 million | At 10 million | At 100 million | Over the first |
 | --- | --- | --- | --- | --- |
 | 48 shards; a host's lookup reads the head from the disk | 62 µs | 66 µs | 76 and 77 µs | 1.24 |
+| 24 shards; that lookup is answered from memory | 45 µs | 42 µs | 54 and 54 µs | 1.20 |
+
+The margin is within the machines' noise. In the second run the figures from 22 to 108 million ranged from 46 to 66 µs with no trend, and the last was 58, which is 1.39 times the cheapest.
 
 The store alone shows more growth, since it has nothing else to pay for. These are one replica's µs in the first and the last tenth of one run of `BenchmarkLayout -event 0 -seal=false`.
 Part of the rise is the kernel's first touch of the page cache, which plain steps showed too, at about 1.3 µs.
@@ -34,19 +37,23 @@ Part of the rise is the kernel's first touch of the page cache, which plain step
 | --- | --- | --- | --- |
 | Chosen ids | 100 million | 2.4 | 6.1, and 4.7 in the tenth before |
 | Commitments | 20 million | 17.8 | 22.2 |
+| A step and a claim on a key | 60 million, 48 shards | 7.3 | 10.1 |
+| The same | 50 million, 24 shards | 6.3 | 13.0 |
 
 Over that run of ids, merges took 0.6 µs an id, the filters 0.3, and reads for keys that a filter passed wrongly 0.14.
 
 ## What each try showed
 
 - With 2 bytes a key, those wrong reads took 0.34 µs an id, since each costs about 30 µs. Filters now have 2.7.
-- Trying a key's filters one after another took 1.6 µs for a claim, which looks up two keys. They are now fetched together, and for a step's id or commitment eight commands ahead.
+- Trying a key's filters one after another took 1.6 µs for a claim, which looks up two keys. Fetching them together gained nothing there: they still took 1.6 µs.
+  For a step's id or commitment they are fetched eight commands ahead, and take 0.3. That is not yet done for a claim.
 - Each table first had runs of its own. With 48 shards, making the files cost more than filling them.
 - A day's ids first went by a range deletion. That frees nothing until Pebble merges it, and it never merges runs. They are now cut out at once.
 
 ## What is left
 
 - The cost is not constant. It rises with the logarithm of the size, by a merge for each eightfold growth.
+- In the store alone a claim costs 1.4 to 2.1 times as much at ten times the size. Claims and commitments were not aged on a whole site.
 - Filters take memory in proportion to the keys: 400 million at the default for a server of 16 GiB. Past that, and on an upgraded site for commitments and keys, each new key costs a lookup in Pebble again.
   That was tested for right answers, and not timed at full size.
 - Runs are part of a shard's live state, so a copy of a shard grows with them, by about 40 bytes for an id.
