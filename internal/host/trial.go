@@ -84,7 +84,7 @@ func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
 func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
 	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || len(image.Trials) > 0 || h.young()) {
-		a.suspected, a.unended = everyInput, image.Trials
+		a.suspected, a.unended = everyInput, slices.Clone(image.Trials)
 		// What reaches the inbox from now on cannot have killed an earlier host.
 		if len(image.Trials) == 0 && len(image.Inbox.GetItems()) == 0 && !image.Inbox.GetMore() {
 			a.suspected &^= 1 << pb.TrialInput_INBOX_INPUT

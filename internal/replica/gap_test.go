@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/consensus"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/store"
 )
 
@@ -27,7 +28,7 @@ func newFollower(t *testing.T) follower {
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
 	state, err := stored.Shard(0)
 	require.NoError(t, err)
-	r := newReplica(new(Config), 0, state)
+	r := newReplica(&Config{Clock: fault.NewFakeClock()}, 0, state)
 	r.watch.led(1)
 	return follower{machine{r}, t}
 }
