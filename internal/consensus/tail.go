@@ -116,7 +116,8 @@ func (g *Group) useTails() {
 	}
 	for _, witness := range r.attested {
 		for _, id := range r.vouchers {
-			if rest := witness.tail.past(r.answers[id].end); len(rest.entries) > 0 {
+			// Its lowest answer is what is kept, and its log may since have grown to meet the tail.
+			if rest := witness.tail.past(later(r.answers[id].end, witness.tail.after)); len(rest.entries) > 0 {
 				g.engine.outbox.addReport(id, g.log.id, kindTail, &report{tail: rest})
 			}
 		}

@@ -155,3 +155,23 @@ func TestAWitnessVouchesForNoEntryBeyondAGap(t *testing.T) {
 	require.Equal(t, point{2, 9}, kept.tail.reach(kept.end))
 	require.Equal(t, point{1, 8}, kept.tail.reach(point{1, 8}), "a log of another term is not continued")
 }
+
+// No disk forgets. c answers b from before the witnesses' position and then reaches it, but only a and the witnesses get the last entry.
+func TestATailGoesToAReplicaThatHasCaughtUpSinceItAnswered(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.crash(b)
+		cl.write(0, 1, 100)
+		cl.only(func(to NodeID, m message) bool {
+			return m.kind != kindSeal && (to != b || len(m.raft.GetEntries()) == 0)
+		})
+		cl.start(b)
+		time.Sleep(tickInterval)
+		cl.write(0, 1, 100)
+		cl.only(func(_ NodeID, m message) bool { return len(m.raft.GetEntries()) == 0 })
+		cl.node(a).propose(0, cl.nextValue(100))
+		time.Sleep(3 * tickInterval)
+		cl.crash(a)
+		cl.heal()
+		cl.converge()
+	})
+}
