@@ -182,14 +182,18 @@ func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
 	data, err := server.Direct.Get(t.Context(), objectOf(kept[0]), 0, 1<<30)
 	require.NoError(t, err)
 	require.NoError(t, server.Direct.Delete(t.Context(), objectOf(kept[0])))
-	failed := 0
-	for i := range bulkSubjects {
-		if _, err := (paging.Reader{API: s.reader.API, Timeout: time.Second}).VerifiedJournal(t.Context(), bulkSubject(i)); err != nil {
-			failed++
+	// Only the feed is sure to pass through it, whichever subjects it holds.
+	reading, stopReading := context.WithCancel(t.Context())
+	defer stopReading()
+	feed, err := s.client.API().FollowFeed(reading, new(tesselv1.FollowFeedRequest))
+	require.NoError(t, err)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = feed.Recv()
 		}
-	}
-	require.Positive(t, failed)
+	}()
 	s.awaitProblem(kept[0])
+	stopReading()
 	tr.awaitSaves()
 	require.NoError(t, server.Direct.Put(t.Context(), objectOf(kept[0]), archive.Bytes(data)))
 	s.awaitLevelling()
