@@ -124,12 +124,20 @@ func loseBothCopies(t *testing.T, s *nodetest.Site, pause time.Duration) (id str
 
 func TestTheLossOfBothCopiesOfTheLastStepIsMendedOrReported(t *testing.T) {
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
-		id, _ := loseBothCopies(t, s, 0)
+		id, shard := loseBothCopies(t, s, 0)
 		// The witnesses still hold the step, unless a tick has come between.
 		if _, err := trySend(t, s.Client(), id, "next", 10*time.Second); err == nil {
 			require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "lost"))
+		} else {
+			requireLoss(t, s, shard)
 		}
 	})
+}
+
+func requireLoss(t *testing.T, s *nodetest.Site, shard uint32) {
+	losses, err := abandon(t, s, true)
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(losses, func(loss *tesselv1.ShardLoss) bool { return loss.Shard == shard && loss.Forced }), losses)
 }
 
 func TestTheLossOfBothCopiesOfAStepIsReported(t *testing.T) {
@@ -138,9 +146,7 @@ func TestTheLossOfBothCopiesOfAStepIsReported(t *testing.T) {
 		receipt, err := trySend(t, s.Client(), id, "usurper", 10*time.Second)
 		require.Error(t, err, "it went on as if nothing was lost: %v", receipt)
 
-		losses, err := abandon(t, s, true)
-		require.NoError(t, err)
-		require.True(t, slices.ContainsFunc(losses, func(loss *tesselv1.ShardLoss) bool { return loss.Shard == shard && loss.Forced }), losses)
+		requireLoss(t, s, shard)
 		s.AwaitHealth()
 		_, err = trySend(t, s.Client(), id, "after", time.Minute)
 		require.NoError(t, err)

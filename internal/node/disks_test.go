@@ -34,13 +34,16 @@ func TestAForgetfulMajorityLosesNothing(t *testing.T) {
 	for name, oldDisk := range disks {
 		for _, servers := range []int{3, 5, 7} {
 			t.Run(fmt.Sprintf("%s among %d", name, servers), func(t *testing.T) {
-				inSite(t, servers, func(t *testing.T, s *nodetest.Site) { forget(t, s, oldDisk) })
+				inSite(t, servers, func(t *testing.T, s *nodetest.Site) { forget(t, s, oldDisk, witnessesLetGo) })
+			})
+			t.Run(fmt.Sprintf("%s among %d, at once", name, servers), func(t *testing.T) {
+				inSite(t, servers, func(t *testing.T, s *nodetest.Site) { forget(t, s, oldDisk, 0) })
 			})
 		}
 	}
 }
 
-func forget(t *testing.T, s *nodetest.Site, oldDisk func(*nodetest.Site, string) *vfs.MemFS) {
+func forget(t *testing.T, s *nodetest.Site, oldDisk func(*nodetest.Site, string) *vfs.MemFS, pause time.Duration) {
 	const subject = "s/log/precious"
 	caller := s.Client()
 	send := func(event string, patience time.Duration) (*tesselv1.Receipt, error) {
@@ -57,17 +60,20 @@ func forget(t *testing.T, s *nodetest.Site, oldDisk func(*nodetest.Site, string)
 	s.Net.CutBoth(c, fault.Anyone)
 	saved, err := send("precious", time.Minute)
 	require.NoError(t, err)
-	time.Sleep(witnessesLetGo)
+	time.Sleep(pause)
 	s.Kill(a, b)
 	s.Disks[b] = old
 	s.Start(b)
 	s.Net.HealAll()
 
-	_, err = send("usurper", 10*time.Second)
-	require.Error(t, err, "the only copy of a saved event is away")
-	s.Await("a word on whom it waits for", func(status *tesselv1.SiteStatus) bool {
-		return slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return slices.Contains(shard.WaitingFor, a) })
-	})
+	if _, err = send("usurper", 10*time.Second); err == nil {
+		require.True(t, pause < witnessesLetGo && len(s.Founders) >= 5, "the only copy of a saved event is away")
+		require.Equal(t, "precious", nodetest.Events(t, caller, subject)[saved.Position], "the witnesses still had it")
+	} else {
+		s.Await("a word on whom it waits for", func(status *tesselv1.SiteStatus) bool {
+			return slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return slices.Contains(shard.WaitingFor, a) })
+		})
+	}
 
 	s.Start(a)
 	s.AwaitHealth()
