@@ -39,3 +39,25 @@ func TestATractorGivesOnlySettlementsThatItsSiteHas(t *testing.T) {
 		require.Equal(t, 1, y.crane.started("offline"))
 	})
 }
+
+func TestAWaitDoesNotCallARejectedStepSaved(t *testing.T) {
+	inYard(t, 73, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.takeOver()
+		req := tr.request("lift", &tesselv1.Call{Target: "crane", Data: []byte("lift")})
+		req.AwaitSettlementMs = 60_000
+		time.AfterFunc(5*time.Second, tr.heal)
+		began := time.Now()
+		receipt, err := tr.Send(y.ctx, req)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_PROVISIONAL, receipt.Status)
+		require.NotZero(t, receipt.ProvisionalRun)
+		require.Zero(t, receipt.Settlements[0].State)
+		require.Contains(t, receipt.Settlements[0].Reason, "rejected")
+		require.Less(t, time.Since(began), 30*time.Second, "nothing is left to wait for")
+		verdict, err := tr.lookUp("lift")
+		require.NoError(t, err)
+		require.Equal(t, rejected, verdict.Status)
+	})
+}

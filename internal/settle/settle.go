@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/limits"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/subject"
 	"github.com/tessel-freight/tessel/internal/wait"
 )
@@ -170,6 +171,10 @@ func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
 		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: Milliseconds(min(left, longPoll))}
 		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
 		c := answer.GetCommitment()
+		if h.receipt.Status == tesselv1.Status_PROVISIONAL && shard.OfRejectedStep(c) {
+			// Only a lookup can give the request's verdict, since it may have been saved through the site as well.
+			return &tesselv1.Settlement{Reason: c.Settlement.Reason}
+		}
 		if c != nil {
 			last = c
 			h.noteSaved()
@@ -184,7 +189,7 @@ func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
 	return Standing(last)
 }
 
-// noteSaved follows from finding a commitment in its shard: so is the step that opened it.
+// noteSaved follows from finding a commitment in its shard, unless as that of a rejected step.
 func (h *held) noteSaved() {
 	if h.receipt.ProvisionalRun = 0; h.receipt.Status == tesselv1.Status_PROVISIONAL {
 		h.receipt.Status = tesselv1.Status_SAVED

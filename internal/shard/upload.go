@@ -137,13 +137,19 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 	m.report(h.subject, report)
 }
 
+const stepRejected = "it was opened in a provisional step, which was rejected"
+
+// OfRejectedStep reports whether a commitment is listed although no journal has the step that opened it.
+func OfRejectedStep(c *tesselv1.Commitment) bool {
+	s := c.GetSettlement()
+	return s.GetBasis() == tesselv1.Basis_UNSTARTED && s.By == "" && s.Reason == stepRejected
+}
+
 // cancelRejected lists a commitment that was opened in a rejected step. It never
 // started, since no release of it was ever saved.
 func (m *Machine) cancelRejected(h *head, c *tesselv1.Commitment) {
 	c.State, c.AwaitingKey = tesselv1.CommitmentState_CANCELLED, false
-	c.Settlement = &tesselv1.Settlement{
-		State: c.State, Basis: tesselv1.Basis_UNSTARTED, Reason: "it was opened in a provisional step, which was rejected",
-	}
+	c.Settlement = &tesselv1.Settlement{State: c.State, Basis: tesselv1.Basis_UNSTARTED, Reason: stepRejected}
 	opened := &edit[pb.CommitmentRow]{name: c.Id, after: &pb.CommitmentRow{Commitment: c, Ordinal: h.Opened + 1}}
 	m.write(commitmentKey(h.subject, c.Id), opened.after)
 	m.indexCommitment(h, opened)
