@@ -53,6 +53,10 @@ func call[T any](ctx context.Context, f *folder, bytes int64, work func() (T, er
 			_, err := f.disk.Stat(f.root)
 			if err == nil {
 				result, err = work()
+				// If the folder has gone meanwhile, what the work found absent is not lost.
+				if _, gone := f.disk.Stat(f.root); gone != nil {
+					err = gone
+				}
 			}
 			done <- err
 		}()
@@ -69,7 +73,7 @@ func call[T any](ctx context.Context, f *folder, bytes int64, work func() (T, er
 func (f *folder) Put(ctx context.Context, name string, content *io.SectionReader) error {
 	_, err := call(ctx, f, content.Size(), func() (any, error) {
 		dir, draft := f.disk.PathDir(f.path(name)), f.path(drafts+"/"+rand.Text())
-		if err := errors.Join(env.MakeDir(f.disk, dir, 0o750), f.disk.MkdirAll(f.path(drafts), 0o750)); err != nil {
+		if err := errors.Join(f.makeDir(dir), f.makeDir(f.path(drafts)), env.SyncParents(f.disk, dir)); err != nil {
 			return nil, err
 		}
 		f.sweepDrafts()
@@ -89,6 +93,17 @@ func (f *folder) Put(ctx context.Context, name string, content *io.SectionReader
 		return nil, env.SyncDir(f.disk, dir)
 	})
 	return err
+}
+
+// makeDir looks for the root again, since making a folder makes all that are above it.
+func (f *folder) makeDir(dir string) error {
+	if _, err := f.disk.Stat(dir); err == nil {
+		return nil
+	}
+	if _, err := f.disk.Stat(f.root); err != nil {
+		return err
+	}
+	return f.disk.MkdirAll(dir, 0o750)
 }
 
 // sweepDrafts ignores errors, since other servers sweep too.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -68,6 +69,27 @@ func TestAFolderIsAStoreThatOutlastsAPowerCut(t *testing.T) {
 	require.NoError(t, disk.MkdirAll("/mount", 0o700))
 	checkStore(t, s)
 	require.Len(t, archivetest.Names(t, archive.Folder(disk.CrashClone(vfs.CrashCloneCfg{}), "/mount"), "a/many"), 1010)
+}
+
+func TestAFolderThatGoesAwayDuringACallIsNotMadeAgainAndLosesNothing(t *testing.T) {
+	for lastOp, struck := 1, true; struck; lastOp++ {
+		disk, ops := vfs.NewMem(), 0
+		require.NoError(t, disk.MkdirAll("/mount", 0o700))
+		require.NoError(t, archive.Folder(disk, "/mount").Put(t.Context(), "a/one", archive.Bytes([]byte("1"))))
+		s := archive.Folder(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if ops++; ops == lastOp {
+				return disk.Rename("/mount", "/away")
+			}
+			return nil
+		})), "/mount")
+		_, err := s.Get(t.Context(), "a/one", 0, 1)
+		require.False(t, archive.IsBad(err), "before operation %d: %v", lastOp, err)
+		err = s.Put(t.Context(), "a/two", archive.Bytes([]byte("2")))
+		struck = ops >= lastOp
+		require.Equal(t, struck, err != nil, "before operation %d: %v", lastOp, err)
+		_, err = disk.Stat("/mount")
+		require.Equal(t, struck, err != nil, "before operation %d", lastOp)
+	}
 }
 
 func TestARealS3ServerIsAStore(t *testing.T) {

@@ -23,6 +23,11 @@ func MakeDir(disk vfs.FS, dir string, mode fs.FileMode) error {
 	if err := disk.MkdirAll(dir, mode); err != nil {
 		return err
 	}
+	return SyncParents(disk, dir)
+}
+
+// SyncParents makes a folder's name durable, and those of the folders above it.
+func SyncParents(disk vfs.FS, dir string) error {
 	for parent := disk.PathDir(dir); parent != dir; dir, parent = parent, disk.PathDir(parent) {
 		// Nothing was lately made in a folder that may not be read, or on a read-only file system.
 		err := SyncDir(disk, parent)
