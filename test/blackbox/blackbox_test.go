@@ -27,23 +27,34 @@ var (
 	duration = flag.Duration("duration", 150*time.Second, "how long the load and the faults last")
 	ballast  = flag.Int("ballast", 0, "adds this many unrecorded steps of 4 KiB a second, so that logs are trimmed and shards copied")
 	keep     = flag.String("keep", "", "a folder in which to keep the logs, the disks and the record")
+	prebuilt = flag.String("programs", "", "a folder that has tessel and office, in place of building them")
 )
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	bin := t.TempDir()
-	out, err := exec.Command("go", "build", "-o", bin, "../../cmd/tessel", "./office/cmd/office").CombinedOutput()
-	require.NoError(t, err, "%s", out)
+	bin := *prebuilt
+	if bin == "" {
+		bin = t.TempDir()
+		out, err := exec.Command("go", "build", "-o", bin, "../../cmd/tessel", "./office/cmd/office").CombinedOutput()
+		require.NoError(t, err, "%s", out)
+	}
 	built := programs{filepath.Join(bin, "tessel"), filepath.Join(bin, "office")}
-	for _, sh := range []shape{{"two sites of three", 3, true}, {"a site of five", 5, false}} {
+	odd := *seed%2 == 1 // An archive would hide a loss of history, so each cluster has one with every second seed.
+	for _, sh := range []shape{{"two sites of three", 3, true, odd}, {"a site of five", 5, false, !odd}} {
 		t.Run(sh.name, func(t *testing.T) {
 			t.Parallel()
 			m, seeds := startMachine(t, built, folder(t, sh.name), sh), rand.New(rand.NewPCG(*seed, uint64(sh.servers)))
 			first := m.phase(m.dir+"/record.json", func() {
-				play(seeds, *duration, slices.Concat(m.load(), m.harms(), []actor{m.takeBackup}))
+				backUp := m.takeBackup
+				if sh.archive {
+					backUp = m.harmArchive
+				}
+				play(seeds, *duration, slices.Concat(m.load(), m.harms(), []actor{backUp}))
 				m.settle()
+				m.verifyJournals()
 			})
 			restored := m.phase(m.dir+"/restored.json", func() {
 				m.restore(seeds)
+				m.verifyJournals()
 				m.stopAll()
 			})
 			if sh.full { // Its records have something for every rule.
@@ -88,7 +99,7 @@ func play(seeds *rand.Rand, length time.Duration, actors []actor) {
 }
 
 func (s *system) load() []actor {
-	all := append(s.feedReaders(), s.browse, s.browse, s.browse, s.decide, s.tendParked, s.shuffleSubjects, s.changeMind, s.crane.haveOutages, s.useLibrary)
+	all := append(s.feedReaders(), s.browse, s.browse, s.browse, s.decide, s.tendParked, s.shuffleSubjects, s.changeMind, s.crane.haveOutages, s.useLibrary, s.rereadJournals, s.watchBackup)
 	call := func(c caller) {
 		c.system = s
 		all = append(all, c.run)
@@ -126,6 +137,9 @@ func (s *system) summarize() *record {
 		if a.Verb == send {
 			answers[a.Receipt.Status.String()+"/"+a.Receipt.Refusal.GetCode()]++
 		}
+		for _, settlement := range a.Receipt.Settlements {
+			answers["awaited/"+settlement.State.String()]++
+		}
 	}
 	for _, c := range s.Calls {
 		calls[fmt.Sprint(c.Target, "/", c.Status)]++
@@ -136,6 +150,14 @@ func (s *system) summarize() *record {
 	for _, f := range s.Feeds {
 		for _, page := range f.Pages {
 			ends["fed"] += len(page.Entries)
+		}
+	}
+	for _, r := range s.Rereads {
+		ends["reread"] += len(r.Entries)
+	}
+	for _, b := range s.BackupStatuses {
+		if b.Start-b.BackedUp > staleBackup {
+			ends["sights of a stale backup"]++
 		}
 	}
 	for _, e := range s.Endings {

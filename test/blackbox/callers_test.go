@@ -81,6 +81,7 @@ func (c *caller) invent(n uint64, subject string) request {
 		if c.rng.IntN(3) == 0 {
 			q.Order.Deadline, q.Order.Fussy = time.Now().Add(between(c.rng, 0, 2000)), c.rng.IntN(4) == 0
 		}
+		q.AwaitMs = pick[uint32](c.rng, 0, 0, 0, 0, 0, 20, 300, 1500)
 	}
 	return q
 }
@@ -160,7 +161,11 @@ func (c *caller) route(q request) *node {
 func (c *caller) try(q request, v verb) *pb.Receipt {
 	via := c.route(q)
 	// Giving up early leaves attempts in flight beside their retries.
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(pick(c.rng, 5, 300, 1000, 1000, 2000))*time.Millisecond)
+	limit := time.Duration(pick(c.rng, 5, 300, 1000, 1000, 2000)) * time.Millisecond
+	if q.AwaitMs > 0 {
+		limit *= 2
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	start := c.now()
 	var r *pb.Receipt
@@ -169,7 +174,7 @@ func (c *caller) try(q request, v verb) *pb.Receipt {
 	} else {
 		r = via.call(ctx, q, v)
 	}
-	note(c.recorder, &c.Attempts, attempt{c.since(start), q.Tag, via.name, v, r})
+	note(c.recorder, &c.Attempts, attempt{c.since(start), q.Tag, via.name, v, r, q.leastWait(limit)})
 	return r
 }
 
@@ -181,7 +186,8 @@ func (n *node) call(ctx context.Context, q request, v verb) *pb.Receipt {
 }
 
 func (q request) message() *pb.SendRequest {
-	return &pb.SendRequest{Subject: q.Subject, Command: "append", Data: q.payload(), RequestId: q.ID, Sequence: q.Sequence, QueueSeconds: q.QueueSeconds}
+	return &pb.SendRequest{Subject: q.Subject, Command: "append", Data: q.payload(), RequestId: q.ID, Sequence: q.Sequence, QueueSeconds: q.QueueSeconds,
+		AwaitSettlementMs: q.AwaitMs}
 }
 
 func (q request) payload() []byte {
@@ -235,7 +241,7 @@ func (c *caller) post(ctx context.Context, api string, q request) *pb.Receipt {
 	if c.TLS {
 		scheme = "https://"
 	}
-	body := fmt.Sprintf(`{"command":"append","request_id":%q,"queue_seconds":%d,"data":%s}`, q.ID, q.QueueSeconds, q.payload())
+	body := fmt.Sprintf(`{"command":"append","request_id":%q,"queue_seconds":%d,"await_settlement_ms":%d,"data":%s}`, q.ID, q.QueueSeconds, q.AwaitMs, q.payload())
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+api+"/v1/subjects/"+q.Subject, strings.NewReader(body))
 	must(err)
 	resp, err := c.overHTTP.Do(req)
@@ -254,6 +260,10 @@ func (c *caller) post(ctx context.Context, api string, q request) *pb.Receipt {
 		RetryAfter           uint32 `json:"retry_after_ms"`
 		Data                 json.RawMessage
 		Commitments          []string
+		Settlements          []struct {
+			State, Basis, By, Reason string
+			Data                     json.RawMessage
+		}
 	}
 	if json.Unmarshal(text, &answer) != nil {
 		return &pb.Receipt{Data: text} // It has no status, which the checks report.
@@ -261,8 +271,13 @@ func (c *caller) post(ctx context.Context, api string, q request) *pb.Receipt {
 	if answer.Code != "" {
 		return failure(&pb.Refusal{Code: answer.Code, Reason: answer.Reason, RetryAfterMs: answer.RetryAfter})
 	}
-	return &pb.Receipt{Status: pb.Status(pb.Status_value[answer.Status]), Position: answer.Position, Epoch: answer.Epoch,
+	r := &pb.Receipt{Status: pb.Status(pb.Status_value[answer.Status]), Position: answer.Position, Epoch: answer.Epoch,
 		Data: answer.Data, Commitments: answer.Commitments}
+	for _, s := range answer.Settlements {
+		r.Settlements = append(r.Settlements, &pb.Settlement{State: pb.CommitmentState(pb.CommitmentState_value[s.State]),
+			Basis: pb.Basis(pb.Basis_value[s.Basis]), By: s.By, Reason: s.Reason, Data: s.Data})
+	}
+	return r
 }
 
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }

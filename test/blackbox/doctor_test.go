@@ -80,6 +80,21 @@ var doctorings = map[rule]func(forgery){
 	},
 	"a feed from now starts now": func(f forgery) { f.feed(true).Pages[0].Start = 1000 * time.Hour },
 
+	"old entries can be read": func(f forgery) { r := anyOf(f, f.Rereads); r.Entries = nil; f.Rereads = []reread{r} },
+	"old entries read the same": func(f forgery) {
+		r := anyOf(f, f.Rereads)
+		f.at(r.Subject, r.After+1).Time.Nanos ^= 1
+	},
+	"every journal verifies":     func(f forgery) { f.Unverified = []string{"position 7 does not follow"} },
+	"a stale backup is reported": func(f forgery) { f.BackupStatuses = []backupStatus{{span: span{time.Minute, time.Minute}}} },
+
+	"a receipt that waited has a settlement for each commitment": func(f forgery) { f.awaited().Receipt.Settlements = nil },
+	"a settlement in a receipt is the journal's":                 func(f forgery) { f.awaited().Receipt.Settlements[0].State = pb.CommitmentState_CANCELLED },
+	"a wait ends only with a settlement or at its bound": func(f forgery) {
+		a := f.awaited()
+		a.Wait, a.End, a.Receipt.Settlements[0].State = time.Second, a.Start, pb.CommitmentState_OPEN
+	},
+
 	"a request is handled once": func(f forgery) {
 		first := f.entry(box, ran)
 		again := f.entry(box, func(e *pb.Entry) bool { return ran(e) && e != first })
@@ -212,6 +227,22 @@ var restoreDoctorings = map[rule]func(forgery){
 		lost.Start, lost.Receipt = 1000*time.Hour, &pb.Receipt{Status: pb.Status_PROVISIONAL, Position: 1 << 40, Epoch: 1}
 		f.Attempts = append(f.Attempts, lost)
 	},
+	"a restore keeps all from before the time that it gives": func(f forgery) {
+		f.restoration().SavedBefore = map[string]uint64{box: uint64(len(f.Restored.Earlier[box].Journal))}
+	},
+	"a restore counts its entries":       func(f forgery) { f.restoration().Entries = 1 },
+	"a restore counts what it lost":      func(f forgery) { r := f.restoration(); r.KnownLater = r.Entries + r.Lost + 1 },
+	"a backup is as new as was promised": func(f forgery) { r := f.restoration(); r.Taken = r.Promised - 1 },
+	"a dated retry does not run after a restore": func(f forgery) {
+		lost := *find(f, f.Restored.DatedRetries, func(s stray) bool { return s.Receipt.Status == pb.Status_REFUSED })
+		lost.Receipt = &pb.Receipt{Status: pb.Status_SAVED, Position: uint64(len(f.Endings[lost.Subject].Journal))}
+		f.restoration().DatedRetries = []stray{lost}
+	},
+	"a restored site is sent again what it forgot": func(f forgery) {
+		f.entry(desk, func(e *pb.Entry) bool {
+			return e.EchoMs > 0 && f.resent(route{e.Cause.GetFrom(), desk}) && len(eventsOf[office.Hearing](e, office.Heard)) > 0
+		}).Events = nil
+	},
 	"a restored site starts only new work": func(f forgery) { f.call(office.Ledger, done).At = 1000 * time.Hour },
 	"harmless work starts again after a restore": func(f forgery) {
 		e := f.entry(box, ran)
@@ -272,6 +303,23 @@ func (f forgery) saved() *attempt {
 		tried[a.Tag]++
 		return tried[a.Tag] == 1 && a.Receipt.Status == pb.Status_SAVED
 	})
+}
+
+// awaited is an attempt whose receipt says that its order was fulfilled.
+func (f forgery) awaited() *attempt {
+	return find(f, f.Attempts, func(a attempt) bool {
+		return len(a.Receipt.Settlements) > 0 && a.Receipt.Settlements[0].State == pb.CommitmentState_FULFILLED
+	})
+}
+
+// restoration gives the record a copy of its own, which may be changed.
+func (f forgery) restoration() *restoration {
+	f.Restored = new(*f.Restored)
+	return f.Restored
+}
+
+func (f forgery) at(subject string, position uint64) *pb.Entry {
+	return f.Endings[subject].Journal[position-1].Entry
 }
 
 func (f forgery) page() *read {

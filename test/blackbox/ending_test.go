@@ -42,6 +42,9 @@ func (s *system) settle() {
 	if err := lookUps.Wait(); err != nil {
 		s.t.Error(err)
 	}
+	for _, at := range s.sites { // This reader finds nearly all of the history sealed.
+		s.Feeds = append(s.Feeds, &feed{Site: at.name})
+	}
 	for _, f := range s.Feeds {
 		s.expect("a feed to catch up", func() error { return s.drainFeed(f) })
 	}
@@ -119,7 +122,7 @@ func (s *system) attempt(via *node, q request, v verb, limit time.Duration) *pb.
 	defer cancel()
 	start := s.now()
 	r := via.call(ctx, q, v)
-	note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, via.name, v, r})
+	note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, via.name, v, r, q.leastWait(limit)})
 	return r
 }
 

@@ -21,6 +21,7 @@ type feed struct {
 	Site    string
 	Kinds   []string
 	FromNow bool
+	late    bool
 	Pages   []feedPage
 	// Refusal is the code with which its cursor was refused for good.
 	Refusal string
@@ -40,6 +41,10 @@ type fed struct {
 	Checksum uint32
 }
 
+func fedOf(subject string, e *pb.Entry, hash []byte) fed {
+	return fed{link{e.GetPosition(), hex.EncodeToString(hash)}, subject, checksum(e)}
+}
+
 func checksum(e *pb.Entry) uint32 {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(e)
 	must(err)
@@ -50,7 +55,7 @@ func (f *feed) add(when span, page *pb.FeedPage) {
 	got := feedPage{span: when, CaughtUp: page.CaughtUp, Cursor: page.Cursor}
 	for _, e := range page.Entries {
 		if !isBallast(e.Subject) {
-			got.Entries = append(got.Entries, fed{link{e.Entry.GetPosition(), hex.EncodeToString(e.Hash)}, e.Subject, checksum(e.Entry)})
+			got.Entries = append(got.Entries, fedOf(e.Subject, e.Entry, e.Hash))
 		}
 	}
 	f.Pages = append(f.Pages, got)
@@ -63,11 +68,11 @@ func (f *feed) cursor() string {
 	return f.Pages[len(f.Pages)-1].Cursor
 }
 
-// feedReaders are two for each site: one of its whole history, and one of a single kind, who starts later.
+// feedReaders are three for each site: one of its whole history, one of a single kind who starts later, and one who is late for the whole.
 func (s *system) feedReaders() []actor {
 	var all []actor
 	for _, at := range s.sites {
-		for _, f := range []*feed{{Site: at.name}, {Site: at.name, Kinds: []string{"log"}, FromNow: true}} {
+		for _, f := range []*feed{{Site: at.name}, {Site: at.name, Kinds: []string{"log"}, FromNow: true}, {Site: at.name, late: true}} {
 			s.Feeds = append(s.Feeds, f)
 			all = append(all, func(ctx context.Context, rng *rand.Rand) { s.followFeed(ctx, rng, f) })
 		}
@@ -79,6 +84,8 @@ func (s *system) feedReaders() []actor {
 func (s *system) followFeed(ctx context.Context, rng *rand.Rand, f *feed) {
 	if f.FromNow {
 		pause(ctx, *duration/5)
+	} else if f.late {
+		pause(ctx, *duration/2)
 	}
 	for pause(ctx, time.Duration(pick(rng, 20, 20, 20, 100, 100, 100, 100, 4000))*time.Millisecond) {
 		limited, cancel := context.WithTimeout(ctx, between(rng, 50, 3000))

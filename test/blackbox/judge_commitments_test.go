@@ -112,6 +112,7 @@ func (j *judgement) commitments() {
 	histories := j.histories()
 	j.listings(histories)
 	j.sights(histories)
+	j.awaited(histories)
 	if j.Restored != nil {
 		j.restoredActions(histories)
 	} else {

@@ -3,7 +3,6 @@
 package blackbox
 
 import (
-	"encoding/hex"
 	"slices"
 	"time"
 
@@ -23,9 +22,7 @@ func (j *judgement) feeds() {
 		for _, page := range f.Pages {
 			for _, e := range page.Entries {
 				j.holds(f.covers(e.Subject) && e.Position == reached[e.Subject]+1, "a feed has no gap or repeat", "%+v after %d", e, reached[e.Subject])
-				saved := j.at(e.Subject, e.Position)
-				same := saved != nil && e.Hash == hex.EncodeToString(saved.Hash) && e.Checksum == checksum(saved.Entry)
-				j.holds(same, "a feed gives only what is saved", "%+v against %v", e, saved)
+				j.holds(j.isSaved(e), "a feed gives only what is saved", "%+v against %v", e, j.at(e.Subject, e.Position))
 				reached[e.Subject] = e.Position
 			}
 			for subject, h := range j.horizons {
@@ -36,6 +33,11 @@ func (j *judgement) feeds() {
 			}
 		}
 	}
+}
+
+func (j *judgement) isSaved(e fed) bool {
+	saved := j.at(e.Subject, e.Position)
+	return saved != nil && e == fedOf(e.Subject, saved.Entry, saved.Hash)
 }
 
 // startOf gives the position in each journal after which a feed began.

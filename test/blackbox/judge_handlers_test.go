@@ -67,11 +67,27 @@ func (r *record) post() (sent, heard map[route][]string) {
 		})
 	}
 	if r.Restored != nil { // A backup is of one site, so only the messages within it are bound to agree.
-		beyond := func(way route, _ []string) bool { return siteOf(way.from) != home || siteOf(way.to) != home }
-		maps.DeleteFunc(sent, beyond)
-		maps.DeleteFunc(heard, beyond)
+		maps.DeleteFunc(sent, func(way route, _ []string) bool { return siteOf(way.from) != home || siteOf(way.to) != home })
+		maps.DeleteFunc(heard, func(way route, _ []string) bool { return way.from == "" })
+		// Another site sends again all that the earlier site took from it. A discard may have been lost with that site.
+		_, earlier := (&record{Endings: r.Restored.Earlier}).post()
+		for way, texts := range earlier {
+			if r.resent(way) {
+				sent[way] = texts
+			}
+		}
+		for way := range heard {
+			heard[way] = slices.DeleteFunc(heard[way], func(text string) bool {
+				return r.resent(way) && !slices.Contains(sent[way], text) && slices.ContainsFunc(r.Discards, func(d discard) bool { return d.Text == text })
+			})
+		}
 	}
 	return sent, heard
+}
+
+// resent reports whether a route leads from another site to a restored one.
+func (r *record) resent(way route) bool {
+	return r.Restored != nil && way.from != "" && siteOf(way.from) != home && siteOf(way.to) == home
 }
 
 // handlers judges what only the application has: messages, timers, and handlers of outcomes.
@@ -85,7 +101,11 @@ func (j *judgement) handlers() {
 		}
 	}
 	for way, texts := range sent {
-		j.holds(len(heard[way]) >= len(texts), "no message is lost", "%v: %d of %d", way, len(heard[way]), len(texts))
+		whole := rule("no message is lost")
+		if j.resent(way) {
+			whole = "a restored site is sent again what it forgot"
+		}
+		j.holds(len(heard[way]) >= len(texts), whole, "%v: %d of %d", way, len(heard[way]), len(texts))
 	}
 	for subject, end := range j.Endings {
 		if kindOf(subject) != "log" {

@@ -127,10 +127,15 @@ func (h horizon) before(t time.Duration) uint64 {
 }
 
 func (r *record) horizons() map[string]horizon {
-	all := map[string]horizon{}
+	all, settledAt := map[string]horizon{}, r.settledAt()
 	for _, a := range r.Attempts {
 		if subject := r.Requests[a.Tag].Subject; a.Receipt.Status == pb.Status_SAVED {
 			all[subject] = append(all[subject], mark{a.End, a.Receipt.Position})
+			for i, s := range a.Receipt.Settlements[:min(len(a.Receipt.Settlements), len(a.Receipt.Commitments))] {
+				if settled(s.State) { // It is saved, so every later read must see it.
+					all[subject] = append(all[subject], mark{a.End, settledAt[a.Receipt.Commitments[i]]})
+				}
+			}
 		}
 	}
 	for _, page := range r.Reads {

@@ -13,7 +13,7 @@ import (
 // restoredJournals compares a restored site with the earlier one. That it has all that was saved before the backup
 // follows from the ordinary rules, since the record keeps those answers.
 func (j *judgement) restoredJournals() {
-	lostAny := false
+	lostAny, kept := false, map[string]uint64{}
 	for subject, end := range j.Endings {
 		earlier, shared := j.Restored.Earlier[subject], 0
 		for shared < min(len(earlier.Journal), len(end.Journal)) && bytes.Equal(earlier.Journal[shared].Hash, end.Journal[shared].Hash) {
@@ -23,12 +23,14 @@ func (j *judgement) restoredJournals() {
 			e := end.Journal[shared].Entry
 			j.holds(e.Begin != nil && e.Epoch > earlier.Description.Epoch, "epochs rise through a restore", "%s: %v after epoch %d", subject, e, earlier.Description.Epoch)
 		}
+		kept[subject] = uint64(shared)
 		j.neverMerged(subject, end)
 		lost := shared < len(earlier.Journal)
 		j.lateCursor(subject, lost)
 		lostAny = lostAny || lost
 	}
 	j.lateCursor(theFeed, lostAny)
+	j.restoreReport(kept)
 	for tag, entries := range j.handled {
 		j.holds(!j.isNew(tag) || entries[0].EchoMs == 0, "a new request is no echo", "%v", entries[0])
 	}

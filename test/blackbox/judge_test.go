@@ -55,7 +55,7 @@ func judgeWith(r *record, chosen parts) *judgement {
 	if r.Restored != nil {
 		last = j.restoredJournals
 	}
-	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.feeds, j.handlers, j.commitments, j.decisions, j.exits, last} {
+	for i, part := range []func(){j.chains, j.journals, j.requests, j.reads, j.history, j.feeds, j.handlers, j.commitments, j.decisions, j.exits, last} {
 		if j.part = 1 << i; j.part&chosen != 0 {
 			part()
 		}

@@ -26,6 +26,7 @@ const (
 	// The credentials of the operator, who makes most calls, and of someone who may only read.
 	operator, onlooker = "operator", "onlooker"
 	shards             = 6
+	cluster            = "blackbox"
 )
 
 // layout says which processes there are, and where. docs/promises.md describes its file.
@@ -38,6 +39,8 @@ type layout struct {
 	CraneListen string `yaml:"crane_listen"`
 	// shaky, if set, is an address of their own for the targets that have outages, so that they can refuse connections.
 	shaky string
+	// Archive, if set, is the home site's. The site then keeps a continuous backup there, and little history of its own.
+	Archive string
 	// Skew bounds the difference between any two processes' wall clocks.
 	Skew     time.Duration
 	Sites    map[string][]place
@@ -92,6 +95,7 @@ func (l *layout) prepare(tessel, dir string) {
 		targets[name] = object{"url": at.URL(name, "offer"), "check_url": at.URL(name, "check"), "timeout": office.Patience.String()}
 	}
 	targets[office.Ledger]["repeat"], targets[office.Sensor]["repeat"] = "deduplicated", "harmless"
+	targets[office.Hoist]["reuse_connections"], targets[office.Ledger]["reuse_connections"] = true, true
 	delete(targets[office.Sensor], "check_url")
 	write := func(name string, config object) {
 		config["name"] = name
@@ -108,14 +112,18 @@ func (l *layout) prepare(tessel, dir string) {
 	}
 	for site, servers := range l.Sites {
 		for _, p := range servers {
-			write(p.Name, object{"cluster": "blackbox", "site": site, "servers": l.members(site), "shards": shards, "sites": sites,
+			config := object{"cluster": cluster, "site": site, "servers": l.members(site), "shards": shards, "sites": sites,
 				"targets": targets, "data_dir": p.Name, "api_listen": p.API, "api_advertise": p.API, "peer_advertise": p.Peer,
 				// Tiny segments have faults meet every stage of sealing and repair.
-				"segment_kib": 16})
+				"segment_kib": 16}
+			if site == home && l.Archive != "" {
+				config["archive"], config["local_history_mib"], config["continuous_backup"] = l.Archive, 1, true
+			}
+			write(p.Name, config)
 		}
 	}
 	for _, name := range l.Workers {
-		write(name, object{"cluster": "blackbox", "site": home, "servers": l.members(home), "shards": shards})
+		write(name, object{"cluster": cluster, "site": home, "servers": l.members(home), "shards": shards})
 	}
 	for _, p := range l.Tractors {
 		lease := "10s"
@@ -151,7 +159,7 @@ func (l *layout) issueCredentials(tessel, dir string) {
 			panic(fmt.Sprintf("tessel %v: %v: %s", args, err, out))
 		}
 	}
-	found := []string{"cluster", "init", "--cluster", "blackbox", "--operator", operator}
+	found := []string{"cluster", "init", "--cluster", cluster, "--operator", operator}
 	made := map[string]string{operator: "operator.pem"}
 	for site, servers := range l.Sites {
 		var hosts []string

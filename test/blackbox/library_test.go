@@ -71,17 +71,17 @@ func sendBallast(ctx context.Context, library *client.Client) {
 
 // sendAsync tries once more, as the docs advise, if the first try ends unknown.
 func (s *system) sendAsync(library *client.Client, q request, req *pb.SendRequest, deadline time.Time, done func()) {
-	start := s.now()
+	start, limit := s.now(), time.Until(deadline)
 	answered := func(r *pb.Receipt) {
-		note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, "the Go client", send, r})
-		start = s.now()
+		note(s.recorder, &s.Attempts, attempt{s.since(start), q.Tag, "the Go client", send, r, q.leastWait(limit)})
+		start, limit = s.now(), 3*time.Second
 	}
 	library.SendAsync(req, deadline, func(r *pb.Receipt) {
 		if answered(r); r.Status != pb.Status_UNKNOWN {
 			done()
 			return
 		}
-		library.SendAsync(client.Again(req, r), time.Now().Add(3*time.Second), func(r *pb.Receipt) {
+		library.SendAsync(client.Again(req, r), time.Now().Add(limit), func(r *pb.Receipt) {
 			answered(r)
 			done()
 		})

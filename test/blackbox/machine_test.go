@@ -21,6 +21,8 @@ type shape struct {
 	name    string
 	servers int
 	full    bool
+	// archive gives the home site an archive, with a continuous backup.
+	archive bool
 }
 
 // machine runs a system's processes here, each behind proxies, so that it can harm them.
@@ -29,7 +31,7 @@ type machine struct {
 	programs
 	census  census
 	network *network
-	// backup is when the backup was taken.
+	// backup is when the backup was taken, or the archive copied.
 	backup    span
 	processes map[string]*process
 }
@@ -43,20 +45,21 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 		sizes["north"], l.Workers, program = 3, []string{"worker1", "worker2"}, built.office
 	}
 	m := &machine{programs: built, network: &network{}, processes: map[string]*process{}}
+	if sh.archive {
+		archive, err := filepath.Abs(dir + "/archive")
+		must(errors.Join(err, os.Mkdir(archive, 0o700)))
+		l.Archive = "file://" + archive
+	}
 	add := func(name, command string, env ...string) {
 		m.processes[name] = &process{machine: m, name: name, dir: dir + "/" + name, program: program, command: command,
 			env: append(env, "CRANE="+l.Crane, "SHAKY="+l.shaky, "GOMAXPROCS=2")}
 		t.Cleanup(m.processes[name].kill)
 	}
-	// With so little local history, the faults also meet uploads, drops and reads from the archive.
-	archive, err := filepath.Abs(dir + "/archive")
-	must(errors.Join(err, os.Mkdir(archive, 0o700)))
 	for site, size := range sizes {
 		for i := range size {
 			name, front, behind := fmt.Sprint(site, i+1), at.free(), at.free()
 			l.Sites[site] = append(l.Sites[site], place{name, at.free(), front})
-			add(name, "serve", "TESSEL_PEER_LISTEN="+behind,
-				"TESSEL_ARCHIVE=file://"+archive, "TESSEL_LOCAL_HISTORY_MIB=1", "TESSEL_CONTINUOUS_BACKUP=true")
+			add(name, "serve", "TESSEL_PEER_LISTEN="+behind)
 			m.processes[name].front, m.processes[name].behind = front, behind
 		}
 	}

@@ -25,9 +25,11 @@ type request struct {
 	Expected         *uint64
 	QueueSeconds     uint32
 	Order            *order
-	Letters          []office.Letter
-	Alarms           []office.Alarm
-	Bug              *office.Bug
+	// AwaitMs is how long its receipt waits for its order to be settled.
+	AwaitMs uint32
+	Letters []office.Letter
+	Alarms  []office.Alarm
+	Bug     *office.Bug
 	// Forbidden says that its sender's role is not enough.
 	Forbidden bool
 }
@@ -56,6 +58,8 @@ type attempt struct {
 	Tag, Via string
 	Verb     verb
 	Receipt  *pb.Receipt
+	// Wait is the least time after which it may be answered with its order unsettled.
+	Wait time.Duration
 }
 
 // read is one page of a journal, or a description. Only a Fresh one began after Start.
@@ -158,6 +162,7 @@ type record struct {
 	Requests  map[string]request
 	Attempts  []attempt
 	Reads     []read
+	Rereads   []reread
 	Feeds     []*feed
 	Sights    []sight
 	Calls     []call
@@ -173,6 +178,9 @@ type record struct {
 	Cancels []string
 	// Closed are the keys that the crane has closed.
 	Closed []string
+	// Unverified has what `tessel journal verify` said of each journal that failed.
+	Unverified     []string
+	BackupStatuses []backupStatus
 	// Exits are the processes that ended unasked, or badly after SIGTERM.
 	Exits   []string
 	Endings map[string]ending

@@ -23,17 +23,28 @@ type restoration struct {
 	Earlier map[string]ending
 	// LateCursors has the code that met each cursor from the end of the earlier site, by its subject or as theFeed.
 	LateCursors map[string]string
+	// Taken and Entries are what the restore said of its backup. SavedBefore is how far each journal was known to reach at Taken.
+	Taken       time.Duration
+	Entries     uint64
+	SavedBefore map[string]uint64
+	// Lost is how many later entries the restore knew of. KnownLater is how many in all had been seen by the time that it gave for those.
+	Lost, KnownLater uint64
+	// Promised is when the backup was asked for, or the latest time that a status gave for the continuous one.
+	Promised time.Duration
+	// DatedRetries are the answers to retries that said when they were first sent.
+	DatedRetries []stray
 }
 
 const theFeed = "the feed"
 
-func (m *machine) command(args ...string) error {
-	cmd := exec.Command(m.tessel, args...)
-	cmd.Env = []string{"TMPDIR=" + m.dir}
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("tessel %q: %w: %s", args, err, out)
+func (m *machine) command(args ...string) ([]byte, error) {
+	cmd, complaint := exec.Command(m.tessel, args...), &strings.Builder{}
+	cmd.Env, cmd.Stderr = []string{"TMPDIR=" + m.dir}, complaint
+	out, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("tessel %q: %w: %s%s", args, err, out, complaint)
 	}
-	return nil
+	return out, nil
 }
 
 func (m *machine) backupFile() string { return m.dir + "/" + home + ".backup" }
@@ -44,7 +55,7 @@ func (m *machine) takeBackup(ctx context.Context, rng *rand.Rand) {
 	failed := 0
 	take := func() error {
 		start := m.now()
-		err := m.command("backup", "take", m.backupFile(), "--server", m.site(home).anyServer().api, "--credential", m.credential(operator))
+		_, err := m.command("backup", "take", m.backupFile(), "--server", m.site(home).anyServer().api, "--credential", m.credential(operator))
 		if m.backup = m.since(start); err != nil {
 			failed++
 			if _, statErr := os.Stat(m.backupFile()); statErr == nil {
@@ -76,17 +87,28 @@ func (m *machine) restore(seeds *rand.Rand) {
 	}
 	lastCursor := m.Feeds[slices.IndexFunc(m.Feeds, func(f *feed) bool { return f.Site == home })].cursor()
 	onBoard := m.savedOnBoard()
-	m.rewind()
-	for _, args := range [][]string{{"verify", m.backupFile()}, {"restore", m.backupFile(), "-c", servers[0].dir + ".yaml"}} {
-		if err := m.command(append([]string{"backup"}, args...)...); err != nil {
-			m.t.Fatal(err)
-		}
+	source := m.backupFile()
+	if m.Archive != "" {
+		source = m.Archive
+		m.rewindArchive()
 	}
+	retries := m.datedRetries()
+	m.rewind(m.restoreFrom(source, servers[0]))
 	for _, p := range lost {
 		p.start()
 	}
 	m.require("the restored site to be well", m.site(home).unwell)
-	var callers []actor
+	for _, req := range retries {
+		m.require("an answer to a dated retry", func() error {
+			r := receiptOf(ask(m.near(req.Subject).subjects.Send, req))
+			if r.Status == pb.Status_UNKNOWN || retryable(r) {
+				return fmt.Errorf("no outcome for %s: %v", req.RequestId, r)
+			}
+			m.Restored.DatedRetries = append(m.Restored.DatedRetries, stray{req.RequestId, req.Subject, r})
+			return nil
+		})
+	}
+	callers := []actor{m.rereadJournals}
 	for i := range 4 {
 		callers = append(callers, (&caller{system: m.system, name: fmt.Sprint("later", i)}).run)
 	}
@@ -96,6 +118,24 @@ func (m *machine) restore(seeds *rand.Rand) {
 	}
 	m.settle()
 	m.require("answers to late cursors", func() error { return m.tryLateCursors(lastCursor) })
+}
+
+// datedRetries repeats some saved requests from all through the run, and says when each was first sent.
+// It leaves out those that might wait in the backup's inboxes.
+func (m *machine) datedRetries() []*pb.SendRequest {
+	var all []*pb.SendRequest
+	tried := map[string]bool{}
+	for i, a := range m.Attempts {
+		q := m.Requests[a.Tag]
+		plain := q.ID == q.Tag && q.QueueSeconds == 0 && siteOf(q.Subject) == home && slices.Contains(m.boxes, q.Subject)
+		if i%50 == 0 && plain && !tried[a.Tag] && a.Receipt.Status == pb.Status_SAVED {
+			req := q.message()
+			req.AwaitSettlementMs, req.FirstSentUnixMs = 0, m.began.Add(a.Start).UnixMilli()
+			all = append(all, req)
+		}
+		tried[a.Tag] = true
+	}
+	return all
 }
 
 // savedOnBoard gives each tractor's first and last few requests, so most runs have some from each side of the backup.
@@ -139,12 +179,30 @@ func (m *machine) retryOnBoard(tr *tractor, requests []request) {
 
 // rewind makes the record that of the restored site. It keeps what was over when the backup began, forgets what
 // began after its end, and takes the rest as unknown. The crane forgets nothing.
-func (m *machine) rewind() {
+func (m *machine) rewind(report restoreReport) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	restored := &restoration{At: m.now(), Earlier: maps.Clone(m.Endings), LateCursors: map[string]string{},
+		Taken: report.Taken.Sub(m.began), Entries: report.Entries, Lost: report.LostEntries, SavedBefore: map[string]uint64{}, Promised: m.backup.Start}
+	for subject, h := range m.horizons() {
+		restored.SavedBefore[subject] = h.before(restored.Taken)
+		if siteOf(subject) == home && m.Archive != "" {
+			restored.KnownLater += h.before(report.KnownUntil.Sub(m.began))
+		}
+	}
+	if m.Archive != "" {
+		restored.Promised = 0
+		for _, s := range m.BackupStatuses {
+			if s.End < m.backup.Start {
+				restored.Promised = max(restored.Promised, s.BackedUp)
+			}
+		}
+		m.backup.Start = restored.Taken
+	}
+	m.t.Logf("the backup is of %v, has %d entries, and is known to lack %d", restored.Taken, restored.Entries, restored.Lost)
 	old, away := m.record, func(subject string) bool { return siteOf(subject) != home }
 	m.record = record{Requests: map[string]request{}, Endings: map[string]ending{}, Calls: old.Calls, Closed: old.Closed, Signer: old.Signer, ClockSkew: old.ClockSkew,
-		Restored: &restoration{At: m.now(), Earlier: maps.Clone(old.Endings), LateCursors: map[string]string{}}}
+		Restored: restored}
 	for _, d := range old.Discards {
 		m.Discards = append(m.Discards, discard{Text: d.Text})
 	}
@@ -163,7 +221,6 @@ func (m *machine) rewind() {
 			m.Feeds = append(m.Feeds, &feed{Site: home, Kinds: f.Kinds, FromNow: f.FromNow, Pages: pages})
 		}
 	}
-	m.Feeds = append(m.Feeds, &feed{Site: home})
 	m.sites, m.subjects = []*site{m.site(home)}, slices.DeleteFunc(slices.Clone(m.subjects), away)
 }
 
