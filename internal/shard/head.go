@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"github.com/tessel-freight/tessel/internal/chain"
 	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -100,20 +102,27 @@ func (m *Machine) stir(subject string) {
 	}
 }
 
+// ErrPageEnds is how a Reader ends a page of a journal early. It has given at least one entry.
+var ErrPageEnds = errors.New("the page has taken long enough")
+
 // links visits a journal from after a position to its head.
 func (v *view) links(h *head, after uint64, visit func(Link) bool) {
 	if after >= h.position {
 		return
 	}
 	more := true
-	must(v.tables.Links(h.subject, after, func(link Link) bool {
+	err := v.tables.Links(h.subject, after, func(link Link) bool {
 		if link.Position != after+1 {
 			return false
 		}
 		after++
 		more = visit(link) && after < h.position
 		return more
-	}))
+	})
+	if errors.Is(err, ErrPageEnds) {
+		return
+	}
+	must(err)
 	if more {
 		damaged("%q lacks entry %d", h.subject, after+1)
 	}

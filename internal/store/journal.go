@@ -3,10 +3,15 @@ package store
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
+
+// pageTime is how long a page goes on gathering sealed entries. A subject may have one in each of thousands of
+// segments, each a few round trips to an archive, and a whole page of those would outlast every caller.
+const pageTime = 500 * time.Millisecond
 
 // journal reads one subject's entries in order: from segments, from a kept tail, and from the tape.
 type journal struct {
@@ -127,8 +132,21 @@ func (j *journal) segments(through uint64) error {
 	if j.stopped || j.at >= through {
 		return nil
 	}
-	if _, err := j.store.sealed.Links(j.ctx, j.history, j.subject, j.at, through, j.pass); err != nil {
+	var began time.Time
+	late := false
+	pass := func(link shard.Link) bool {
+		if began.IsZero() {
+			began = time.Now()
+		}
+		more := j.pass(link)
+		late = more && j.paged && time.Since(began) > pageTime
+		return more && !late
+	}
+	if _, err := j.store.sealed.Links(j.ctx, j.history, j.subject, j.at, through, pass); err != nil {
 		return &shard.SealedError{Through: through, Cause: err}
+	}
+	if late {
+		return shard.ErrPageEnds
 	}
 	return nil
 }

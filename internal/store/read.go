@@ -150,7 +150,7 @@ func (s *Shard) query(ctx context.Context, q *pb.Query, unpin func(*state, *disk
 	if err != nil {
 		return nil, err
 	}
-	d.ctx = ctx
+	d.ctx, d.paged = ctx, q.GetJournal() != nil
 	answer, err := now.memo.Query(now.active.Over(now.frozen.Over(d)), q)
 	if err = unpin(now, d, err); err != nil {
 		return nil, err

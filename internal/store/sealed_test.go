@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -387,4 +390,41 @@ func TestACrashAtAnyWriteOfSealingLosesNothing(t *testing.T) {
 		}
 		survivor.requireSame(r)
 	}
+}
+
+// distant takes as long for each read as an object store may.
+type distant struct{ segment.Source }
+
+func (d distant) ReadAt(ctx context.Context, info segment.Info, p []byte, at int64) error {
+	time.Sleep(30 * time.Millisecond)
+	return d.Source.ReadAt(ctx, info, p, at)
+}
+
+func TestAJournalThatIsSpreadOverDistantSegmentsComesInTimelyPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, far, w := open(t, vfs.NewMem()), open(t, vfs.NewMem()), newWriter(job)
+		for range 100 {
+			r.record(w, 1, 1)
+			r.sealAll()
+		}
+		r.snapshot(w) // Entries past the newest snapshot stay in the live state.
+		for _, info := range r.Segments() {
+			data, err := r.store.Segments().Verified(t.Context(), info)
+			require.NoError(t, errors.Join(err, far.store.Segments().Install(info, data)))
+		}
+		r.dropAll()
+		r.store.SetSources(func(segment.Info) []segment.Source { return []segment.Source{distant{far.store.Segments()}} })
+		read := &tesselv1.ReadJournalRequest{Subject: job}
+		for read.After < w.position {
+			began := time.Now()
+			answer := r.Query(st.Journal(read))
+			require.Less(t, time.Since(began), 2*time.Second, "a caller waits 3 s")
+			require.NotEmpty(t, answer.GetJournal().GetEntries(), "%v", answer)
+			for _, linked := range answer.GetJournal().Entries {
+				read.After, read.AfterHash = read.After+1, linked.Hash
+				require.Equal(t, read.After, linked.Entry.Position)
+			}
+		}
+		require.Equal(t, w.hash[:], read.AfterHash)
+	})
 }
