@@ -89,15 +89,13 @@ func (m *machine) copyArchive() error {
 	return nil
 }
 
-// rewindArchive puts the copy in the archive's place. It keeps the word of the site's latest cut, so that the restore can count its loss.
-func (m *machine) rewindArchive() {
+// keepLatestCut adds the word of the site's latest cut to the copy, so that the restore can count its loss.
+func (m *machine) keepLatestCut() {
 	cuts, err := filepath.Glob(m.archiveFolder() + "/" + home + backups + "/latest-cut-*")
 	must(err)
 	for _, cut := range cuts {
-		must(os.Rename(cut, m.archiveFolder()+".old/"+home+backups+"/"+filepath.Base(cut)))
+		must(os.Link(cut, m.archiveFolder()+".old/"+home+backups+"/"+filepath.Base(cut)))
 	}
-	must(os.RemoveAll(m.archiveFolder()))
-	must(os.Rename(m.archiveFolder()+".old", m.archiveFolder()))
 }
 
 // restoreFrom gives a founder the backup in a file or an archive.

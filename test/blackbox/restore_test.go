@@ -76,6 +76,16 @@ func (m *machine) takeBackup(ctx context.Context, rng *rand.Rand) {
 // restore ends the home site with all its disks, brings it back from the backup, and puts it to work again. The
 // tractors keep their disks, and any other site runs on.
 func (m *machine) restore(seeds *rand.Rand) {
+	if m.Archive != "" {
+		m.keepLatestCut()
+		for _, subject := range m.subjects { // A settled site may still move subjects, so that cut may be past the endings.
+			before := len(m.Endings[subject].Journal)
+			m.require("a subject's ending", func() error { return m.collect(subject) })
+			for _, link := range m.Endings[subject].Journal[before:] {
+				m.t.Logf("after the end, %s saved %v", subject, link.Entry)
+			}
+		}
+	}
 	servers := m.processesOf(m.site(home))
 	lost := slices.Clone(servers)
 	for _, name := range m.Workers {
@@ -90,7 +100,8 @@ func (m *machine) restore(seeds *rand.Rand) {
 	source := m.backupFile()
 	if m.Archive != "" {
 		source = m.Archive
-		m.rewindArchive()
+		must(os.RemoveAll(m.archiveFolder()))
+		must(os.Rename(m.archiveFolder()+".old", m.archiveFolder()))
 	}
 	retries := m.datedRetries()
 	m.rewind(m.restoreFrom(source, servers[0]))
