@@ -39,3 +39,8 @@ An index whose range is all dropped goes too, if a higher one covers it. Otherwi
 
 Reading everything back on a schedule costs money at a cloud's prices, and mends nothing once the local copies are gone. So the check that matters is the one before a drop.
 Listings find missing objects cheaply, a read that fails its checksum tells the archiver, and a scrub of 64 KiB/s samples the rest.
+
+## What the tests found
+
+- One seeded day in 150 reported a missing object for ever. A leader had made a segment and lost its place before it was sealed. The file covered entries that were archived, so it passed for archived.
+- With every second call failing, uploads fell behind two shards. Each segment waited for the one before, through pauses of up to a second. A shard's next 16 now go at once, and the pause is shorter.
