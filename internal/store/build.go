@@ -15,6 +15,7 @@ import (
 )
 
 // ErrNotOnTape says that some of the entries for a segment were freed, or are not yet in a checkpoint.
+// Or there are none, since another seal was applied after their end had been chosen.
 var ErrNotOnTape = errors.New("store: the entries are not on the tape")
 
 // Build makes the segment of the entries after one number, through another, and returns their sum too.
@@ -28,7 +29,7 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 		}); err != nil {
 			return err
 		}
-		if len(spans) == 0 || spans[0].before > after || spans[len(spans)-1].last < through {
+		if after >= through || len(spans) == 0 || spans[0].before > after || spans[len(spans)-1].last < through {
 			stopped = ErrNotOnTape
 			return nil
 		}

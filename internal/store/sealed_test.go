@@ -290,6 +290,20 @@ func TestASealThatDoesNotFollowIsIgnored(t *testing.T) {
 	require.Equal(t, []segment.Info{first}, r.Segments())
 }
 
+// A leader picks a segment's end, and then its start. An earlier leader's seal may be applied in between.
+func TestASegmentThatASealHasOvertakenIsNoDamage(t *testing.T) {
+	r, w := open(t, vfs.NewMem()), newWriter(job)
+	for range 5 {
+		r.record(w, 1, 1)
+	}
+	require.NoError(t, r.Flush())
+	for _, after := range []uint64{3, 2} {
+		_, _, err := r.Build(after, 2, nil, unpaced)
+		require.NoError(t, r.store.failure())
+		require.ErrorIs(t, err, ErrNotOnTape)
+	}
+}
+
 func (r *rig) snapshot(w *writer) {
 	snapshot := &tesselv1.Snapshot{Position: w.position, Hash: bytes.Clone(w.hash[:]), Checksum: chain.Checksum(nil)}
 	require.Same(r, pb.Accepted, r.Do(st.Batch(0, 0, st.Snapshot(w.subject, snapshot)), false))
