@@ -51,10 +51,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				play(seeds, *duration, slices.Concat(m.load(), m.harms(), []actor{backUp}))
 				m.settle()
 				m.verifyJournals()
+				m.noteDamage()
 			})
 			restored := m.phase(m.dir+"/restored.json", func() {
 				m.restore(seeds)
 				m.verifyJournals()
+				m.noteDamage()
 				m.stopAll()
 			})
 			if sh.full { // Its records have something for every rule.

@@ -48,7 +48,8 @@ const box, desk = home + "/log/box-0", home + "/" + office.Desk + "/box-1"
 func carriedBy(tractor string) string { return (&layout{Office: true}).carriedBy(tractor) }
 
 var doctorings = map[rule]func(forgery){
-	"no process fails": func(f forgery) { f.Exits = []string{"s1: exit status 2"} },
+	"no process fails":                   func(f forgery) { f.Exits = []string{"s1: exit status 2"} },
+	"a sound disk is not called damaged": func(f forgery) { f.Damage = []string{"the store is damaged"} },
 
 	"a journal is one chain":          func(f forgery) { f.entry(box, ran).Time.Nanos ^= 1 },
 	"one run writes at a time":        func(f forgery) { f.entry(box, func(e *pb.Entry) bool { return e.Begin == nil }).Run++ },

@@ -63,7 +63,10 @@ func judgeWith(r *record, chosen parts) *judgement {
 	return j
 }
 
-func (j *judgement) exits() { j.holds(len(j.Exits) == 0, "no process fails", "%q", j.Exits) }
+func (j *judgement) exits() {
+	j.holds(len(j.Exits) == 0, "no process fails", "%q", j.Exits)
+	j.holds(len(j.Damage) == 0, "a sound disk is not called damaged", "%q", j.Damage)
+}
 
 func (j *judgement) holds(ok bool, r rule, format string, args ...any) bool {
 	j.applied[r] |= j.part

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -89,6 +90,19 @@ func (m *machine) stopAll() {
 		cpu += p.cpu
 	}
 	m.t.Logf("%d processes used %.1f cores", len(m.processes), cpu.Seconds()/m.now().Seconds())
+}
+
+// noteDamage looks in the servers' logs, since the check damages no disk.
+func (m *machine) noteDamage() {
+	for _, n := range m.servers {
+		log, err := os.ReadFile(m.processes[n.name].dir + ".log")
+		must(err)
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, "level=ERROR") && strings.Contains(line, "damaged") {
+				note(m.recorder, &m.Damage, line)
+			}
+		}
+	}
 }
 
 // backUp copies the folder of a stopped process.

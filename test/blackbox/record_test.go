@@ -181,6 +181,8 @@ type record struct {
 	// Unverified has what `tessel journal verify` said of each journal that failed.
 	Unverified     []string
 	BackupStatuses []backupStatus
+	// Damage has the errors in which a server said that it had found some.
+	Damage []string
 	// Exits are the processes that ended unasked, or badly after SIGTERM.
 	Exits   []string
 	Endings map[string]ending
