@@ -223,7 +223,7 @@ func TestConsoleSaysWhetherSavingGoesOn(t *testing.T) {
 	b.awaitText("#s3", "last heard")
 	b.awaitText(card("Shards"), "saving goes on")
 	s.Servers[1].Kill()
-	b.awaitText(card("Shards"), "saving has stopped", "in 12 of 12 shards")
+	b.awaitText(card("Shards"), "saving has stopped", "in 24 of 24 shards")
 	b.press("nav", "Attention")
 	b.awaitText(card("Site problems"), "saving has stopped")
 

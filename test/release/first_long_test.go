@@ -39,7 +39,7 @@ func upgradeSite(t *testing.T, old release) {
 	s.hosts["s3"].Kill()
 	s.start("1", "s3")
 	s.awaitLog("s3", "the other end speaks version 1, and this process version 3")
-	s.awaitLog("s1", "the other end speaks version 3, and this process version 1")
+	s.awaitLog("s1", "the other end speaks version 2, and this process version 1")
 	beside := depot.Order{Note: "beside a new server", Lift: true}
 	s.sendVia(s.dial(s.Servers[0].API, s.Servers[1].API), request("box0", beside))
 	s.await("the crane has lifted", func() bool { return s.crane.started(beside.Note) == 1 })
