@@ -26,6 +26,10 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		before := h.position
 		step.Entry = entry
 		answer := m.step(step, mayWait)
+		if answer.GetVerdict() == pb.Verdict_DUPLICATE {
+			// It can lack only the receipt, which may be in another journal that some replicas can read and others cannot.
+			m.history.lacks = nil
+		}
 		if lacks := m.history.lacks; lacks != nil {
 			lacks[0].Count = uint32(len(u.Entries) - i)
 			return nil
