@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/store/segment"
 	"github.com/tessel-freight/tessel/internal/store/slip"
 	"github.com/tessel-freight/tessel/internal/store/tape"
 )
@@ -174,6 +175,9 @@ func (in *intake) secureTape() {
 	for _, s := range in.replacing {
 		if info := infoOf(in.id, s); !in.store.Segments().Has(info) {
 			file, err := in.store.Fetch(in.store.ended, info)
+			if err != nil {
+				file, err = in.remake(info, err)
+			}
 			if err == nil {
 				err = in.store.Segments().Keep(file)
 			}
@@ -182,6 +186,18 @@ func (in *intake) secureTape() {
 			}
 		}
 	}
+}
+
+// remake makes a segment that could not be fetched from this replica's entries, which may be its last copy.
+func (in *intake) remake(logged segment.Info, unfetched error) (file segment.File, _ error) {
+	err := in.Flush()
+	if err == nil {
+		file, _, err = in.Build(logged.After, logged.Through, nil, func(int) error { return nil })
+	}
+	if err != nil || file.Info != logged {
+		return file, errors.Join(unfetched, err)
+	}
+	return file, nil
 }
 
 // install puts the copy in the shard's place, with one change of the database.
