@@ -1,6 +1,8 @@
 package archiver_test
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,13 +11,16 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/archive"
 	"github.com/tessel-freight/tessel/internal/archive/archivetest"
+	"github.com/tessel-freight/tessel/internal/archiver"
 	"github.com/tessel-freight/tessel/internal/backup"
+	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/paging"
@@ -160,6 +165,12 @@ func TestWithNoLimitNothingIsDropped(t *testing.T) {
 	onSite(t, 0, func(t *testing.T, s *site) {
 		s.write(12)
 		s.awaitLevelling()
+		// A follower makes its files a moment after their seals.
+		s.Await("s2 to have two segments", func(*tesselv1.SiteStatus) bool {
+			kept, _ := s.local("s2")
+			return len(kept) >= 2
+		})
+		s.awaitLevelling()
 		kept, _ := s.local("s2")
 		require.Zero(t, kept[0].After)
 
@@ -279,4 +290,101 @@ func TestBackupsOfASiteThatHasDroppedHistory(t *testing.T) {
 		old.Set(fault.ArchiveFaults{Fail: 1})
 		s.requireAllEvents()
 	})
+}
+
+func (s *site) requireArchived(infos []segment.Info) {
+	s.T.Helper()
+	require.NotEmpty(s.T, infos)
+	for _, info := range infos {
+		require.NoError(s.T, archiver.Segments{Store: s.archive, Site: s.Name}.Check(s.T.Context(), info))
+	}
+}
+
+func (s *site) wipeArchive(infos []segment.Info) {
+	for _, info := range infos {
+		require.NoError(s.T, s.archive.Delete(s.T.Context(), folder+"/"+info.Name()))
+	}
+}
+
+// A drill may share the archive that has a live site's only copies.
+func TestARestoreWritesOverNoSoundObject(t *testing.T) {
+	onSite(t, 0, func(t *testing.T, s *site) {
+		s.write(20)
+		s.awaitLevelling()
+		kept, _ := s.local("s1")
+		file := s.Backup()
+		s.Kill(s.Servers()...)
+		clear(s.Disks)
+		s.archive.Set(fault.ArchiveFaults{Spoil: 1})
+		err := s.TryRestore("s1", file)
+		s.requireArchived(kept)
+		require.NoError(t, err)
+	})
+}
+
+func TestABackupToTheArchiveAddsTheSegmentsThatItLost(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.write(60)
+		s.awaitLevelling()
+		kept, _ := s.local("s1")
+		s.wipeArchive(kept[:1])
+		_, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		s.requireArchived(kept)
+
+		require.NoError(t, s.archive.Delete(t.Context(), folder+"/"+archivetest.Names(t, s.archive, folder)[0]))
+		_, err = backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.ErrorContains(t, err, "missing", "no copy of the oldest segment is left")
+	})
+}
+
+func TestAnArchiveThatWasEmptiedIsFilledAgainWithinSeconds(t *testing.T) {
+	onSite(t, 0, func(_ *testing.T, s *site) {
+		s.write(100)
+		s.awaitLevelling()
+		time.Sleep(10 * time.Second)
+		kept, _ := s.local("s1")
+		s.wipeArchive(kept)
+		time.Sleep(10 * time.Second)
+		s.requireArchived(kept)
+	})
+}
+
+func TestARemovalLeavesThreeCopiesOfWhatIsWithinTheLimit(t *testing.T) {
+	onSite(t, 0, func(t *testing.T, s *site) {
+		s.write(100)
+		s.awaitLevelling()
+		kept, _ := s.local("s1")
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.CopyRate = 64 << 10 }
+		s.Start("s4")
+		s.Await("s4 to join", func(status *tesselv1.SiteStatus) bool {
+			return nodetest.Host(status, "s4").GetState() == tesselv1.ServerState_ACTIVE
+		})
+		_, err := s.client.Admin().RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: "s1"})
+		require.NoError(t, err)
+		s.Await("s1 to be removed", func(status *tesselv1.SiteStatus) bool {
+			host := nodetest.Host(status, "s1")
+			return host == nil || host.State == tesselv1.ServerState_REMOVED
+		})
+		copied, _ := s.local("s4")
+		require.Subset(t, copied, kept)
+	})
+}
+
+func TestASegmentInAFolderCountsOnlyOnceItsNameIsFlushed(t *testing.T) {
+	disk, data := vfs.NewCrashableMem(), []byte("entries")
+	info := segment.Info{Through: 1, Bytes: int64(len(data)), Hash: sha256.Sum256(data)}
+	in := func(disk vfs.FS) archiver.Segments {
+		return archiver.Segments{Store: archive.Folder(disk, "/archive"), Site: "s"}
+	}
+	// This is what a leader leaves that is killed just after its rename.
+	require.NoError(t, env.MakeDir(disk, "/archive/"+folder, 0o750))
+	file, err := disk.Create("/archive/"+in(disk).Name(info), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(slices.Clone(data))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+
+	require.NoError(t, in(disk).Check(t.Context(), info))
+	require.NoError(t, in(disk.CrashClone(vfs.CrashCloneCfg{})).Check(t.Context(), info))
 }

@@ -82,11 +82,7 @@ func (a *Archiver) leading(ctx context.Context, infos []segment.Info, work func(
 	return infos, nil
 }
 
-// put leaves a sound object alone, since an earlier leader may have had it recorded, and a bad write could spoil it.
 func (a *Archiver) put(ctx context.Context, info segment.Info) error {
-	if err := a.Check(ctx, info); !archive.IsBad(err) {
-		return err
-	}
 	data, err := a.Read(ctx, info)
 	if err != nil {
 		return fmt.Errorf("%v has yet to be archived: %w", info, err)
@@ -163,6 +159,20 @@ type auditor struct {
 	// listDue has an entry for each shard that was listed since this server began to lead it.
 	listDue            map[uint32]time.Duration
 	probeDue, scrubDue time.Duration
+	// sample is the name of an archived segment that the next probe looks for, if there is one.
+	sample string
+}
+
+// probe has every shard listed again if an object has gone, since one seldom goes alone.
+func (a *auditor) probe(ctx context.Context) error {
+	_, err := a.Store.Get(ctx, cmp.Or(a.sample, a.Site+"/probe"), 0, 1)
+	if !errors.Is(err, archive.ErrMissing) {
+		return err
+	}
+	if a.sample != "" {
+		a.listDue = nil
+	}
+	return nil
 }
 
 func (a *auditor) audit(ctx context.Context) error {
@@ -170,7 +180,7 @@ func (a *auditor) audit(ctx context.Context) error {
 	if now < a.probeDue {
 		return nil
 	}
-	if _, err := a.Store.Get(ctx, a.Site+"/probe", 0, 1); err != nil && !errors.Is(err, archive.ErrMissing) {
+	if err := a.probe(ctx); err != nil {
 		return err
 	}
 	var led []*survey
@@ -188,25 +198,26 @@ func (a *auditor) audit(ctx context.Context) error {
 		}
 		listDue[shard] = now + listEvery
 	}
-	if a.listDue = listDue; len(led) > 0 && now >= a.scrubDue {
+	if a.listDue, a.sample = listDue, ""; len(led) > 0 {
 		s := led[rand.N(len(led))]
-		info := s.all[rand.N(s.archived)]
-		if err := a.judge(info, a.Check(ctx, info)); err != nil {
-			return err
+		if info := s.all[rand.N(s.archived)]; now >= a.scrubDue {
+			if err := a.judge(info, a.Check(ctx, info)); err != nil {
+				return err
+			}
+			a.scrubDue = now + time.Duration(info.Bytes/scrubRate)*time.Second
 		}
-		a.scrubDue = now + time.Duration(info.Bytes/scrubRate)*time.Second
+		if info := s.all[rand.N(s.archived)]; !a.isBad(info) {
+			a.sample = a.Name(info)
+		}
 	}
 	a.probeDue = now + probeEvery
 	return nil
 }
 
 func (a *Archiver) compareListing(ctx context.Context, shard uint32, s *survey) error {
-	sizes := map[string]int64{}
-	for object, err := range a.Store.List(ctx, a.Folder(shard)) {
-		if err != nil {
-			return err
-		}
-		sizes[object.Name] = object.Size
+	sizes, err := a.Sizes(ctx, shard)
+	if err != nil {
+		return err
 	}
 	for _, info := range s.all[:s.archived] {
 		switch size, found := sizes[info.Name()]; {

@@ -21,14 +21,32 @@ func (s Segments) Folder(shard uint32) string { return fmt.Sprintf("%s/segments/
 // Name is that of a segment's object.
 func (s Segments) Name(info segment.Info) string { return s.Folder(info.Shard) + "/" + info.Name() }
 
-// Put uploads a segment's file, and reads it back.
+// Put uploads a segment's file, and reads it back. It leaves a sound object alone, since that may be a site's last copy, and a bad write could spoil it.
 func (s Segments) Put(ctx context.Context, info segment.Info, data []byte) error {
+	if err := s.Check(ctx, info); !archive.IsBad(err) {
+		return err
+	}
 	return archive.PutChecked(ctx, s.Store, s.Name(info), archive.Bytes(data), info.Hash)
 }
 
-// Check reads all of a segment's object, and compares its hash.
+// Check reads all of a segment's object, and compares its hash. One that passes is durable.
 func (s Segments) Check(ctx context.Context, info segment.Info) error {
-	return archive.Copy(ctx, s.Store, s.Name(info), info.Bytes, info.Hash, io.Discard)
+	if err := archive.Copy(ctx, s.Store, s.Name(info), info.Bytes, info.Hash, io.Discard); err != nil {
+		return err
+	}
+	return archive.Flush(ctx, s.Store, s.Name(info))
+}
+
+// Sizes lists a shard's objects, by their segments' names.
+func (s Segments) Sizes(ctx context.Context, shard uint32) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for object, err := range s.Store.List(ctx, s.Folder(shard)) {
+		if err != nil {
+			return nil, err
+		}
+		sizes[object.Name] = object.Size
+	}
+	return sizes, nil
 }
 
 // ReadAt is segment.Source's.

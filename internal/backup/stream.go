@@ -174,26 +174,35 @@ func (st *stream) copyState(ctx context.Context, shard uint32) error {
 // copySegments writes all that were sealed by the cut.
 func (st *stream) copySegments(ctx context.Context) error {
 	for p := st.progress; int(p.Shard) < st.Shards; p.Shard, p.Segments = p.Shard+1, 0 {
-		for count := p.Cut.Shards[p.Shard].Segments; p.Segments < count; {
-			report, err := st.ask(ctx, p.Shard, &pb.BackupOrder{Stage: pb.BackupOrder_LIST_SEGMENTS, Skip: p.Segments})
-			if err != nil {
-				return err
-			}
-			if len(report.Segments) == 0 {
-				return fmt.Errorf("the leader of shard %d is behind", p.Shard)
-			}
-			for _, name := range report.Segments[:min(uint64(len(report.Segments)), count-p.Segments)] {
-				if err := st.copySegment(ctx, name); err != nil {
-					return err
-				}
-			}
+		if err := st.eachSegment(ctx, p.Shard, p.Segments, st.copySegment); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (st *stream) copySegment(ctx context.Context, name string) error {
-	info, _ := segment.ParseName(name)
+// eachSegment visits those that a shard had sealed by the cut, but for the first few.
+func (st *stream) eachSegment(ctx context.Context, shard uint32, skip uint64, visit func(context.Context, segment.Info) error) error {
+	for count := st.progress.Cut.Shards[shard].Segments; skip < count; {
+		report, err := st.ask(ctx, shard, &pb.BackupOrder{Stage: pb.BackupOrder_LIST_SEGMENTS, Skip: skip})
+		if err != nil {
+			return err
+		}
+		if len(report.Segments) == 0 {
+			return fmt.Errorf("the leader of shard %d is behind", shard)
+		}
+		for _, name := range report.Segments[:min(uint64(len(report.Segments)), count-skip)] {
+			info, _ := segment.ParseName(name)
+			if err := visit(ctx, info); err != nil {
+				return err
+			}
+			skip++
+		}
+	}
+	return nil
+}
+
+func (st *stream) copySegment(ctx context.Context, info segment.Info) error {
 	data, err := st.ReadSegment(ctx, info)
 	if err != nil {
 		return err
@@ -206,7 +215,7 @@ func (st *stream) copySegment(ctx context.Context, name string) error {
 		if err := st.pace.WaitN(ctx, len(part)); err != nil {
 			return err
 		}
-		record := &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: &pb.SegmentPart{Name: name, Offset: p.Offset, Data: part}}}
+		record := &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: &pb.SegmentPart{Name: info.Name(), Offset: p.Offset, Data: part}}}
 		if p.Offset += int64(len(part)); p.Offset == info.Bytes {
 			p.Segments, p.Offset = p.Segments+1, 0
 		}

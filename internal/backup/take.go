@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/archive"
+	"github.com/tessel-freight/tessel/internal/archiver"
 	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
@@ -100,7 +103,10 @@ func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send fu
 	if req.ToArchive {
 		take = st.toArchive
 	}
-	if err := take(ctx, watched); err != nil {
+	switch err := take(ctx, watched); {
+	case errors.Is(err, errLostSegment) && ctx.Err() == nil: // Another server would get no further.
+		return refusal.New(refusal.WrongState, "%v", err)
+	case err != nil:
 		return refusal.New(refusal.Unavailable, "the backup broke off: %v", err)
 	}
 	return nil
@@ -168,6 +174,11 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 			return ctx.Err()
 		}
 	}
+	for shard := range uint32(st.Shards) {
+		if err := st.insist(ctx, func(ctx context.Context) error { return st.replaceLost(ctx, shard, tell) }); err != nil {
+			return err
+		}
+	}
 	var name string
 	if err := st.insist(ctx, func(ctx context.Context) (err error) {
 		name, err = shelf.publish(ctx, st.saved(), st.Clock.Now())
@@ -179,6 +190,37 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 		st.Log.Warn("could not delete what earlier backups left in the archive", "error", err)
 	}
 	return send(&tesselv1.BackupPiece{Name: name, Taken: st.progress.Cut.Taken})
+}
+
+var errLostSegment = errors.New("the archive has lost a segment, and no server could supply it")
+
+// replaceLost uploads the segments of a shard's cut that its log counts as archived, and the archive's listing lacks.
+func (st *stream) replaceLost(ctx context.Context, shard uint32, tell func() error) error {
+	if st.progress.Cut.Shards[shard].Segments == 0 {
+		return nil
+	}
+	archived := archiver.Segments{Store: st.Archive, Site: st.Site}
+	sizes, err := archived.Sizes(ctx, shard)
+	if err != nil {
+		return err
+	}
+	if err := st.eachSegment(ctx, shard, 0, func(ctx context.Context, info segment.Info) error {
+		if sizes[info.Name()] == info.Bytes {
+			return nil
+		}
+		data, err := st.ReadSegment(ctx, info)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errLostSegment, err)
+		}
+		if err := archived.Put(ctx, info, data); err != nil {
+			return err
+		}
+		st.wroteAt = st.Clock.Uptime()
+		return tell()
+	}); err != nil {
+		return err
+	}
+	return tell()
 }
 
 // unarchived counts the segments of a cut that the archive lacks, by a later report.

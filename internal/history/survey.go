@@ -36,6 +36,8 @@ type survey struct {
 	// held is the last entry before the first segment that is neither here nor archived.
 	held   uint64
 	strays bool
+	// incomplete says that some segment within the limit on local history is elsewhere, archived or not.
+	incomplete bool
 }
 
 // life is short while there is work, which the archive's word may spare.
@@ -109,6 +111,7 @@ func (k *Keeper) count(of inventory, now time.Duration) *survey {
 }
 
 func (s *survey) lack(info segment.Info, archived bool) {
+	s.incomplete = true
 	waits := info.Through <= s.of.waiting
 	if !waits {
 		s.absent = append(s.absent, info)
@@ -136,7 +139,8 @@ func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 	report := &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{}}
 	for shard, s := range k.surveys {
 		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held}
-		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() {
+		// This lets former holders delete their copies. Only history past the limit may rest on the archive.
+		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() && !s.incomplete {
 			said.Since = place.Since
 		}
 		if said.SizeVT() > 0 {
