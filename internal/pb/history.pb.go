@@ -265,7 +265,7 @@ type ShardHistory struct {
 	// The segments that the replica lacks, and that are not archived.
 	Missing      uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
 	MissingBytes int64  `protobuf:"varint,2,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
-	// While the shard has former holders: the `since` of its placement, once the replica has the live state.
+	// While the shard has former holders: the `since` of its placement, once the replica has the live state and all history within its limit.
 	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	// The part of missing_bytes that waits for an absent server.
 	WaitingBytes int64 `protobuf:"varint,4,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
