@@ -59,6 +59,7 @@ type Keeper struct {
 	peers  peers
 
 	sealing, fetching, sending throttle
+	intake                     intake
 
 	// mu guards the rest.
 	mu      sync.Mutex
