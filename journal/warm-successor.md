@@ -76,6 +76,17 @@ margin between a host's last check and its packet.
 - **Typed kinds pay to decode each event twice more.** With JSON events of 800 bytes that cut a busy site's rate by a third, well below the limit on commands a second. Following now also pauses once it takes over a third of a core.
 - **Code that kills only when it restores** now runs on followers, where no trial is open. A trial there would have counted a follower's unrelated death against a subject that was well. So a server keeps one byte on its disk
   while it follows, and after two such deaths in a row it keeps no standbys for an hour.
+- **A server's start or return raised false alarms**, which kept the detector patient for the faults that came next. It now forgets those soon. The median freeze of three apart went from 242 to 107 ms, in runs 40 minutes apart.
+
+## Where it stands
+
+[The figures](../docs/performance.md#time-away) meet the aims at the median for freezes apart, and for actions after a freeze or a partition. They miss 80 ms on one machine, and most worst cases miss.
+
+Repeated kills and power losses miss by far, and three of those five comparisons are worse than the first release in the median. Start there, with a profile of a survivor that restarted
+seconds before. The guesses, none of them tested: cold loads from segments, the loading of standbys competing with them, and elections left to the few warm servers. With 20 servers the first seven
+kills cost 90 to 354 ms, and then the waits jumped.
+
+Many open commitments and states of 1 MiB miss too. A standby holds a subject's state but not what it owes, so each subject that owes still costs a scan.
 
 ## Not built
 
