@@ -35,3 +35,10 @@ Releasing in the step that settles first sorted all that the subject owed, each 
 7.9 s on fake time, half of it in that sort. With the view keeping them in order it takes 1.6 s.
 
 `tesseltest` turns breakers off. A test there ends each call by hand, so a probe would last until the test chose, and hold up the calls that it expects next.
+
+## Bystanders in an outage
+
+One five-minute outage by 429 had raised the bystanders' p99 from 8 to 55 ms, while a refusing target and a 503 had not, and we looked for a cause in the breaker. It lets fewer than 60 calls through in such a run.
+Two more runs on virtual machines of 8 cores, with `vmstat` beside them, gave 21 ms calm and 12 in the outage, and 24 and 20. Their hosts withheld up to 35% of the CPU for seconds at a time, and 10% in the calm minute.
+So the p99 on those machines follows the host more than the product. The first run had no such record, and we only infer that the same happened there.
+On a quiet machine all three outages gave 4.7 to 4.8 ms, against 6.0 to 6.4 calm. Catching up gave 11.8 to 12.5 ms, just under twice the calm figure.
