@@ -34,42 +34,43 @@ func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options
 	if err != nil || category != DirectWrites {
 		return file, err
 	}
-	if queue := takeQueue(); queue != nil {
-		f := &directFile{File: file, queue: queue, end: -1}
-		if f.bypassCache(true) == nil {
-			return f, nil
-		}
-		queue.release()
+	// The flush is asked for here and not with each request, since gVisor ignores a request's flags.
+	fd, err := unix.Open(name, unix.O_RDWR|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return file, nil //nolint:nilerr // Not every file system has direct writes.
 	}
-	return file, nil
+	queue := takeQueue()
+	if queue == nil {
+		_ = unix.Close(fd) // Nothing was written.
+		return file, nil
+	}
+	return &directFile{File: file, fd: fd, queue: queue, end: -1}, nil
 }
 
 // directFile flushes each write before it returns. It writes whole blocks, so it may put zeros after the data.
 type directFile struct {
 	vfs.File
-	// queue is nil once the file has gone back to the page cache.
+	// fd bypasses the page cache. It is closed, and queue is nil, once the file has gone back to that.
+	fd    int
 	queue *writeQueue
 	// end is where the last write ended. The queue's buffer begins with what that block holds before there.
 	end int64
 }
 
-func (f *directFile) bypassCache(on bool) error {
-	flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0)
-	if flags &^= unix.O_DIRECT; on {
-		flags |= unix.O_DIRECT
+func (f *directFile) useCache() {
+	if f.queue != nil {
+		f.queue.release()
+		f.queue = nil
+		_ = unix.Close(f.fd) // All that it wrote is flushed.
 	}
-	if err == nil {
-		_, err = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
-	}
-	return err
 }
 
 func (f *directFile) WriteAt(data []byte, offset int64) (written int, _ error) {
 	for written < len(data) && f.queue != nil {
 		n, err := f.writeBlocks(data[written:], offset+int64(written))
 		if errors.Is(err, unix.EINVAL) || errors.Is(err, io.ErrShortWrite) { // The cache takes any size, or says what is wrong.
-			f.queue.release()
-			f.queue, err = nil, f.bypassCache(false)
+			f.useCache()
+			err = nil
 		}
 		if written += n; err != nil {
 			return written, err
@@ -86,7 +87,7 @@ func (f *directFile) WriteAt(data []byte, offset int64) (written int, _ error) {
 func (f *directFile) writeBlocks(data []byte, offset int64) (int, error) {
 	buffer, kept := f.queue.buffer, int(offset%blockSize)
 	if offset != f.end && kept > 0 {
-		n, err := unix.Pread(int(f.Fd()), buffer[:blockSize], offset-int64(kept))
+		n, err := unix.Pread(f.fd, buffer[:blockSize], offset-int64(kept))
 		if err != nil {
 			return 0, os.NewSyscallError("pread", err)
 		}
@@ -97,7 +98,7 @@ func (f *directFile) writeBlocks(data []byte, offset int64) (int, error) {
 	filled := kept + taken
 	blocks := buffer[:(filled+blockSize-1)/blockSize*blockSize]
 	clear(blocks[filled:])
-	if err := f.queue.write(f.Fd(), blocks, offset-int64(kept)); err != nil {
+	if err := f.queue.write(f.fd, blocks, offset-int64(kept)); err != nil {
 		return 0, err
 	}
 	copy(buffer, buffer[filled-filled%blockSize:filled])
@@ -113,10 +114,7 @@ func (f *directFile) SyncData() error {
 }
 
 func (f *directFile) Close() error {
-	if f.queue != nil {
-		f.queue.release()
-		f.queue = nil
-	}
+	f.useCache()
 	return f.File.Close()
 }
 
@@ -168,8 +166,7 @@ func (q *writeQueue) release() {
 
 // iocb and ioEvent are as in linux/aio_abi.h, on a little-endian machine. On another the kernel refuses the request.
 type iocb struct {
-	_                       uint64
-	_, writeFlags           uint32
+	_, _                    uint64
 	opcode, _               uint16
 	fd                      uint32
 	buffer, size, offset, _ uint64
@@ -178,11 +175,11 @@ type iocb struct {
 
 type ioEvent struct{ _, _, result, _ int64 }
 
-// write returns once the blocks are flushed.
-func (q *writeQueue) write(fd uintptr, blocks []byte, offset int64) error {
+// write returns once the request has ended.
+func (q *writeQueue) write(fd int, blocks []byte, offset int64) error {
 	const opcodeWrite, flagResultFd = 1, 1
 	request := &iocb{
-		opcode: opcodeWrite, writeFlags: unix.RWF_DSYNC, fd: uint32(fd), flags: flagResultFd, resultFd: q.doneFd,
+		opcode: opcodeWrite, fd: uint32(fd), flags: flagResultFd, resultFd: q.doneFd,
 		buffer: uint64(uintptr(unsafe.Pointer(&blocks[0]))), size: uint64(len(blocks)), offset: uint64(offset),
 	}
 	var pinned runtime.Pinner

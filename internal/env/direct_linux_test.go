@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // Cached writes and reads come between the direct ones, as they do in the log.
@@ -41,4 +42,18 @@ func TestDirectWritesLeaveWhatPlainOnesWould(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(want, got), "after %d bytes", size)
 	}
+}
+
+// SyncData does nothing for a direct file, so its descriptor must flush.
+func TestADirectFileFlushesWithoutARequestsFlags(t *testing.T) {
+	file, err := Disk().OpenReadWrite(filepath.Join(t.TempDir(), "log"), DirectWrites)
+	require.NoError(t, err)
+	defer file.Close()
+	direct, bypasses := file.(*directFile)
+	if !bypasses {
+		t.Skip("this system has no direct writes")
+	}
+	flags, err := unix.FcntlInt(uintptr(direct.fd), unix.F_GETFL, 0)
+	require.NoError(t, err)
+	require.NotZero(t, flags&unix.O_DSYNC)
 }
