@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func nameNoShards(cfg *node.Config) { cfg.Shards = 0 }
@@ -65,5 +66,23 @@ func TestAGuestAndARestoreThatNameNoNumberOfShardsTakeTheSites(t *testing.T) {
 		west.Restore(file)
 		require.Len(t, west.AwaitHealth().Shards, nodetest.Shards)
 		require.Equal(t, 1, count(nodetest.Events(t, west.Client(), "west/log/a"), "from afar"))
+	})
+}
+
+func TestAServerThatWasStoppedBeforeItMetItsSiteStillTakesItsNumberOfShards(t *testing.T) {
+	inSite(t, 3, func(_ *testing.T, s *nodetest.Site) {
+		s.Kill("s3")
+		delete(s.Disks, "s3")
+		s.Adjust = nameNoShards
+		for _, name := range []string{"s3", "s4"} {
+			s.Net.CutBoth(name, fault.Anyone)
+			s.Start(name)
+		}
+		time.Sleep(5 * time.Second)
+		s.Kill("s3", "s4")
+		s.Net.HealAll()
+		s.Start("s3", "s4")
+		s.Await("the newcomer", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s4").GetReplicas() > 0 })
+		s.AwaitHealth()
 	})
 }
