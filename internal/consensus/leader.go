@@ -36,7 +36,9 @@ type leading struct {
 	draining bool
 	// drainingSince is when that began.
 	drainingSince time.Duration
-	catchUp       catchUp
+	// remindAt is when the heir is next told to campaign.
+	remindAt time.Duration
+	catchUp  catchUp
 }
 
 type proposal struct {
@@ -152,7 +154,7 @@ func (g *Group) continueTransfer() {
 	l.draining = g.caughtUp(l.transferTo)
 	if l.draining && (g.applied.index == g.log.lastIndex() || g.engine.now-l.drainingSince >= transferPatience) {
 		g.raft().TransferLeader(uint64(l.transferTo))
-		l.transferTo = 0
+		l.transferTo, l.remindAt = 0, g.engine.now+askInterval
 	}
 }
 
@@ -163,6 +165,9 @@ func (g *Group) awaitHeir() bool {
 	if heir != 0 && g.engine.suspect(heir) {
 		g.raft().TransferLeader(uint64(g.self))
 		return false
+	}
+	if heir != 0 && g.engine.now >= g.leading.remindAt {
+		g.remindHeir(heir)
 	}
 	return heir != 0
 }
@@ -196,5 +201,13 @@ func (g *Group) escapeStall() {
 	if best != nil {
 		g.logger.Warn("handing leadership over because a flush has stalled", "to", best.GetFrom())
 		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: best.To, To: best.From, Term: best.Term})
+	}
+}
+
+// remindHeir repeats the word to campaign. Raft sends it once, and a poor link, which is often why the leader goes, may lose it.
+func (g *Group) remindHeir(heir NodeID) {
+	g.leading.remindAt = g.engine.now + askInterval
+	if slices.ContainsFunc(g.followers(), func(f Follower) bool { return f.ID == heir && f.Match == g.log.lastIndex() }) {
+		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(g.self)), To: new(uint64(heir)), Term: new(g.leadership.Term)})
 	}
 }

@@ -72,6 +72,10 @@ func (g *Group) admit(m *raftpb.Message) bool {
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		return g.onVoteResponse(m)
 	case raftpb.MsgTimeoutNow:
+		// Raft heeds it only in a follower, and this replica may have given up on a leader that was slow.
+		if status := g.node.BasicStatus(); status.RaftState == raft.StatePreCandidate && status.GetTerm() == m.GetTerm() {
+			g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
+		}
 		return g.mayCampaign()
 	default:
 	}
