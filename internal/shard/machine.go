@@ -96,6 +96,8 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 	defer func() {
 		sparePool.Put(m.spare)
 		m.tables, m.out, m.applied, m.spare = nil, nil, Applied{}, nil
+		// They point into the last batch, and queries from memory would read them.
+		m.history.excerpts = nil
 	}()
 	err := guard(func() {
 		before := m.clock
