@@ -13,7 +13,7 @@ const (
 	leastSealRate = 4 << 20
 	// overIntake also allows for reading back what this server leads.
 	overIntake = 2
-	// While the tapes grow faster than burstRate over shortMemory, sealing keeps to that least rate. Saves that
+	// While the tapes grow faster than that and than burstRate, over shortMemory, sealing goes no faster. Saves that
 	// are slow all the time look usual, so they would not hold it back. See journal/holding-the-peak.md.
 	burstRate   = 32 << 20
 	shortMemory = 2 * time.Second
@@ -40,7 +40,8 @@ func (in *intake) sealRates(now time.Duration, taped int64) (least, most float64
 	}
 	in.long, in.short = average(in.long, longMemory), average(in.short, shortMemory)
 	least = min(leastSealRate+overIntake*in.long, mostRate)
-	if in.short > burstRate {
+	// A throttle delivers less than its rate on full cores. So a load that has lasted is no burst, or sealing might never catch up.
+	if in.short > max(burstRate, least) {
 		return least, least
 	}
 	return least, mostRate

@@ -53,3 +53,14 @@ func TestSealingCatchesUpWithALoadThatNeverEnds(t *testing.T) {
 		require.Less(t, y.top, rate*time.Minute.Seconds())
 	}
 }
+
+func TestALoadThatHasLastedIsNoBurst(t *testing.T) {
+	for _, rate := range []float64{2 * burstRate, 20 * burstRate} {
+		var y yard
+		y.run(2*time.Minute, rate, false)
+		for range 100 {
+			y.run(time.Second, rate, false)
+			require.EqualValues(t, mostRate, y.most, "at %v bytes a second", rate)
+		}
+	}
+}
