@@ -17,8 +17,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/archive/archivetest"
 	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/pb"
 	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/show"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/store"
 )
@@ -243,6 +245,42 @@ func TestASingleBackupInTheArchiveIsKeptUntilItIsDeleted(t *testing.T) {
 		for _, b := range listed(t, catalog) {
 			require.NoError(t, verify(t.Context(), catalog, b.Name))
 		}
+	})
+}
+
+func TestARestoreNamesTheSegmentsThatTheArchiveLacks(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		y.withArchive(objects, false)
+		y.found().fill(4)
+		time.Sleep(10 * time.Second)
+		var segments []string
+		for shard := range nodetest.Shards {
+			folder := fmt.Sprint("yard/segments/", shard)
+			for _, name := range archivetest.Names(t, objects, folder) {
+				segments = append(segments, folder+"/"+name)
+			}
+		}
+		require.Greater(t, len(segments), 2)
+		_, err := backup.TakeToArchive(t.Context(), y.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		require.Zero(t, y.RestoreFrom(objects, "").MissingSegments)
+
+		y.Kill(y.Servers()...)
+		gone, cut := segments[0], segments[len(segments)-1]
+		require.NoError(t, objects.Delete(t.Context(), gone))
+		require.NoError(t, objects.Put(t.Context(), cut, archive.Bytes([]byte("short"))))
+		from, err := backup.Catalog{Store: objects, Cluster: "test", Site: "yard"}.Open(t.Context(), "")
+		require.NoError(t, err)
+		defer from.Close()
+		into, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "/restored", Site: "yard"})
+		require.NoError(t, err)
+		defer into.Close()
+		site := &pb.SiteMap{Groups: slices.Repeat([]*pb.Placement{{Want: []uint64{1, 2, 3}}}, int(from.Summary.Shards))}
+		require.NoError(t, from.Restore(t.Context(), into, objects, site, time.Now), "the live state is worth having")
+		require.EqualValues(t, 2, from.Summary.MissingSegments)
+		require.Equal(t, []string{gone, cut}, from.Summary.MissingObjects)
+		require.Contains(t, show.Backup(from.Summary), gone)
 	})
 }
 

@@ -238,6 +238,12 @@ func (r *Reader) unpack(ctx context.Context, into *store.Store, to archive.Store
 	if err != nil {
 		return err
 	}
+	inPlace := to != nil && to == r.archive
+	if inPlace {
+		if err := r.noteMissing(ctx, into); err != nil {
+			return err
+		}
+	}
 	keep := into.Segments().Install
 	if to != nil {
 		keep = func(info segment.Info, data []byte) error {
@@ -246,7 +252,7 @@ func (r *Reader) unpack(ctx context.Context, into *store.Store, to archive.Store
 	}
 	for id := range r.Summary.Shards {
 		if err := finish(id, func(state *store.Shard) error {
-			if to != nil && to == r.archive {
+			if inPlace {
 				return nil
 			}
 			return r.eachSegment(ctx, state.Segments(), cut.Shards[id].GetSegments(), keep)

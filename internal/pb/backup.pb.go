@@ -964,10 +964,13 @@ type BackupSummary struct {
 	// Every hash chain was checked.
 	Verified bool `protobuf:"varint,12,opt,name=verified,proto3" json:"verified,omitempty"`
 	// The site is known to have run until this later time, and to have saved this many entries that the backup lacks.
-	KnownUntil    *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
-	LostEntries   uint64                 `protobuf:"varint,14,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownUntil  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
+	LostEntries uint64                 `protobuf:"varint,14,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
+	// After a restore that leaves the history in the archive: how many of its segments are not there, or have the wrong size, and the first few objects' names.
+	MissingSegments uint64   `protobuf:"varint,15,opt,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
+	MissingObjects  []string `protobuf:"bytes,16,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
@@ -1096,6 +1099,20 @@ func (x *BackupSummary) GetLostEntries() uint64 {
 		return x.LostEntries
 	}
 	return 0
+}
+
+func (x *BackupSummary) GetMissingSegments() uint64 {
+	if x != nil {
+		return x.MissingSegments
+	}
+	return 0
+}
+
+func (x *BackupSummary) GetMissingObjects() []string {
+	if x != nil {
+		return x.MissingObjects
+	}
+	return nil
 }
 
 type BackupList struct {
@@ -1379,7 +1396,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"4\n" +
 	"\bCopyMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc7\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9b\x04\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1397,7 +1414,9 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\bverified\x18\f \x01(\bR\bverified\x12;\n" +
 	"\vknown_until\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"knownUntil\x12!\n" +
-	"\flost_entries\x18\x0e \x01(\x04R\vlostEntries\"E\n" +
+	"\flost_entries\x18\x0e \x01(\x04R\vlostEntries\x12)\n" +
+	"\x10missing_segments\x18\x0f \x01(\x04R\x0fmissingSegments\x12'\n" +
+	"\x0fmissing_objects\x18\x10 \x03(\tR\x0emissingObjects\"E\n" +
 	"\n" +
 	"BackupList\x127\n" +
 	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +

@@ -34,6 +34,10 @@ func Backup(b *pb.BackupSummary) string {
 			lost = append(lost, fmt.Sprintf("that is at least %d entries, since the site is known to have run until %s", b.LostEntries, moment(b.KnownUntil)))
 		}
 		s.add("lost", lost...)
+		if b.MissingSegments > 0 {
+			missing := fmt.Sprintf("%d segments of the history are not whole in the archive; their entries cannot be read until they are put back", b.MissingSegments)
+			s.add("missing", append([]string{missing}, list(b.MissingObjects, uint32(b.MissingSegments), Text)...)...)
+		}
 		s.add("epochs", fmt.Sprintf("go on above %d", b.EpochFloor))
 		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt")
 	}
