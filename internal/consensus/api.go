@@ -127,6 +127,7 @@ type Config struct {
 	// trimming. Zero means 512 MiB.
 	LogBudget int64
 	// CopyRate is how many bytes a second the server's copies may move, in and out together. Zero means 64 MiB.
+	// It does not bind a copy without which a group cannot save.
 	CopyRate int
 	// Full, if set, says that the disk has no room for more of a group. It must be cheap.
 	Full func(GroupID) bool

@@ -28,6 +28,7 @@ type link struct{ from, to NodeID }
 type options struct {
 	groups    int
 	budget    int64
+	copyRate  int
 	founders  []NodeID
 	witnesses []NodeID
 	// site lists the servers that a replica may ask besides its group's.
@@ -176,7 +177,7 @@ func (cl *cluster) open(id NodeID) *node {
 	}
 	var err error
 	n.engine, err = Open(Config{
-		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, Unused: n.unused,
+		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
 		Servers: func() []NodeID { return cl.site },
 		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
 		Fatal:   func(err error) { n.fatal <- err },

@@ -14,7 +14,7 @@ import (
 
 // A replica that is behind the trimmed log gets a copy of the leader's machine:
 //
-//	leader:  offer (version, group, term)
+//	leader:  offer (version, group, term, 1 if it is urgent)
 //	replica: empty chunk, when it is this group's turn
 //	leader:  mark, state, empty chunk
 //	replica: empty chunk, once the state is durable
@@ -22,8 +22,8 @@ import (
 // The machine takes the copy first and the log follows. A copy holds only
 // committed entries, so a crash in between does no harm (alignLog).
 const (
-	copyVersion = 1
-	// maxImports bounds the copies that a server takes at once.
+	copyVersion = 2
+	// maxImports bounds the copies that a server takes at once. It takes as many urgent ones besides.
 	maxImports  = 4
 	dialTimeout = 5 * time.Second
 	// copyRetry is the pause after a failed copy.
@@ -41,10 +41,11 @@ func (g *Group) startCopy(to NodeID, term uint64) {
 	if p.copying && p.copyTerm == term {
 		return
 	}
-	p.copying, p.copyTerm = true, term
+	urgent := g.needsToSave(to, term)
+	p.copying, p.copyTerm, p.copyUrgent = true, term, urgent
 	g.workers.Go(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendCopy(to, term); err != nil && g.ctx.Err() == nil {
+		if err := g.sendCopy(to, term, urgent); err != nil && g.ctx.Err() == nil {
 			g.logger.Warn("could not send a copy", "to", to, "error", err)
 			status = raft.SnapshotFailure
 			select {
@@ -65,7 +66,7 @@ func (g *Group) startCopy(to NodeID, term uint64) {
 	})
 }
 
-func (g *Group) sendCopy(to NodeID, term uint64) error {
+func (g *Group) sendCopy(to NodeID, term uint64, urgent bool) error {
 	// The stream may live by the context that it was dialled with, so only the dial is timed.
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
@@ -76,7 +77,11 @@ func (g *Group) sendCopy(to NodeID, term uint64) error {
 		return err
 	}
 	return g.engine.withStream(ctx, to, raw, func(s *chunkStream) error {
-		if err := s.send(appendNumbers(nil, copyVersion, uint64(g.log.id), term)); err != nil {
+		var urgency uint64
+		if urgent {
+			urgency, s.pace = 1, g.engine.paceUrgent
+		}
+		if err := s.send(appendNumbers(nil, copyVersion, uint64(g.log.id), term, urgency)); err != nil {
 			return err
 		}
 		if _, err := s.receive(); err != nil {
@@ -120,7 +125,7 @@ func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
 	if found := d.number(); found != copyVersion {
 		d.fail(fmt.Errorf("consensus: unknown copy version %d", found))
 	}
-	id, term := GroupID(d.number()), d.number()
+	id, term, urgent := GroupID(d.number()), d.number(), d.number() == 1
 	if d.err != nil {
 		return d.err
 	}
@@ -137,10 +142,14 @@ func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
 	defer g.workers.Done()
 	defer g.post(func() { g.importing = false })
 	defer context.AfterFunc(g.ctx, func() { s.abort(ErrClosed) })()
+	turns := e.importTurns
+	if urgent {
+		turns, s.pace = e.urgentTurns, e.paceUrgent
+	}
 	if err := g.paceByRoom(s); err != nil {
 		return err
 	}
-	return e.importTurns.with(s.ctx, func() error { return g.takeCopy(from, term, s) })
+	return turns.with(s.ctx, func() error { return g.takeCopy(from, term, s) })
 }
 
 // admitCopy makes a stream the group's source, or says why it cannot be.

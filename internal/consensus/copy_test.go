@@ -255,7 +255,7 @@ func TestARefusedCopyIsToldWhy(t *testing.T) {
 	simulate(t, options{}, func(cl *cluster) {
 		offer := func(group GroupID, term uint64) error {
 			s := &chunkStream{raw: bufferStream{new(bytes.Buffer)}}
-			require.NoError(t, s.send(appendNumbers(nil, copyVersion, uint64(group), term)))
+			require.NoError(t, s.send(appendNumbers(nil, copyVersion, uint64(group), term, 0)))
 			return cl.node(c).engine.serveCopy(a, s)
 		}
 		require.ErrorContains(t, offer(1, 2), "no replica")

@@ -38,11 +38,13 @@ type Engine struct {
 
 	wakeup wait.Bell
 	pacer  pacer
-	// flushTurn and importTurns bound the slow work that machines do at once.
-	flushTurn, importTurns semaphore
+	// flushTurn, importTurns and urgentTurns bound the slow work that machines do at once.
+	flushTurn, importTurns, urgentTurns semaphore
 
 	flushWait  atomic.Int64
 	copyBudget *rate.Limiter
+	// urgentAt is when an urgent copy last moved.
+	urgentAt atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	inbox inbox
@@ -99,6 +101,7 @@ func Open(config Config) (*Engine, error) {
 		flushTurn:   make(semaphore, 1),
 		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
 		importTurns: make(semaphore, maxImports),
+		urgentTurns: make(semaphore, maxImports),
 		outbox:      outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},
 		groups:      map[GroupID]*Group{},
 		boots:       map[NodeID]uint64{},

@@ -93,8 +93,8 @@ type peer struct {
 	notice   *raftpb.Message
 	noticeAt time.Duration
 	// copying says that a copy of copyTerm is on its way there, and copyFrom where its log will resume.
-	copying            bool
-	copyTerm, copyFrom uint64
+	copying, copyUrgent bool
+	copyTerm, copyFrom  uint64
 }
 
 func newGroup(e *Engine, id GroupID, founders []NodeID, machine Machine, mark Mark) (*Group, error) {

@@ -36,7 +36,7 @@ type chunkStream struct {
 // withStream runs f, and closes the stream under it if ctx ends or nothing moves.
 func (e *Engine) withStream(ctx context.Context, peer NodeID, raw io.ReadWriteCloser, f func(*chunkStream) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	s := &chunkStream{raw: raw, peer: peer, ctx: ctx, abort: cancel, pace: func(bytes int) error { return e.copyBudget.WaitN(ctx, bytes) }}
+	s := &chunkStream{raw: raw, peer: peer, ctx: ctx, abort: cancel, pace: func(bytes int) error { return e.paceOrdinary(ctx, bytes) }}
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
