@@ -67,6 +67,9 @@ const (
 	AwaitSettlement = time.Minute
 	// AwaitingRequests is how many may wait in one process.
 	AwaitingRequests = 128 << 10
+	// AwaitingBytes bounds their receipts. Past it, a receipt of over SmallReceiptBytes waits no longer.
+	AwaitingBytes     = 256 << 20
+	SmallReceiptBytes = 1 << 10
 	// SettlementsBytes bounds the settlements that one receipt gives in full. The largest fits.
 	SettlementsBytes = RequestBytes + 2*ReasonBytes
 )

@@ -45,6 +45,8 @@ type Notifier interface {
 type Waits struct {
 	tasks *wait.Group
 	open  atomic.Int64
+	// bytes is the size of the receipts that wait and are not small.
+	bytes atomic.Int64
 }
 
 // NewWaits returns a Waits that reads in tasks. When those stop, each wait that is reading ends.
@@ -92,7 +94,8 @@ type held struct {
 	done    func(*tesselv1.Receipt)
 
 	receipt tesselv1.Receipt
-	bytes   int
+	// plain is its size without settlements, bytes is theirs, and charged is its share of Waits.bytes.
+	plain, bytes, charged int
 }
 
 func (h *held) answered(r *tesselv1.Receipt) {
@@ -105,11 +108,26 @@ func (h *held) answered(r *tesselv1.Receipt) {
 		Status: r.Status, Position: r.Position, Epoch: r.Epoch, Data: r.Data, Refusal: r.Refusal, Commitments: r.Commitments,
 		RequestId: r.RequestId, Sequence: r.Sequence, ProvisionalRun: r.ProvisionalRun,
 	}
+	h.plain = r.SizeVT()
+	h.charge()
 	h.next()
+}
+
+// charge counts what the receipt has grown by, and ends its wait if there is no room for that.
+func (h *held) charge() {
+	size := h.plain + h.bytes
+	if size <= limits.SmallReceiptBytes {
+		return
+	}
+	if total := h.waits.bytes.Add(int64(size - h.charged)); total > limits.AwaitingBytes {
+		h.until = time.Now()
+	}
+	h.charged = size
 }
 
 func (h *held) finish(receipt *tesselv1.Receipt) {
 	h.waits.open.Add(-1)
+	h.waits.bytes.Add(-int64(h.charged))
 	h.done(receipt)
 }
 
@@ -219,4 +237,5 @@ func (h *held) add(s *tesselv1.Settlement) {
 		s = &tesselv1.Settlement{State: s.State, Basis: s.Basis, Reason: "the rest is too long for this receipt"}
 	}
 	h.receipt.Settlements = append(h.receipt.Settlements, s)
+	h.charge()
 }
