@@ -268,3 +268,10 @@ func TestNoByteLeavesIfTheLeaseLapsesWhileConnecting(t *testing.T) {
 	server.Close()
 	require.Zero(t, calls.Load())
 }
+
+func TestLongTrailersPutNoCallInDoubt(t *testing.T) {
+	server, _ := serve(t, answerRaw("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\nSignature: "+strings.Repeat("x", 3<<10)+"\r\n\r\n"))
+	result := newCaller(Target{URL: server.URL}).Do(t.Context(), commitment("x"))
+	require.Equal(t, kind.Done, result.Ending, result.Reason)
+	require.Equal(t, "ok", string(result.Data))
+}

@@ -17,8 +17,8 @@ import (
 const (
 	// maxIdle is far below any server's limit on an idle connection, so none is used as that closes it.
 	maxIdle = 250 * time.Millisecond
-	// readerBytes holds a usual reply whole.
-	readerBytes = 1 << 10
+	// readerBytes is net/http's own size. Its parser fails on trailers that do not fit.
+	readerBytes = 4 << 10
 	unlimited   = math.MaxInt64
 )
 
