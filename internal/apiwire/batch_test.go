@@ -31,3 +31,20 @@ func TestADecodedBatchKeepsNothingOfItsBuffer(t *testing.T) {
 	clear(encoded)
 	require.True(t, proto.Equal(sent, got), "%v", got)
 }
+
+// Whatever the codec accepts is what the generated decoder makes of it, and outlasts its buffer.
+func FuzzBatch(f *testing.F) {
+	requests := []*tesselv1.SendRequest{{Subject: "s/k/a", Command: "run", Data: []byte("small")}, {Data: make([]byte, 2<<10)}, {}}
+	seed, err := (&tesselv1.SendBatch{Requests: requests, Tags: []uint64{1, 2, 3}, HeardMs: 4}).MarshalVT()
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		want, got, buffer := new(tesselv1.SendBatch), new(tesselv1.SendBatch), append(mem.SliceBuffer(nil), wire...)
+		if (apiwire.Codec{}).Unmarshal(mem.BufferSlice{buffer}, got) != nil {
+			return
+		}
+		clear(buffer)
+		require.NoError(t, want.UnmarshalVT(wire))
+		require.True(t, proto.Equal(want, got), "%v", got)
+	})
+}
