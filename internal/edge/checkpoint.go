@@ -27,6 +27,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
 		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
 		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored, Salvaged: l.salvaged,
+		Queued: l.queued.list(),
 	}
 	if l.mirror == nil {
 		return c
@@ -51,6 +52,9 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 			return fmt.Errorf("%s: %w: %w", checkpointFile, folder.ErrDamaged, err)
 		}
 		l.requests.add(remembered, l.Env.Clock.Uptime())
+	}
+	for _, id := range c.Queued {
+		l.queued.add(id.Name, id.Sequence)
 	}
 	if l.mirror != nil {
 		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))

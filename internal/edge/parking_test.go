@@ -23,6 +23,11 @@ type fussyState struct {
 
 func (k fussy) New() kind.State { return fussyState{k.Kind.New()} }
 
+func (k fussy) Restore(version uint32, data []byte) (kind.State, error) {
+	state, err := k.Kind.Restore(version, data)
+	return fussyState{state}, err
+}
+
 func (s fussyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	if strings.Contains(string(in.Data), "bad") {
 		panic("a bug")

@@ -22,13 +22,20 @@ func (q queuedIDs) add(name string, sequence uint64) {
 	if len(q) >= 2*limits.InboxItems {
 		clear(q) // Most of them have left the inbox on another host.
 	}
-	q[queuedID{name, sequence}] = true
+	q[queuedID{strings.Clone(name), sequence}] = true
+}
+
+func (q queuedIDs) list() (ids []*tesselv1.RequestID) {
+	for id := range q {
+		ids = append(ids, &tesselv1.RequestID{Name: id.name, Sequence: id.sequence})
+	}
+	return ids
 }
 
 // follow sees each step of the subject.
 func (q queuedIDs) follow(entry *tesselv1.Entry) {
 	if id := entry.Parked.GetRequest(); id != nil {
-		q.add(strings.Clone(id.Name), id.Sequence)
+		q.add(id.Name, id.Sequence)
 	} else if id := entry.Request.GetId(); id != nil {
 		delete(q, queuedID{id.Name, id.Sequence})
 	}

@@ -60,19 +60,39 @@ func TestARequestThatWasSaidToBeQueuedIsNotGivenUp(t *testing.T) {
 }
 
 func TestARetryOnBoardThatFailsDoesNotUseUpTheQueuedCopy(t *testing.T) {
-	inYard(t, 1, func(t *testing.T, y *yard) {
-		tr := y.park("t1").startFussy().awaitHolding()
-		request := tr.request("bad")
-		request.QueueSeconds = 3600
-		queued, err := y.direct().Send(t.Context(), request)
-		require.NoError(t, err)
-		require.Equal(t, tesselv1.Status_QUEUED, queued.Status)
-		time.Sleep(time.Second)
-		retried, _ := tr.Send(t.Context(), request)
-		require.True(t, retried.Refusal.Retryable(), "%v", retried)
-		tr.kill()
-		tr.start()
-		time.Sleep(10 * time.Second)
-		require.Equal(t, []string{"bad"}, tr.events())
-	})
+	meanwhile := map[string]func(*tractor){
+		"nothing": func(*tractor) {},
+		"a reboot": func(tr *tractor) {
+			tr.kill()
+			tr.startFussy().awaitHolding()
+		},
+		"a checkpoint and a reboot offline": func(tr *tractor) {
+			tr.sendLongIDs("x", 1<<20, func(r *tesselv1.SendRequest) (*tesselv1.Receipt, error) { return tr.Send(tr.ctx, r) })
+			time.Sleep(time.Second)
+			tr.cut()
+			tr.kill()
+			tr.startFussy()
+		},
+	}
+	for name, interfere := range meanwhile {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.park("t1").startFussy().awaitHolding()
+				request := tr.request("bad")
+				request.QueueSeconds = 3600
+				queued, err := y.direct().Send(t.Context(), request)
+				require.NoError(t, err)
+				require.Equal(t, tesselv1.Status_QUEUED, queued.Status)
+				time.Sleep(time.Second)
+				interfere(tr)
+				retried, _ := tr.Send(t.Context(), request)
+				require.True(t, retried.Refusal.Retryable(), "%v", retried)
+				tr.heal()
+				tr.kill()
+				tr.start()
+				time.Sleep(10 * time.Second)
+				require.Equal(t, []string{"bad"}, tr.events())
+			})
+		})
+	}
 }

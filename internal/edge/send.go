@@ -189,13 +189,7 @@ func (t *Tractor) forward(ctx context.Context, r *trip) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTime)
 	defer cancel()
 	if r.req.RequestId != "" {
-		receipt := t.sendToSite(ctx, r.req)
-		if receipt.Status == tesselv1.Status_QUEUED && r.req.Subject == t.cfg.Subject {
-			t.ledger.mu.Lock()
-			t.ledger.queued.add(r.req.RequestId, r.req.Sequence)
-			t.ledger.mu.Unlock()
-		}
-		r.first(receipt)
+		r.first(t.sendToSite(ctx, r.req))
 		return
 	}
 	id, req := t.lanes.Take(subject.HashOf(r.req.Subject)), r.req.CloneVT()
@@ -220,6 +214,11 @@ func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *te
 		receipt, err = withError(session.Send(ctx, req))
 		return err
 	})
+	if receipt.GetStatus() == tesselv1.Status_QUEUED && req.Subject == t.cfg.Subject {
+		t.ledger.mu.Lock()
+		t.ledger.queued.add(req.RequestId, req.Sequence)
+		t.ledger.mu.Unlock()
+	}
 	switch {
 	case receipt != nil && !refusal.Is(err, refusal.Offline):
 		return receipt

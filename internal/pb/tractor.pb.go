@@ -1059,7 +1059,9 @@ type Checkpoint struct {
 	// As in SpoolRecord.
 	Restored bool `protobuf:"varint,12,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The spool is damaged before this offset, and only its whole frames are uploaded.
-	Salvaged      uint64 `protobuf:"varint,13,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged uint64 `protobuf:"varint,13,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// The requests that it knows to wait in its subject's inbox, or to be parked.
+	Queued        []*tesselv1.RequestID `protobuf:"bytes,14,rep,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1185,13 @@ func (x *Checkpoint) GetSalvaged() uint64 {
 		return x.Salvaged
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetQueued() []*tesselv1.RequestID {
+	if x != nil {
+		return x.Queued
+	}
+	return nil
 }
 
 // MarkFile lists a file of request ids' marks. Ages count only the tractor's running time.
@@ -1337,7 +1346,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xbc\x03\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xea\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -1354,7 +1363,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	" \x03(\v2\x18.tessel.cluster.MarkFileR\x05marks\x12\x1c\n" +
 	"\tforgotten\x18\v \x01(\x04R\tforgotten\x12\x1a\n" +
 	"\brestored\x18\f \x01(\bR\brestored\x12\x1a\n" +
-	"\bsalvaged\x18\r \x01(\x04R\bsalvaged\"\x94\x01\n" +
+	"\bsalvaged\x18\r \x01(\x04R\bsalvaged\x12,\n" +
+	"\x06queued\x18\x0e \x03(\v2\x14.tessel.v1.RequestIDR\x06queued\"\x94\x01\n" +
 	"\bMarkFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
@@ -1401,6 +1411,7 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Base)(nil),                 // 23: tessel.cluster.Base
 	(*tesselv1.InboxItem)(nil),   // 24: tessel.v1.InboxItem
 	(*tesselv1.Commitment)(nil),  // 25: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 26: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
@@ -1428,11 +1439,12 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	23, // 22: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
 	8,  // 23: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
 	12, // 24: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 25: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
