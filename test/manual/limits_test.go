@@ -57,6 +57,7 @@ var limitSources = map[string]string{
 	"`await_settlement_ms`":                    "limits.AwaitSettlement",
 	"Settlements in one receipt":               "limits.SettlementsBytes",
 	"Requests that wait for their settlements": "limits.AwaitingRequests",
+	"Receipts that wait for settlements":       "limits.AwaitingBytes limits.SmallReceiptBytes",
 	"JSON nesting":                             "apijson.MaxDepth",
 	"Requests in a batch":                      "apiwire.BatchItems",
 	"Wait for one `Send`":                      "gateway.sendTimeout",
