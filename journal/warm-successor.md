@@ -82,9 +82,12 @@ margin between a host's last check and its packet.
 
 [The figures](../docs/performance.md#time-away) meet the aims at the median for freezes apart, and for actions after a freeze or a partition. They miss 80 ms on one machine, and most worst cases miss.
 
-Repeated kills and power losses miss by far, and three of those five comparisons are worse than the first release in the median. Start there, with a profile of a survivor that restarted
+Repeated kills and power losses miss by far, and three of the five comparisons apart are worse than the first release in the median. Start there, with a profile of a survivor that restarted
 seconds before. The guesses, none of them tested: cold loads from segments, the loading of standbys competing with them, and elections left to the few warm servers. With 20 servers the first seven
 kills cost 90 to 354 ms, and then the waits jumped.
+
+The last guess has some evidence. With a kill every 5 s on one machine, the victim led all 24 shards in 6 of 21 kills, and those include the slowest of each run.
+In the first release no victim led more than 12 shards.
 
 Many open commitments and states of 1 MiB miss too. A standby holds a subject's state but not what it owes, so each subject that owes still costs a scan.
 
