@@ -59,7 +59,6 @@ type Keeper struct {
 	peers  peers
 
 	sealing, fetching, sending throttle
-	intake                     intake
 
 	// mu guards the rest.
 	mu      sync.Mutex

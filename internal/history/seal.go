@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -28,6 +29,12 @@ const (
 	sealTime   = 2 * time.Second
 	retryAfter = 5 * time.Second
 
+	// Sealing gives way to callers, down to a little more than the tapes have grown by over intakeMemory.
+	// So it falls behind in a burst, but not for good.
+	intakeMemory  = 30 * time.Second
+	leastSealRate = 4 << 20
+	// overIntake also allows for reading back what this server leads.
+	overIntake = 2
 	// mostSealers is how many shards are sealed at once, when one core cannot keep up.
 	mostSealers = 4
 )
@@ -39,6 +46,8 @@ type tape struct {
 	// seen is how the shard stood when it last had no work, and mark its last log entry at the last look.
 	seen standing
 	mark uint64
+	// end is how many bytes had reached the tape, and grown how many more than at the look before.
+	end, grown int64
 	// waitingSince is when it began to need a checkpoint.
 	waitingSince time.Duration
 	// Neither the shard nor its index is tried again before these.
@@ -54,8 +63,9 @@ type standing struct {
 
 func (k *Keeper) seal(ctx context.Context) {
 	tapes := map[uint32]*tape{}
-	for behind := false; ctx.Err() == nil; {
-		k.boundSealing()
+	var intake float64
+	for last, behind := k.Clock.Uptime(), false; ctx.Err() == nil; {
+		k.sealing.bound(leastSealRate+overIntake*intake, mostRate)
 		var sealers errgroup.Group
 		if sealers.SetLimit(1); behind {
 			sealers.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), mostSealers))
@@ -69,7 +79,7 @@ func (k *Keeper) seal(ctx context.Context) {
 				continue
 			}
 			if tapes[shard] == nil || tapes[shard].Replica != r {
-				tapes[shard] = &tape{Replica: r, shard: shard}
+				tapes[shard] = &tape{Replica: r, shard: shard, end: -1}
 			}
 			if t := tapes[shard]; k.stirred(t) {
 				sealers.Go(func() error {
@@ -84,17 +94,13 @@ func (k *Keeper) seal(ctx context.Context) {
 		if behind = k.Clock.Uptime()-began > 2*lookEvery; !sealed.Load() {
 			wait.Sleep(ctx, lookEvery)
 		}
+		now := k.Clock.Uptime()
+		intake *= math.Exp(-(now - last).Seconds() / intakeMemory.Seconds())
+		for _, t := range tapes {
+			intake, t.grown = intake+float64(t.grown)/intakeMemory.Seconds(), 0
+		}
+		last = now
 	}
-}
-
-func (k *Keeper) boundSealing() {
-	k.sealing.bound(k.intake.sealRates(k.Clock.Uptime(), k.Store.Taped()))
-}
-
-// paySealing looks at the intake too, since one pass over the shards may outlast a burst.
-func (k *Keeper) paySealing(ctx context.Context, bytes int) error {
-	k.boundSealing()
-	return k.sealing.pay(ctx, bytes)
 }
 
 func (k *Keeper) standing(t *tape) standing {
@@ -126,7 +132,11 @@ func (k *Keeper) step(ctx context.Context, t *tape) (made bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if backlog.Freeable {
+	if t.end >= 0 && backlog.End > t.end {
+		// A copy moves the end too.
+		t.grown += min(backlog.End-t.end, backlog.Bytes)
+	}
+	if t.end = backlog.End; backlog.Freeable {
 		return true, state.Free()
 	}
 	next, lacking := k.unmade(state)
@@ -184,7 +194,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through uint64, use func(segment.File, segment.Sum) error) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	file, sum, err := state.Build(after, through, *buffer, func(bytes int) error { return k.paySealing(ctx, bytes) })
+	file, sum, err := state.Build(after, through, *buffer, func(bytes int) error { return k.sealing.pay(ctx, bytes) })
 	if err != nil {
 		return err
 	}
@@ -195,7 +205,7 @@ func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through u
 // sealNext reads the file back before it is logged, which also checks the entries' chains.
 func (k *Keeper) sealNext(ctx context.Context, t *tape, through uint64) error {
 	return k.build(ctx, t.State(), t.State().History().Through(0), through, func(file segment.File, sum segment.Sum) error {
-		if found, err := file.Sum(func(bytes int) error { return k.paySealing(ctx, bytes) }); err != nil || found != sum {
+		if found, err := file.Sum(func(bytes int) error { return k.sealing.pay(ctx, bytes) }); err != nil || found != sum {
 			return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
 		}
 		return k.propose(ctx, t, file)

@@ -11,9 +11,6 @@ import (
 // Durable is the index of the mark that a crash would leave. The log may be trimmed up to there.
 func (s *Shard) Durable() uint64 { return s.durable.Load() }
 
-// Taped is how many bytes all shards' checkpoints have added to their tapes since the store was opened.
-func (s *Store) Taped() int64 { return s.taped.Load() }
-
 // Flush makes all that the shard has applied durable.
 func (s *Shard) Flush() error { return s.inTurn(s.flush) }
 
@@ -48,7 +45,6 @@ func (s *Shard) flush() error {
 		return err
 	}
 	s.saved = saved
-	s.store.taped.Add(saved.tape.end - before.tape.end)
 	s.durable.Store(last.mark.Index)
 	s.change(func(next *state) { next.frozen, next.slips = recent.View{}, slips })
 	last.active.Table.Release()

@@ -88,20 +88,22 @@ func (w *saver) order(before uint64, from int64) {
 	}
 }
 
-// lastOrder returns how many entries have reached the tape.
-func (d *disk) lastOrder() (count uint64, err error) {
+// lastOrder returns how many entries have reached the tape, and where it ends.
+func (d *disk) lastOrder() (count uint64, end int64, err error) {
 	if err := d.pin(); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	id := d.tape.Shard
 	iter, err := d.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: orderKey(id, d.front.freed+1), UpperBound: (orderArea + 1).of(nil, id)}})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	if count = d.front.freed; iter.Last() {
-		count, _, err = decodeOrderRow(iter.Key(), iter.Value())
+	if count, end = d.front.freed, d.front.Start; iter.Last() {
+		var row orderRow
+		count, row, err = decodeOrderRow(iter.Key(), iter.Value())
+		end = row.At + int64(row.Size)
 	}
-	return count, errors.Join(err, iter.Close())
+	return count, end, errors.Join(err, iter.Close())
 }
 
 // feed visits the entries after one number through another, at which a checkpoint ends.

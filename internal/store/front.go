@@ -164,6 +164,8 @@ func (d *disk) sweepStretches(start int64, draft *draft) (err error) {
 type Backlog struct {
 	// Taped is the last entry on the tape. Later ones are only in memory.
 	Taped uint64
+	// Bytes is the size of the tape, and End the offset at which it ends.
+	Bytes, End int64
 	// Due is the last entry of the next segment, or 0 until there are enough for one.
 	Due uint64
 	// Freeable says that Free has work now, and FreeableLater that it will after a checkpoint.
@@ -182,9 +184,10 @@ func (s *Shard) Backlog() (b Backlog, _ error) {
 		sealed, replaced, unsealed := now.history.Through(0), s.replaced(now), int64(0)
 		durable, err := shard.SealedThrough(d)
 		var failed error
-		if b.Taped, failed = d.lastOrder(); failed != nil {
+		if b.Taped, b.End, failed = d.lastOrder(); failed != nil {
 			return failed
 		}
+		b.Bytes = b.End - now.front.Start
 		return errors.Join(err, d.spans(now.front.freed, func(whole span) bool {
 			b.Freeable = b.Freeable || whole.last <= min(durable, replaced)
 			b.FreeableLater = b.FreeableLater || whole.last <= replaced

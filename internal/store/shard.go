@@ -105,7 +105,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 		return errors.Join(err, d.close())
 	}
 	machine, err := shard.Open(d)
-	count, failed := d.lastOrder()
+	count, _, failed := d.lastOrder()
 	segments, unlisted := shard.Segments(d)
 	if err = errors.Join(err, failed, unlisted, d.close()); err != nil {
 		return err

@@ -101,7 +101,6 @@ type Store struct {
 	mu     sync.Mutex
 	shards map[uint32]*Shard
 	count  atomic.Int64
-	taped  atomic.Int64
 }
 
 // Open opens the store in a folder, or makes one there.
