@@ -187,13 +187,18 @@ func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
 	defer stopReading()
 	feed, err := s.client.API().FollowFeed(reading, new(tesselv1.FollowFeedRequest))
 	require.NoError(t, err)
+	caughtUp := make(chan bool)
 	go func() {
-		for err := error(nil); err == nil; {
-			_, err = feed.Recv()
+		for {
+			if page, err := feed.Recv(); err != nil || page.CaughtUp {
+				caughtUp <- err == nil
+				return
+			}
 		}
 	}()
 	s.awaitProblem(kept[0])
 	stopReading()
+	require.False(t, <-caughtUp, "the feed went past entries that are lost")
 	tr.awaitSaves()
 	require.NoError(t, server.Direct.Put(t.Context(), objectOf(kept[0]), archive.Bytes(data)))
 	s.awaitLevelling()
