@@ -247,3 +247,88 @@ Each warning about a copy came within 25 s of a new machine's start, and said th
 while it took copies, and was then cut off one way. Its last copy ended 17 s after the cut did.
 
 This mode takes no backup, so a restore has still met no real power cut. No clock was skewed on purpose.
+
+## After batches, sealed history and the archive
+
+The request path, the store, witnesses, standbys, waits for settlements, sealed history, the archive and backups had all been rebuilt since f748e4a. Their promises were compared with the
+check's rules, from the docs alone. It gained 14 rules, each with its forgery:
+
+| Promise | Rules |
+| --- | --- |
+| Settlements in receipts | Each is the journal's, there is one for each commitment, and a wait ends only with one or at its bound. Every later read must see it, by the older rule for reads. |
+| Sealed and archived entries | They can be read, read the same, and verify. Two more feeds start from the beginning, one halfway through the load and one after it. |
+| A restore's report | It keeps all from before the time that it gives, counts its entries and its loss, and is as new as a status had said. A stale backup is reported. |
+| After a restore | A retry that gives its age does not run, and another site sends again what was forgotten. |
+| Disks | A sound one is not called damaged. This rule came after fault 13. |
+
+An archive can hide a loss of history, so only one of the two clusters has one, by the seed. It is taken away for moments, and at the end for 35 s. The site is restored from a copy of the archive
+that was made among the faults. Restoring to a spare folder at that moment was ruled out, since the earlier site must have stopped by the restore.
+
+### Faults in the system
+
+Each has a test that fails without its fix.
+
+10. **A tractor said `SAVED` of a step that was rejected,** if its caller waited for a settlement. The wait took any commitment that the shard listed as proof that its step was saved,
+    and a rejected step's commitments are listed too. It broke three or four rules in all four clusters of the first two runs. `TestAWaitDoesNotCallARejectedStepSaved`.
+11. **Servers made an archive's folder again when it went away during an upload,** and went on uploading there. The check found a folder where it meant to put its own back.
+    A short window remains, when an upload needs a new subfolder. A mount point exists with nothing mounted, so the docs now say to name a folder inside it.
+    `TestAFolderThatGoesAwayDuringACallIsNotMadeAgainAndLosesNothing`.
+12. **A journal that was spread over many archived segments could not be read with the default page.** A page took up to 10,000 entries, one request to the store after another, and each retry began again.
+    On separate machines, with SeaweedFS and 4,891 small segments, one page took 4.8 s, and the check never got its endings. A folder on one machine was too quick to show it.
+    Segments of the usual size would do the same to a quiet subject, which has an entry or two in each. A page now ends 500 ms after its first sealed entry.
+    The first test for this passed without the fix, since entries past a subject's snapshot are never dropped. `TestAJournalThatIsSpreadOverDistantSegmentsComesInTimelyPages`.
+13. **A server failed its sound store as damaged.** No rule objected, and the error was seen in a log, once, with seed 65. That run's files were gone before they were read, so the cause is inferred:
+    a leader chooses a segment's end before its start, and a longer seal that is applied in between gives exactly that error. `TestASegmentThatASealHasOvertakenIsNoDamage`.
+
+One mistake was the check's. It bounded a restore's count of its loss by journals that had been read earlier, and with seed 62 the count was 5 higher. It now reads them again after it has taken the cut,
+which has since shown a settled site beginning an epoch in that gap.
+
+### Runs
+
+On one machine of 8 cores, each run had 150 s of load and then a restore. The counts are of both clusters, before the restore, and leave out the ballast.
+
+| seed | ballast | with the fixes for | requests | faults and moves | found |
+| --- | --- | --- | --- | --- | --- |
+| 61, 62, 63 | 0, 0, 300 | | | | Fault 10 twice, and fault 11 |
+| 61 | 0 | 10 and 11 | 46,139 | 645 | Nothing |
+| 62 | 0 | | 41,660 | 644 | The check's mistake |
+| 63 | 300 | | 36,029 | 602 | Nothing |
+| 62 | 0 | 10 to 12 | 42,722 | 641 | Nothing |
+| 64 | 300 | | 36,270 | 607 | Nothing |
+| 65 | 1,000 | | 29,317 | 567 | Fault 13 |
+| 66, 67 | 0 | | 44,079, 43,764 | 620, 658 | Nothing |
+| 68 | 1,000 | | 31,543 | 567 | A server restarted as a possible second copy, 3 s after an empty disk and a kill |
+| 65, 69, 70 | 1,000 | 10 to 13 | 29,964, 34,349, 26,911 | 573, 593, 549 | Nothing |
+
+On separate machines, five of 4 cores held both clusters with TLS, and a sixth held the checks and SeaweedFS, which was the archive of one site of three. Both runs had seed 71 and `-ballast 200`.
+
+| | before the fixes | after them |
+| --- | --- | --- |
+| Load | 330 s | 300 s |
+| Power cuts of all five machines, and of one | 3 and 2 | 5 and 4 |
+| Partitions | | 4, one of them one way |
+| Slow disks, a lossy network, a paused machine | Slow disks, briefly | 26 s, 15 s, 4 s |
+| Servers with an old disk, and with an empty one | 2 and 2 | 3 and 3 |
+| The site of five | 73,933 requests, 14,808 commitments, no rule broken | 58,294 requests, 11,523 commitments, no rule broken |
+| The two sites of three | Fault 12, so nothing was judged | 55,820 requests, 11,872 commitments, no rule broken |
+
+### A restore under power cuts
+
+The first run's sites were then wiped and restored, the five from a file of 296 MB and the other from its continuous backup. The founder lost power during each restore, and refused to start until it had been run again.
+It lost power again within half a minute of the end of each, and all five machines did some 3 s after their first start, while history was still being copied. Both sites became well. Twenty journals that had been exported before, with 31,000 entries, matched.
+This was done by a script, outside the check, and only those journals were compared.
+
+### Tests that were changed meanwhile
+
+All 85 changed or deleted files of tests and judges were compared with f748e4a, those of benchmarks only by the lines that they lost. Most follow a new signature or format number. These needed thought:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestAForgetfulMajorityLosesNothing` | It waited 150 ms before its kills, for witnesses to let go. | That left the moment after a save untested. It now runs both ways. |
+| `TestTheLossOfBothCopiesOfTheLastStepIsMendedOrReported` | It passed on any error. | It now requires the report. |
+| `TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects` | It no longer required a read of a lost segment to fail. | It now requires that of the feed. |
+| `TestABacklogTakesTheRoomThatCallersLeave` | A backlog with no room takes 24 s, where it took 12. | Looser, on purpose: the least rate now grows more slowly. It was left. |
+| The seeded days' `awaitRepair` | It also waits for the history that a stand-in fetches at once. | It matches today's promise, which is narrower: until then that history has two copies. |
+| The seeded days' `look` | It watches the replicas for 2.5 s more. | As strict, since a follower still has 1 s to catch up. |
+
+No run here skewed a clock, damaged a disk or an archive's object, added or removed a server, or used segments of the usual size.
