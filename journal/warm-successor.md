@@ -86,7 +86,7 @@ Repeated kills and power losses miss by far, and three of the five comparisons a
 seconds before. The guesses, none of them tested: cold loads from segments, the loading of standbys competing with them, and elections left to the few warm servers. With 20 servers the first seven
 kills cost 90 to 354 ms, and then the waits jumped.
 
-The last guess has some evidence. With a kill every 5 s on one machine, the victim led all 24 shards in 6 of 21 kills, and those include the slowest of each run.
+The last guess has some evidence. With a kill every 5 s on one machine, the victim led all 24 shards in 7 of 21 kills, and those include the slowest of each run.
 In the first release no victim led more than 12 shards.
 
 Many open commitments and states of 1 MiB miss too. A standby holds a subject's state but not what it owes, so each subject that owes still costs a scan.
