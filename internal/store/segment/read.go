@@ -33,6 +33,7 @@ type Reader struct {
 	footers map[Hash][]fence
 	fences  int
 	windows windows
+	pages   pages
 }
 
 // SetSources says where else a segment may be, in the order to try.
@@ -122,6 +123,7 @@ type journal struct {
 	after, through uint64
 	visit          func(shard.Link) bool
 	stopped        bool
+	scratch        page
 }
 
 // Links visits a subject's entries after one position, through another, and reports whether visit wants more.
@@ -175,24 +177,35 @@ func (j *journal) find(ctx context.Context, from Source, segment Info) (*record,
 	if err != nil || i < 0 {
 		return nil, err
 	}
-	j.packed = slices.Grow(j.packed[:0], int(fences[i].size))[:fences[i].size]
-	if err := from.ReadAt(ctx, segment, j.packed, fences[i].at); err != nil {
+	p, err := j.indexPage(ctx, from, segment, fences[i])
+	if err != nil {
 		return nil, err
 	}
-	p := page{subject: make([]byte, 0, 2*len(j.subject))}
-	if p.fields, err = checked(j.packed); err != nil {
+	value, has := p.find(j.subject, &j.scratch)
+	if !has {
+		return nil, nil
+	}
+	found := new(record)
+	if err := found.decode(value, segment.Level); err != nil {
 		return nil, err
 	}
-	for p.next() && string(p.subject) <= j.subject {
-		if string(p.subject) == j.subject {
-			found := new(record)
-			if err := found.decode(p.value, segment.Level); err != nil {
-				return nil, err
-			}
-			return found, nil
-		}
+	return found, nil
+}
+
+func (r *Reader) indexPage(ctx context.Context, from Source, segment Info, f fence) (*checkedPage, error) {
+	key := pageKey{segment.Hash, f.at}
+	if p := r.pages.get(key); p != nil {
+		return p, nil
 	}
-	return nil, p.err()
+	stored := make([]byte, f.size)
+	if err := from.ReadAt(ctx, segment, stored, f.at); err != nil {
+		return nil, err
+	}
+	p, err := checkPage(stored, f.subject)
+	if err == nil {
+		r.pages.keep(key, p)
+	}
+	return p, err
 }
 
 var errMisindexed = errors.New("its index lists entries that it lacks")
