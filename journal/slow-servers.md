@@ -76,7 +76,10 @@ Now a transfer waits 200 ms for that at most, and a server that is only on proba
 | --- | --- |
 | It makes way for any server that is slow now | The disk was shed after 2.5 s. But in one site of five the two swapped again and again, with waits of 28 s. A server on probation was judged by the lenient rule that is meant to prolong a drain, so a merely busy one claimed the place. |
 | The lenient rule only while it is shed, and no making way while behind | With the first server still under a CPU quota, all five sites had waits of 9 to 14 s. It looked well with no work, and was then given half of the other's shards at once. |
-| A server on probation gets shards only one by one | Kept. |
+| A server on probation gets shards only one by one | Kept. It has a test on fake time. |
+
+The next real run never came to making way, since the first server, under its quota, was still found slow. So the disk kept its shards, and four sites of five had waits of 19 to 41 s.
+A slow leader that has not applied its log for 300 ms now gives its shards up even if the site cannot spare it. That last change has a unit test, and **was not run on real machines**.
 
 ## Finding it sooner
 
@@ -87,6 +90,34 @@ Now a transfer waits 200 ms for that at most, and a server that is only on proba
 | Packets 40 ms late | A period's longest round trip is 10 to 15 ms on a busy machine, so three times that was a near thing. | The shortest counts too. | Up to 4.8 s before |
 
 Its subjects now leave [all at once](yielding.md).
+
+## Measured side by side
+
+[The figures](../docs/performance.md#when-a-server-is-slow-stops-or-returns) are from several builds within half an hour. Late packets, loss and slow disks have 5 or 10 faults, where 20 were wanted.
+
+- **They depend on when the fault is taken to begin.** Waits rose 0.3 s after the call that set each condition had returned, in every run, so that is the start. Counted from 0.3 s before
+  it returned, the medians are 2.1 for late packets, 2.3 for loss and 4.4 for the disk. So the disk is found only just in time: its verdict came after about 1.5 s.
+- **Two servers are the limit apart.** Under a CPU quota nine of ten were shed within a second. Faster sites were then back at their calm p99, and slower ones stayed at two to three times it.
+  Each leader has half as much work again, still sends to both followers, and has no choice of the quicker one. No profile showed one large cost. Sending to a slow follower in rarer, larger batches was not tried.
+- **A return misses.** The p99 peaks 2 to 6 s after the start, while the server catches up and the other two still carry everything. Unpaced catching up was [worse](yielding.md#returning). A slower rate was not
+  tried, and would leave steps on two copies for longer. On one machine the replay and the timers share four cores with everything else.
+- One machine of the fifteen was often shed with no fault made. It was slower than its peers, so that is as designed, but it makes its site's calm figure one of two servers.
+- Under the CPU quota, the first release cancelled 1,362 commitments in three of five sites.
+- Three stops with 2 million subjects took over 1.6 s with the subjects still being created. A fourth took 3 s, and its load did not finish in time to be checked.
+
+## Needless failovers on a calm site
+
+The first run on 20 servers had 58 in 21 minutes, though all 671,315 commitments ran once. I took the stalls for the virtual machines', and was about to make the detector more patient.
+But a real-time thread on each machine had stalled at none of 33 of them, and Go reported pauses of 72 to 136 ms for collections.
+
+Five servers were restarted with Go's flight recorder. In 13 of 14 traces the goroutine that seals a segment ran for 40 to 140 ms without being preempted, and a collection that began meanwhile
+stopped everything else. The traces end inside the compressor, as it appends to the segment's buffer, so the likely cause is that buffer being copied as it grew. It is now made large enough at once.
+The next run's build also had another compressor, and other changes. It had 3 in 48 minutes, all in the first 9, and one of them at a stall of the machine itself.
+A failover is counted when two servers suspect a third, and that one then finds its run fenced. So that run is short of an hour, and one over the aim.
+
+For an hour, twelve busy loops shared one server's only core for 10 s in each 30. That gave 38 failovers, and no more towards the end: 7, 7, 14, 3, 3 and 4 in each ten minutes.
+Of 289 suspicions and silences, 24 came in the 6 s after a burst and none later, so they did not keep themselves going. The shards refused 935 reports as being on an earlier release. I take those
+for repeats, since every commitment ran once, but did not trace one.
 
 ## The link that keeps stalling
 
@@ -111,3 +142,6 @@ The remaining waits come when the direct way is tried again. Numbering frames an
 since it keeps every frame until it is acknowledged, on the path of each step.
 
 This is a cause that gives the same signs. The real case left no trace that could prove it the same, and on five servers the rig's waits stayed under 0.4 s.
+
+On real machines, a route between two of five servers was dropped for 100 to 300 ms at a time, for 20 s. The first release relinked five times as often as today's code, but neither had a wait
+over 0.31 s. So the relinking is reproduced and mended, and the 28 s are reproduced only on fake time.
