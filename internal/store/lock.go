@@ -53,3 +53,13 @@ func (l *diskLock) Unlock() {
 	l.writers, l.written = l.writers-1, false
 	l.freed.Broadcast()
 }
+
+func (l *diskLock) TryLock() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.readers > 0 || l.writers > 0 {
+		return false
+	}
+	l.writers, l.written = 1, true
+	return true
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/pb"
@@ -33,11 +32,11 @@ type Shard struct {
 	tailsSweptTo []byte
 
 	// writing guards the machine and the active table, and is held to replace the state.
-	writing sync.Mutex
+	writing diskLock
 	machine *shard.Machine
 	unsaved bool
 	// recalling lets one reader at a time wait for writing, so that Apply never queues behind many.
-	recalling sync.Mutex
+	recalling diskLock
 
 	// switching keeps the tables and the tape from being replaced while a reader pins them.
 	switching diskLock
