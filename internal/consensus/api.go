@@ -138,8 +138,6 @@ type Config struct {
 	Restored bool
 	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.
 	Servers func() []NodeID
-	// Colder, if set, says that one server would be a much worse successor than another. All should agree on it, and it must be cheap.
-	Colder func(one, other NodeID) bool
 }
 
 // Status describes a group as this node sees it.

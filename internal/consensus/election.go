@@ -43,24 +43,14 @@ func (g *Group) mayCampaign() bool {
 }
 
 // preference orders the voters. After the preferred leader the order differs
-// from group to group, so that a dead server's groups spread out. In a failover, a cold voter comes after a warm one.
+// from group to group, so that a dead server's groups spread out.
 func (g *Group) preference() []NodeID {
 	voters := g.members.voters
 	if len(voters) < 2 {
 		return voters
 	}
 	turn := 1 + int(g.log.id)%(len(voters)-1)
-	order := slices.Concat(voters[:1], voters[turn:], voters[1:turn])
-	if lost, colder := g.election.lost, g.engine.config.Colder; lost != 0 && colder != nil {
-		for i := range order {
-			for j := i + 1; j < len(order); j++ {
-				if order[i] != lost && order[j] != lost && colder(order[i], order[j]) {
-					order[i], order[j] = order[j], order[i]
-				}
-			}
-		}
-	}
-	return order
+	return slices.Concat(voters[:1], voters[turn:], voters[1:turn])
 }
 
 // rank counts the voters that should campaign before this one.

@@ -71,7 +71,8 @@ func TestABusyWorkerIsReplacedLongBeforeItIsSilent(t *testing.T) {
 	}
 }
 
-func TestAServerThatHasJustStartedLeavesAFailoverToAWarmOne(t *testing.T) {
+// If it left them to a warmer server, that one would lead every shard, and its failure would move every subject.
+func TestAServerThatHasJustStartedTakesItsShareOfAFailover(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(24, 40*time.Millisecond)
 		time.Sleep(10 * time.Second)
@@ -85,8 +86,10 @@ func TestAServerThatHasJustStartedLeavesAFailoverToAWarmOne(t *testing.T) {
 		time.Sleep(time.Second)
 		load.Verify()
 		status := s.Await("any status", func(*tesselv1.SiteStatus) bool { return true })
+		leaders := map[string]bool{}
 		for _, shard := range status.Shards {
-			require.Equal(t, "s2", shard.Leader)
+			leaders[shard.Leader] = true
 		}
+		require.Equal(t, map[string]bool{"s2": true, "s3": true}, leaders)
 	})
 }

@@ -83,7 +83,6 @@ func (g *groups) open() error {
 	engine, err := consensus.Open(consensus.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
-		Colder: g.colder,
 	})
 	if err != nil {
 		return err
@@ -97,19 +96,6 @@ func (g *groups) open() error {
 		},
 	}
 	return g.reportSetAside()
-}
-
-// A server has most of its standbys warmingTime after its start. Two that started within startSpread are as warm as each other.
-const (
-	warmingTime = time.Minute
-	startSpread = 5 * time.Second
-)
-
-// colder reports whether one server is still loading its standbys, and another has had longer for that.
-func (g *groups) colder(one, other consensus.NodeID) bool {
-	heard, names := g.node.roster.View().Heard, g.transport()
-	started := func(id consensus.NodeID) time.Time { return time.UnixMilli(heard[names.name(id)].GetStartedUnixMs()) }
-	return g.node.clock.Now().Sub(started(one)) < warmingTime && started(one).Sub(started(other)) > startSpread
 }
 
 // servers lists all that have not been removed.
