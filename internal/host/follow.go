@@ -60,6 +60,8 @@ type follower struct {
 	asStep  pb.Command_Step
 	step    pb.Step
 	entry   tesselv1.Entry
+	// mark is what a death in the kinds' code leaves for the next process.
+	mark byte
 	// warming is how long loads may take now, and following how long all else may.
 	warming, following, warmedAt time.Duration
 	// ownSteps is how many the host had saved at steppedAt.
@@ -107,12 +109,13 @@ func (f *follower) run(ctx context.Context) {
 		f.replicas.MarkFollowing(fatalFollows - 1)
 		wait.Sleep(ctx, followRest)
 	}
+	f.mark = deaths + 1
 	for await(ctx, f.due); wait.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
 		batches := f.batches
 		f.batches, f.bytes = nil, 0
 		f.mu.Unlock()
-		f.replicas.MarkFollowing(deaths + 1)
+		f.replicas.MarkFollowing(f.mark)
 		// The kinds' code may end its goroutine.
 		var pass sync.WaitGroup
 		pass.Go(func() { f.pass(ctx, batches) })
@@ -207,7 +210,10 @@ func (f *follower) followStep(t *table, step *pb.Step, now time.Duration) {
 func (f *follower) warm(t *table, id string, s *standby, view *decide.View) *decide.View {
 	ask := &pb.Load{Subject: id, EventsOnly: true}
 	ask.After, ask.AfterHash = view.End()
+	// A cold server spends much of its time in this read, and a kill that lands here is no kind's doing.
+	f.replicas.MarkFollowing(0)
 	image := f.replicas.Peek(t.shard, &pb.Query{Query: &pb.Query_Load{Load: ask}}).GetImage()
+	f.replicas.MarkFollowing(f.mark)
 	if image == nil {
 		return view
 	}

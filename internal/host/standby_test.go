@@ -18,11 +18,19 @@ type replicas struct {
 	site *site
 	left byte
 	mark atomic.Uint32
+	// readMarked says that the mark was set during a read.
+	readMarked atomic.Bool
 }
 
-func (r *replicas) Peek(_ uint32, q *pb.Query) *pb.Answer { return r.site.shard.Peek(q) }
-func (r *replicas) MarkFollowing(mark byte)               { r.mark.Store(uint32(mark)) }
-func (r *replicas) FollowingMark() byte                   { return r.left }
+func (r *replicas) Peek(_ uint32, q *pb.Query) *pb.Answer {
+	if r.mark.Load() != 0 {
+		r.readMarked.Store(true)
+	}
+	return r.site.shard.Peek(q)
+}
+
+func (r *replicas) MarkFollowing(mark byte) { r.mark.Store(uint32(mark)) }
+func (r *replicas) FollowingMark() byte     { return r.left }
 
 // standBy starts a host that follows the shard, and leaves the chosen host as it is.
 func (s *site) standBy(name string, k scripted, own *replicas, options ...func(*host.Config)) *node {
@@ -168,6 +176,7 @@ func TestAHostThatKeepsDyingAsItFollowsWaits(t *testing.T) {
 		s.setFollowing(s.nodes[1])
 		a.note(box, 1)
 		require.Equal(t, []uint32{2, 0}, []uint32{marked.Load(), own.mark.Load()}, "in the kind's code, and after it")
+		require.False(t, own.readMarked.Load(), "a read runs no kind's code")
 
 		c := s.standBy("c", scripted{}, &replicas{left: 2})
 		a.note(box, 1)
