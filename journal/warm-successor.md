@@ -87,7 +87,7 @@ seconds before. The guesses, none of them tested: cold loads from segments, the 
 kills cost 90 to 354 ms, and then the waits jumped.
 
 The last guess has some evidence. With a kill every 5 s on one machine, the victim led all 24 shards in 7 of 21 kills, and those include the slowest of each run.
-In the first release no victim led more than 12 shards.
+In the first release no victim led more than 12 shards. [Repeated kills](repeated-kills.md) has the later runs with and without that rule.
 
 Many open commitments and states of 1 MiB miss too. A standby holds a subject's state but not what it owes, so each subject that owes still costs a scan.
 
