@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // Hostable is what servers and workers run: the result of [Kind.Bind], or a

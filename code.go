@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 )
 
 // code is what a host of the kind tells its site, so that it is given only subjects that it can read.

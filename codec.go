@@ -9,7 +9,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/exactjson"
+	"github.com/tessel-freight/tessel/internal/platform/exactjson"
 )
 
 // codec turns a T into bytes and back.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // Kind is the behaviour of the subjects whose state is an S.

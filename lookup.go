@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // LookupType is the handle of a lookup of the kind with state S. It asks about an action whose payload is an A.
@@ -67,7 +67,7 @@ func (l *LookupType[S, A]) With(check func(ctx context.Context, call Call[A]) (a
 // again for a while before it is put in doubt. Then checks go on with it.
 const lookupTries = 12
 
-var lookupBackoff = wait.Backoff{First: 250 * time.Millisecond, Last: 2 * time.Second}
+var lookupBackoff = syncx.Backoff{First: 250 * time.Millisecond, Last: 2 * time.Second}
 
 type lookupPerformer[A any] struct {
 	check  func(context.Context, Call[A]) ([]byte, error)
@@ -78,7 +78,7 @@ func (p lookupPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	result := p.ask(ctx, c)
-	for tries := 1; result.Ending == kind.Unknown && tries < lookupTries && wait.Sleep(ctx, lookupBackoff.After(tries)); tries++ {
+	for tries := 1; result.Ending == kind.Unknown && tries < lookupTries && syncx.Sleep(ctx, lookupBackoff.After(tries)); tries++ {
 		result = p.Check(ctx, c)
 	}
 	return result

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // Performer carries out an action. Its functions run concurrently, and should

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/settle"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // Sender delivers requests. A *client.Client is one.

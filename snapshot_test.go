@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // sameAfterRestore asks one question of a state that was built from its journal, and of one restored from that state's snapshot.

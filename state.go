@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/exactjson"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/exactjson"
 )
 
 // untypedKind is a Kind as hosts see it.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // OnBoard adds to the action's definition that only a tractor may start it.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 func TestMain(m *testing.M) {
@@ -27,7 +27,7 @@ func planOf(t *testing.T, args string) plan {
 
 // runsOf makes up one system's peak and waits.
 func runsOf(system string, rate int64, wait time.Duration) results {
-	figures := bench.Figures{Shape: bench.Shape{Duration: time.Second}, Saved: rate, Stored: rate, WorstP99: wait, Cost: &bench.Cost{}}
+	figures := loadgen.Figures{Shape: loadgen.Shape{Duration: time.Second}, Saved: rate, Stored: rate, WorstP99: wait, Cost: &loadgen.Cost{}}
 	return results{{System: system, Test: peakTest, Figures: figures}, {System: system, Test: waitsTest, Figures: figures, Overloaded: wait == 0}}
 }
 
@@ -66,9 +66,9 @@ func TestVerdict(t *testing.T) {
 }
 
 func TestABaselinesLineIsReadBack(t *testing.T) {
-	want := bench.Figures{
-		Shape: bench.Shape{Rate: 10, Duration: time.Second}, Saved: 10, Wrong: 1,
-		P50: time.Millisecond, P99: 2 * time.Millisecond, WorstP99: 3 * time.Millisecond, Cost: &bench.Cost{CPU: time.Second},
+	want := loadgen.Figures{
+		Shape: loadgen.Shape{Rate: 10, Duration: time.Second}, Saved: 10, Wrong: 1,
+		P50: time.Millisecond, P99: 2 * time.Millisecond, WorstP99: 3 * time.Millisecond, Cost: &loadgen.Cost{CPU: time.Second},
 	}
 	got, err := readFigures("a warning\n"+want.String()+"\n", want.Shape)
 	require.NoError(t, err)

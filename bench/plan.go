@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 // The terms on which the targets are set.
@@ -158,19 +158,19 @@ func (p plan) check() error {
 }
 
 // load is what one test does to one system.
-func (t terms) load(system, test string) (bench.Shape, bench.Rig) {
+func (t terms) load(system, test string) (loadgen.Shape, loadgen.Rig) {
 	const (
 		// The load stops soon after a fault, but every request is followed until it is saved.
 		faultAt, faultRun = time.Second, 3 * time.Second
 		// A system that is this many seconds behind is not keeping up.
 		maxBehind = 3
 	)
-	shape, rig := bench.Shape{Subjects: t.Subjects, Size: 200, Skew: 0.8, Seed: 1, Warmup: t.Warmup}, bench.Rig{ServerCores: t.Cores}
+	shape, rig := loadgen.Shape{Subjects: t.Subjects, Size: 200, Skew: 0.8, Seed: 1, Warmup: t.Warmup}, loadgen.Rig{ServerCores: t.Cores}
 	switch test {
 	case commitTest, keysTest:
-		shape.Action, shape.Keys = bench.InProcess, test == keysTest
+		shape.Action, shape.Keys = loadgen.InProcess, test == keysTest
 	case httpTest, httpKeysTest:
-		shape.Action, shape.Keys = bench.ByHTTP, test == httpKeysTest
+		shape.Action, shape.Keys = loadgen.ByHTTP, test == httpKeysTest
 	}
 	switch test {
 	default:

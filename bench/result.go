@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 const resultVersion = 1
@@ -20,7 +20,7 @@ type result struct {
 	Version      int
 	Terms        terms
 	System, Test string
-	bench.Figures
+	loadgen.Figures
 	// WrittenBytes reached the disk from the first event to the last, whoever wrote them.
 	WrittenBytes int64
 	// Overloaded means that the offered rate was above the system's peak.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/bench/peer"
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 var (
 	usualSystems = []string{tessel, postgres, "nats", "etcd"}
 	allSystems   = append(slices.Clone(usualSystems), "postgres-heads", baseline)
-	peers        = map[string]func(context.Context, peer.Setup) (bench.System, error){
+	peers        = map[string]func(context.Context, peer.Setup) (loadgen.System, error){
 		postgres: peer.StartPostgres, "postgres-heads": peer.StartPostgresHeads, "nats": peer.StartNATS, "etcd": peer.StartEtcd,
 	}
 )
@@ -46,11 +46,11 @@ func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
 		}
 		defer remove()
 	}
-	cores, err := local.Cores()
+	cores, err := devcluster.Cores()
 	if err != nil {
 		return nil, err
 	}
-	if setup.Cores, err = bench.ShareCores(p.Terms.Cores); err != nil {
+	if setup.Cores, err = loadgen.ShareCores(p.Terms.Cores); err != nil {
 		return nil, err
 	}
 	for range p.repeats {
@@ -84,15 +84,15 @@ func (p plan) runOne(ctx context.Context, system, test string, setup peer.Setup,
 	defer cancel(nil)
 	go watchDisk(ctx, cancel)
 
-	var running bench.System
+	var running loadgen.System
 	var err error
 	switch {
 	case system == baseline:
 		r.Figures, err = runBaseline(ctx, p.baselineBin, cores, shape, rig)
 		err = errors.Join(err, r.Err())
 	case system == tessel:
-		running, err = bench.StartTessel(ctx, shape, setup.Cores)
-	case shape.Action != bench.NoAction:
+		running, err = loadgen.StartTessel(ctx, shape, setup.Cores)
+	case shape.Action != loadgen.NoAction:
 		running, err = peer.StartOutbox(ctx, setup)
 	default:
 		running, err = peers[system](ctx, setup)
@@ -100,11 +100,11 @@ func (p plan) runOne(ctx context.Context, system, test string, setup peer.Setup,
 	if err == nil && running != nil {
 		runtime.GC()
 		before := writtenBytes()
-		r.Figures, err = bench.Measure(ctx, running, shape, rig)
+		r.Figures, err = loadgen.Measure(ctx, running, shape, rig)
 		r.WrittenBytes = writtenBytes() - before
 		// A system that ends well short of the offered rate would also have been stopped, given time.
-		r.Overloaded = errors.Is(err, bench.ErrOverloaded) || err == nil && test == waitsTest && rate(r) < 0.9*float64(t.Rate)
-		if errors.Is(err, bench.ErrOverloaded) && !slices.ContainsFunc(running.Servers(), ended) {
+		r.Overloaded = errors.Is(err, loadgen.ErrOverloaded) || err == nil && test == waitsTest && rate(r) < 0.9*float64(t.Rate)
+		if errors.Is(err, loadgen.ErrOverloaded) && !slices.ContainsFunc(running.Servers(), ended) {
 			err = nil
 		}
 		err = errors.Join(err, r.Err(), running.Close())
@@ -115,4 +115,4 @@ func (p plan) runOne(ctx context.Context, system, test string, setup peer.Setup,
 	return r
 }
 
-func ended(server *local.Process) bool { return !server.Running() }
+func ended(server *devcluster.Process) bool { return !server.Running() }

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/lane"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -37,7 +37,7 @@ type Client struct {
 	revoked revocations
 	unsure  unsureIDs
 	// rescheduled tells the watcher that the next retry is sooner than it thought.
-	rescheduled wait.Bell
+	rescheduled syncx.Bell
 
 	// arrivals holds the calls that are not yet dispatched, the newest first.
 	arrivals                atomic.Pointer[call]
@@ -69,7 +69,7 @@ type Client struct {
 func New(addresses []string, options ...Option) (*Client, error) {
 	c := &Client{
 		settings:    settings{maxInFlight: defaultMaxInFlight},
-		rescheduled: wait.NewBell(),
+		rescheduled: syncx.NewBell(),
 		leaders:     map[string][]*link{},
 		changed:     make(chan struct{}),
 	}

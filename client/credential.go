@@ -7,21 +7,21 @@ import (
 	"path/filepath"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
-func (s *settings) loadKeys() (*trust.Keys, error) {
+func (s *settings) loadKeys() (*pki.Keys, error) {
 	if s.credential == "" {
 		return nil, nil
 	}
-	keys, err := trust.Load(env.Real(), trust.Files{Credential: s.credential})
+	keys, err := pki.Load(env.Real(), pki.Files{Credential: s.credential})
 	if err != nil {
 		return nil, err
 	}
 	// The file may be absent, or another cluster's.
-	if list, err := os.ReadFile(filepath.Join(filepath.Dir(s.credential), trust.RevocationsFile)); err == nil {
+	if list, err := os.ReadFile(filepath.Join(filepath.Dir(s.credential), pki.RevocationsFile)); err == nil {
 		keys.Learn(list)
 	}
 	return keys, nil

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/lane"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // shareEra gives each link to a site the latest era that any of them has told.
@@ -49,11 +49,11 @@ const mostUnsure = 1 << 17
 type unsureIDs struct {
 	any           atomic.Bool
 	mu            sync.Mutex
-	recent, older map[fingerprint.Print]int64
+	recent, older map[hashmap.Print]int64
 }
 
-func unsureKey(req *tesselv1.SendRequest) fingerprint.Print {
-	return fingerprint.OfString(req.Subject + " " + req.RequestId)
+func unsureKey(req *tesselv1.SendRequest) hashmap.Print {
+	return hashmap.OfString(req.Subject + " " + req.RequestId)
 }
 
 func (u *unsureIDs) add(body []byte, era uint64) {
@@ -64,7 +64,7 @@ func (u *unsureIDs) add(body []byte, era uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.recent == nil || len(u.recent) >= mostUnsure {
-		u.recent, u.older = map[fingerprint.Print]int64{}, u.recent
+		u.recent, u.older = map[hashmap.Print]int64{}, u.recent
 	}
 	// An era is the time of its restore, so it dates a request well enough.
 	u.recent[unsureKey(&req)] = cmp.Or(req.FirstSentUnixMs, int64(era))

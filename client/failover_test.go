@@ -11,8 +11,8 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func TestARequestLeavesAFailedServer(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/fifo"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -30,7 +30,7 @@ type link struct {
 	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
 	heard atomic.Bool
 	// ready wakes the writer.
-	ready wait.Bell
+	ready syncx.Bell
 
 	// routes is nil until the server has spoken.
 	routes *tesselv1.Routes
@@ -66,7 +66,7 @@ func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
 // keepLinked connects to a server again and again, until ctx ends.
 func (c *Client) keepLinked(ctx context.Context, s *server) {
 	for failures := 0; ; failures++ {
-		l := &link{server: s, ready: wait.NewBell(), sent: fifo.WindowFrom[call](1), withdrawn: map[uint64]*call{}}
+		l := &link{server: s, ready: syncx.NewBell(), sent: fifo.WindowFrom[call](1), withdrawn: map[uint64]*call{}}
 		l.ctx, l.end = context.WithCancelCause(ctx)
 		l.end(c.runLink(l))
 
@@ -88,7 +88,7 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 		if l.conn != nil {
 			_ = l.conn.Close() // It fails only if closed twice.
 		}
-		if !wait.Sleep(ctx, jitter(wait.Backoff{First: firstReconnect, Last: longReconnect}.After(failures+1))) {
+		if !syncx.Sleep(ctx, jitter(syncx.Backoff{First: firstReconnect, Last: longReconnect}.After(failures+1))) {
 			return
 		}
 	}

@@ -13,11 +13,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/gateway"
-	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 func serveOnLoopback(t testing.TB, site *gatewaytest.Site) (string, *gatewaytest.Backend, *gateway.Gateway) {

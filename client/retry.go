@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -31,7 +31,7 @@ func blamesServer(refused *tesselv1.Refusal) bool {
 
 // backOff starts short, whatever the refusal says, since most end with a failover. Only overload is taken at its word.
 func backOff(attempts int, refused *tesselv1.Refusal) time.Duration {
-	span := wait.Backoff{First: firstBackOff, Last: max(longBackOff, refused.RetryAfter())}.After(attempts)
+	span := syncx.Backoff{First: firstBackOff, Last: max(longBackOff, refused.RetryAfter())}.After(attempts)
 	if refused.Code == string(refusal.Overloaded) {
 		return refused.RetryAfter() + jitter(span)
 	}

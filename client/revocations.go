@@ -6,7 +6,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/pki"
 )
 
 // revocations is the newest list of revoked credentials that a server has passed on.
@@ -19,13 +19,13 @@ type revocations struct {
 }
 
 // watch ends a link if its server is revoked, now or later.
-func (r *revocations) watch(keys *trust.Keys, l *link, conn net.Conn) error {
+func (r *revocations) watch(keys *pki.Keys, l *link, conn net.Conn) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	keys.Learn(r.list)
 	if err := keys.Rejects(conn); err != nil {
 		_ = conn.Close()
-		return fmt.Errorf("%w: %w", trust.ErrRejected, err)
+		return fmt.Errorf("%w: %w", pki.ErrRejected, err)
 	}
 	if r.open == nil {
 		r.open = map[*link]net.Conn{}
@@ -40,7 +40,7 @@ func (r *revocations) watch(keys *trust.Keys, l *link, conn net.Conn) error {
 }
 
 // learn keeps a list if it is genuine and the newest, and ends the links to revoked servers.
-func (r *revocations) learn(keys *trust.Keys, list []byte) {
+func (r *revocations) learn(keys *pki.Keys, list []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	keys.Learn(r.list)
@@ -48,7 +48,7 @@ func (r *revocations) learn(keys *trust.Keys, list []byte) {
 	r.list = keys.Revocations()
 	for l, conn := range r.open {
 		if err := keys.Rejects(conn); err != nil {
-			l.end(fmt.Errorf("%w: %w", trust.ErrRejected, err))
+			l.end(fmt.Errorf("%w: %w", pki.ErrRejected, err))
 		}
 	}
 }

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/settle"
+	"github.com/tessel-freight/tessel/internal/api/settle"
 )
 
 // beginAwaiting fits the wait for settlements within the call's deadline.

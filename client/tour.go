@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // tour takes one call, other than a Send, from server to server.
@@ -114,7 +114,7 @@ func (t *tour) outOfTime(ctx context.Context) bool {
 
 // patience grows with each attempt, so that a call that is slow everywhere gets through.
 func (t *tour) patience(first time.Duration) time.Duration {
-	return wait.Backoff{First: first, Last: longPatience}.After(t.to.attempts)
+	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts)
 }
 
 // within ends the stay if wait takes too long.
@@ -136,7 +136,7 @@ func (t *tour) failed(ctx context.Context, err error) error {
 	t.client.mu.Lock()
 	t.last = t.client.rephrase(refused, t.to.site)
 	t.client.unlock()
-	if !worthRetrying(t.last) || !wait.Sleep(ctx, backOff(t.to.attempts, t.last)) {
+	if !worthRetrying(t.last) || !syncx.Sleep(ctx, backOff(t.to.attempts, t.last)) {
 		return t.last
 	}
 	return nil

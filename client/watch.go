@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
 // Silence is counted in the watcher's own ticks, so a client that was itself paused blames no server.

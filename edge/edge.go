@@ -18,11 +18,11 @@ import (
 	"errors"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/collector"
-	"github.com/tessel-freight/tessel/internal/config"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/launch/hosted"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/gctune"
 )
 
 type (
@@ -59,7 +59,7 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 // subject. Run returns an error if the tractor cannot start or go on.
 // It has Go collect garbage sooner, unless GOGC is set or the program has chosen a percentage.
 func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
-	collector.KeepSmall()
+	gctune.KeepSmall()
 	tractor, err := Start(cfg, kinds...)
 	if err != nil {
 		return err

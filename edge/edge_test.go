@@ -12,14 +12,14 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/edge"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 func TestATractorStartsFromItsFileWithNoServer(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	api, release, err := local.ReservePort(0)
+	api, release, err := devcluster.ReservePort(0)
 	require.NoError(t, err)
 	defer release()
 	dir := t.TempDir()

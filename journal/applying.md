@@ -5,7 +5,7 @@
 Applying and checkpoints took about 11 µs of a plain step over three replicas, and two thirds of a commitment's 161 µs. A prototype with none of the
 rules' bookkeeping did a step in 2.7 µs. The aims were that figure, and 25 µs for a commitment. **Neither was reached.**
 
-"Store alone" is `BenchmarkLayout` in `internal/store`: one replica's applying, checkpoints and merges, 200,000 subjects, 200-byte events, 4 cores, no sealing.
+"Store alone" is `BenchmarkLayout` in `internal/storage/store`: one replica's applying, checkpoints and merges, 200,000 subjects, 200-byte events, 4 cores, no sealing.
 Its figures are for one replica. All machines were AMD EPYC virtual machines. "Busy" ones shared their host with other load, and differ by a fifth from run to run.
 
 ## Where it stands

@@ -18,7 +18,7 @@ of `consensus` 355, of `node` 65 and of `test` 38. The black-box check ran 20 ti
 | The black-box check | 1 in 20 | The product. An offline tractor said `REJECTED` of a request that it had since forwarded and seen saved. | It says so only if the site lacks the request. |
 | `TestConsoleWithAWholeFleetsSubjects` | 1 in 7, on an overloaded machine | The test took it that one server still held a page of subjects. It held five, which fits a failover. | It asks which server does. |
 | The collector's test | When repeated | A collection under way counted garbage as live. | It measures at rest. |
-| Seven property tests | Not seen | Each run drew a new seed. | `internal/proptest` fixes it, so CI no longer tries new cases. |
+| Seven property tests | Not seen | Each run drew a new seed. | `internal/platform/proptest` fixes it, so CI no longer tries new cases. |
 | `.ci/fuzz` | With planted faults | It passed an input that hangs, since Go needs 10 s to notice and it gave 8. It failed on a slow start. | Each test has 16 s from when it starts fuzzing. |
 
 ## Wrong guesses

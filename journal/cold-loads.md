@@ -5,7 +5,7 @@ earlier profile put half of a cold load in reading its tail from segments. This 
 
 ## Measuring it
 
-`go test ./internal/store -run xx -bench ColdLoad -benchtime 1x` loads each of a shard's 8,000 subjects on eight goroutines.
+`go test ./internal/storage/store -run xx -bench ColdLoad -benchtime 1x` loads each of a shard's 8,000 subjects on eight goroutines.
 A tail has about 40 entries of 200 random bytes, scattered over 100 segments. The machine had 32 cores and other work, so the measure is CPU time.
 
 The benchmark's first form had segments of the usual size, and so only four files. A load of as many entries took 96 µs there, and

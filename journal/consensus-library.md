@@ -22,7 +22,7 @@ Machines do not push proposals. The engine pulls them, and only once its previou
 sooner could start its flush sooner. News of a commit waits for the next entries, or at most 20 ms.
 [step-cost.md](step-cost.md) has the pacing that was added later.
 
-`go test ./internal/consensus -run xxx -bench SteadyLoad -benchtime 3s` runs three engines in one process, with 24 groups, 300 bytes
+`go test ./internal/raft/multiraft -run xxx -bench SteadyLoad -benchtime 3s` runs three engines in one process, with 24 groups, 300 bytes
 a step, one real disk and no network. These are single runs with `GOMAXPROCS=12` on a busy, shared 32-core virtual machine, so the
 counts mean more than the latencies.
 

@@ -56,7 +56,7 @@ entries. The leader probes just above its record of the follower, the follower r
 in that second. The leader now ignores a rejection at or below its record. Each read barrier's heartbeat set off the same resend (513
 for 500 barriers), so probes are limited too.
 
-`go test -tags long ./internal/consensus -run ManyRandomFaults` runs 5,000 seeds on real engines, with power cuts, rollbacks, empty
+`go test -tags long ./internal/raft/multiraft -run ManyRandomFaults` runs 5,000 seeds on real engines, with power cuts, rollbacks, empty
 disks, stalls, cuts, late and repeated frames, trimming, copies and reads. Half of them keep changing the membership. It found no lost
 write, stale read or term with two leaders. This is evidence, not proof, and a seed does not replay exactly, since goroutine order
 and Raft's timeouts are not seeded.

@@ -14,7 +14,7 @@ leaves the store about 2 µs a step.
 
 ## Numbers
 
-`BenchmarkLayout` in `internal/store`, with the same files on both commits: 24 shards, 200,000 subjects with uneven traffic, 4,096 lanes,
+`BenchmarkLayout` in `internal/storage/store`, with the same files on both commits: 24 shards, 200,000 subjects with uneven traffic, 4,096 lanes,
 200 random bytes an event, batches of 50, 4 cores. CPU includes all background work. The store is several times larger than the process,
 but the page cache had no limit while saving. For "uncached" the store was reopened and its files dropped from the page cache.
 

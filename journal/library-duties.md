@@ -9,7 +9,7 @@ test that failed before its fix. The duties that were met were checked by readin
 | --- | --- | --- | --- |
 | After a failed flush and a restart, a power cut left a hole in the log or the spool. | Linux marks the pages clean when their write-back fails. Recovery read the last batch from the cache and flushed again, which wrote nothing. Later batches were then acknowledged on top of it. | Recovery writes the last batch again before it flushes. | `wal.TestABatchWhoseFlushFailedIsWrittenAgainBeforeItCounts`, and the same in `spool` |
 | A failed store could not be opened again. | Pebble expects `Logger.Fatalf` to end the process. Ours returns, so `Ingest` went on to delete tables that the flushed manifest named. A failed flush already stopped deletes, but a failure to write the manifest's seal did not. | Pebble may delete nothing once the store has failed. | `store.TestAFailedStoreKeepsTheTablesThatItsManifestMayName` |
-| A tractor's whole data folder could vanish in a power cut. | Its parent was flushed only if Tessel had made the folder, not if an operator just had. Only a server's log flushed every parent. | `env.MakeDir` does so for both. | `folder.TestAFolderThatSomeoneHasJustMadeSurvivesAPowerCut` |
+| A tractor's whole data folder could vanish in a power cut. | Its parent was flushed only if Tessel had made the folder, not if an operator just had. Only a server's log flushed every parent. | `env.MakeDir` does so for both. | `datadir.TestAFolderThatSomeoneHasJustMadeSurvivesAPowerCut` |
 | A final refusal with a long reason reached a gRPC client as a reset stream. | The status held the reason three times in the details and once in the message. The test's client takes 8 KiB of trailers, which grpc-go names as its next default. | Only the `Refusal` keeps the whole reason. | `apiwire.TestTheLargestRefusalReachesAStockClient` |
 | A stream that a proxy reset was reported as `too_large`, which is final. | gRPC gives `RESOURCE_EXHAUSTED` for both. | Only its message about size counts. | `apiwire.TestOnlyAMessageOverTheLimitIsTakenForTooLarge` |
 
@@ -17,7 +17,7 @@ The failed flush is modelled by `fault.PageCache`. It was not reproduced on a re
 
 ## etcd/raft
 
-| duty | where it is met, in `internal/consensus` |
+| duty | where it is met, in `internal/raft/multiraft` |
 | --- | --- |
 | `MsgStorageAppend` is done in order, and flushed before its responses are delivered. | `save` appends to the one log; `releaseFlushed` delivers in order, up to the flushed position. Votes and acknowledgements are such responses. |
 | A snapshot, then the hard state, then entries. | `save`. All three go in one batch of the log, which survives whole or not at all. |
@@ -37,7 +37,7 @@ The failed flush is modelled by `fault.PageCache`. It was not reproduced on a re
 
 ## Pebble, with its log off
 
-| duty | where it is met, in `internal/store` |
+| duty | where it is met, in `internal/storage/store` |
 | --- | --- |
 | What goes through a memtable is lost in a crash. | Nothing does. Every change is an ingest or an excise. |
 | An ingest that overlaps a memtable is queued behind it, and is durable only by the log. | The memtable is always empty, so each goes straight to the manifest. |
@@ -71,7 +71,7 @@ Pebble panics if the flush of its folder fails while it changes manifests. That 
 
 ## net/http
 
-| duty | where it is met, in `internal/builtin` |
+| duty | where it is met, in `internal/host/builtin` |
 | --- | --- |
 | `Transport` resends a request that has an `Idempotency-Key` if a reused connection breaks. | Each call has a `ClientConn` of its own, whose `RoundTrip` has no loop. `TestNoResendWhenAConnectionBreaksAfterAGoodCall` |
 | HTTP/2 resends on `GOAWAY` and refused streams. | It is off. `TestTLSNeverNegotiatesHTTP2` |

@@ -11,7 +11,7 @@ Three costs grew with the number of subjects, and each hid the next:
 3. Each collection marked ten times the awake subjects, but came as often: 28% once the first two were gone.
 
 All figures are from `tessel bench --local --server-cores 4` on 16 cores of a 32-core AMD EPYC virtual machine, with 8,192 in flight unless a rate is given.
-"Busy" means that other work overloaded the remaining cores, so only large effects count. "Store alone" is `BenchmarkLayout` in `internal/store`, with
+"Busy" means that other work overloaded the remaining cores, so only large effects count. "Store alone" is `BenchmarkLayout` in `internal/storage/store`, with
 12 shards and the builds run at the same time on the busy machine. No run had an error or a wrong answer.
 
 ## Kept

@@ -38,10 +38,10 @@ A learner that joins while no quorum is healthy keeps the mark until it has caug
 
 | test | without its fix | with it |
 | --- | --- | --- |
-| `consensus.TestARemovalCountsAsSavedOnlyOnceItCanOutliveADisk` | failed 5 of 5, with the leader's own entry taken out | passed 100 of 100 |
-| `consensus.TestANewReplicaDoesNotCountAsALostCopy` | failed 5 of 5 | passed 100 of 100 |
+| `multiraft.TestARemovalCountsAsSavedOnlyOnceItCanOutliveADisk` | failed 5 of 5, with the leader's own entry taken out | passed 100 of 100 |
+| `multiraft.TestANewReplicaDoesNotCountAsALostCopy` | failed 5 of 5 | passed 100 of 100 |
 
-`upkeep.TestAMoveIsNotOverWhileOnlyTheLeaderKnowsOfIt` guards the report. Both causes were read from the sweep's logs.
+`reconciler.TestAMoveIsNotOverWhileOnlyTheLeaderKnowsOfIt` guards the report. Both causes were read from the sweep's logs.
 With both fixes, seed 5023180 passed 12 runs of 12, and 5045165 passed 63 of 63. Neither was run again without them, so that shows little.
 
 ## Seed 5037109: cause unknown

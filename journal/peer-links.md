@@ -7,7 +7,7 @@ seconds, and we need about a third of one. The same links carry every Raft messa
 
 ## Plain frames or a gRPC stream
 
-`BenchmarkEcho` in `internal/mesh` sends frames over loopback to a peer that returns them. Both ends run in one
+`BenchmarkEcho` in `internal/cluster/transport` sends frames over loopback to a peer that returns them. Both ends run in one
 process with `GOMAXPROCS=4`, without TLS, on a shared 32-core AMD EPYC. gRPC has its best case: one stream, a
 codec that passes bytes through, and 16 MiB windows. Each figure is the median of three runs.
 

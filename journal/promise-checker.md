@@ -65,7 +65,7 @@ A checker that never fails proves nothing. Each of these bugs was put into a scr
 | Act before the release is saved | The host starts the action as it submits the step. | `stall` | `at-most-once`, 30 |
 | Skip the restart rule | A replica waits for no answers, and has no floor. | `forgotten-writes` | `saved-once`, 2,861, and three more promises |
 
-`internal/check/testdata` keeps one subject's part of a real record for each. Those of the fence, the stale read and the
+`internal/sim/checker/testdata` keeps one subject's part of a real record for each. Those of the fence, the stale read and the
 early action are from runs with less load, to keep them small.
 
 Four of the nine needed something new.

@@ -8,7 +8,7 @@ lookup that almost always finds nothing, on the path that is already the bottlen
 
 ## What we measured
 
-`BenchmarkApply` in `internal/store`, which went with [the first layout](journal-layout.md) in f3d697d, applied 2 million steps with 200-byte events to 200,000 subjects in 24 shards,
+`BenchmarkApply` in `internal/storage/store`, which went with [the first layout](journal-layout.md) in f3d697d, applied 2 million steps with 200-byte events to 200,000 subjects in 24 shards,
 in batches of 100 from one goroutine, with `GOMAXPROCS=4`. The machine was a shared 32-core AMD EPYC with a load
 average of 40 to 60, so only large ratios mean anything. Each figure is one run.
 

@@ -15,7 +15,7 @@ stream, a TLS alert or a 408. If there is one, nothing was sent, and the call ta
 
 ## Should it be the default?
 
-The rule was: only if it adds no doubt in ten million calls. `BenchmarkDoubts` in `internal/builtin` has 1,024 callers for each server, which pause now and then
+The rule was: only if it adds no doubt in ten million calls. `BenchmarkDoubts` in `internal/host/builtin` has 1,024 callers for each server, which pause now and then
 for about 250 ms or for the server's own limit. The servers were nginx 1.22, Go 1.26 and Node 20, with a keep-alive of 1 s, on another virtual machine than the callers.
 
 | Calls in doubt | Calls to each | nginx | Go | Node |

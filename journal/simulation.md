@@ -116,4 +116,4 @@ checker as they ended, where it was measured.
 | A leader counts acknowledgements before its own flush | 0 | |
 
 So the four seeds of the ordinary tests prove little, and even 400 may miss a bug that needs a power cut within one flush. The last bug needs
-that and a lost disk as well, and `internal/consensus` has a scripted test for it.
+that and a lost disk as well, and `internal/raft/multiraft` has a scripted test for it.

@@ -17,7 +17,7 @@ The missing rule: an empty disk was treated as a very old one. But it knows that
 
 ## The rule
 
-`internal/consensus/consult.go` has it. Each clause was taken out in turn. "Seeds" is how many of the 24 everyday seeds of
+`internal/raft/multiraft/consult.go` has it. Each clause was taken out in turn. "Seeds" is how many of the 24 everyday seeds of
 `TestLivesOfASite` then failed. A scripted test failed for every row.
 
 | clause | seeds | planted bug in `spec/moves.pml` |

@@ -65,7 +65,7 @@ Real runs were on a shared 32-core machine with a load average of 24 to 52, so t
 | without | 2.5, 2.9, 6.4, 7.0 | 6.2, 8.2, 25, 21 | 226, 223, 131, 138 |
 | with | 3.1, 4.7, 7.2, 6.3 | 8.3, 18, 24, 19 | 230, 184, 159, 157 |
 
-The noise is larger than the difference. `go test ./internal/consensus -run xxx -bench Witnesses` runs the engine alone at the same rate.
+The noise is larger than the difference. `go test ./internal/raft/multiraft -run xxx -bench Witnesses` runs the engine alone at the same rate.
 The median p50 of five runs rose from 3.0 to 4.5 ms with witnesses, and from 3.1 to 4.4 ms when one server's flushes took 20 ms.
 
 In `scenarios/site/power-cut-one-missing.yaml` (one run) the longest wait was 3.9 s, of which the power was off for 2.
@@ -117,7 +117,7 @@ machine. Whoever returns is then just behind, and gets a copy. The price is that
 
 ## Evidence and limits
 
-`go test -tags long ./internal/consensus -run ManyRandomFaultsWithWitnesses` runs 1,988 seeds on real engines, with power cuts that one
+`go test -tags long ./internal/raft/multiraft -run ManyRandomFaultsWithWitnesses` runs 1,988 seeds on real engines, with power cuts that one
 server sits out, rollbacks of replicas and witnesses, and in half of them constant changes of both. It found nothing. It is weak on
 the finer clauses: with a clause taken out, the 12 everyday seeds caught only the missing third copy and the missing floor. The scripted
 tests caught the rest.

@@ -26,7 +26,7 @@ file. A 4 KiB write and `fdatasync` took, as p50 / p99 in µs:
 - **Trimming is a prefix.** A group's term and vote, and entries that cannot be applied yet, are written again at the end, so that an
   idle or leaderless group pins nothing.
 
-`go test ./internal/wal -run xxx -bench Flush -benchtime 3s` gave 114 µs for a 4 KiB batch and 232 µs for 256 KiB, with trimming and
+`go test ./internal/raft/wal -run xxx -bench Flush -benchtime 3s` gave 114 µs for a 4 KiB batch and 232 µs for 256 KiB, with trimming and
 recycling (one run, on a shared 32-core virtual machine; not comparable with the table, which was taken at another time).
 
 ## What failed

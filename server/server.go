@@ -12,11 +12,11 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/archive/s3"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/launch"
-	"github.com/tessel-freight/tessel/internal/launch/hosted"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/node/launch"
+	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
+	"github.com/tessel-freight/tessel/internal/storage/archive/s3"
 )
 
 type (

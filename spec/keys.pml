@@ -1,4 +1,4 @@
-/* Two commitments of different subjects claim one chosen key (internal/shard/keys.go, internal/replica/courier.go).
+/* Two commitments of different subjects claim one chosen key (internal/shard/keys.go, internal/shard/replica/courier.go).
  * A grant reaches its subject through the inbox, or straight from the courier in the step that records it.
  * Every message may be repeated, and come at any later time. A backup holds the couriers, and copies one shard at a time. */
 

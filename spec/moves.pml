@@ -1,4 +1,4 @@
-/* Founding, changes of membership, and disks that forget together (internal/consensus/consult.go, internal/sitemap/founding.go).
+/* Founding, changes of membership, and disks that forget together (internal/raft/multiraft/consult.go, internal/cluster/topology/founding.go).
  *
  * Servers 0 to 2 found the site, and are the group's first voters. Without witnesses, server 3 then replaces server 2.
  * With them, servers 3 and 4 become the witnesses. restart.pml has the elections. Here a quorum that would elect a

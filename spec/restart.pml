@@ -1,4 +1,4 @@
-/* The restart rule for old and empty disks, and witnesses (internal/consensus: restart.go, seal.go, positions.go, witness.go, tail.go).
+/* The restart rule for old and empty disks, and witnesses (internal/raft/multiraft: restart.go, seal.go, positions.go, witness.go, tail.go).
  *
  * Servers 0 to 2 are replicas, and 3 and 4 are witnesses. A request and its answer are one step, but the asker
  * keeps the answer and acts on it at any later time, which covers late messages and frozen servers. */

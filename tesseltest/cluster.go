@@ -11,13 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 // maxCommands is how many of the shard's commands one call may lead to. It
@@ -61,7 +61,7 @@ func startCluster(t testing.TB, kinds []kind.Hosted) (*cluster, error) {
 func (c *cluster) startHost() {
 	c.boots++
 	self := &tesselv1.Host{Name: "host", Class: tesselv1.HostClass_SERVER, Boot: c.boots, LeaseMs: uint32(time.Minute.Milliseconds())}
-	c.link = &link{cluster: c, stirred: wait.NewBell(), cut: make(chan struct{})}
+	c.link = &link{cluster: c, stirred: syncx.NewBell(), cut: make(chan struct{})}
 	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log, WithoutBreakers: true})
 	c.link.running.Go(c.link.run)
 }

@@ -4,14 +4,14 @@ import (
 	"context"
 	"sync"
 
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // link is one host's way to the shard.
 type link struct {
 	cluster *cluster
-	stirred wait.Bell
+	stirred syncx.Bell
 	cut     chan struct{}
 	running sync.WaitGroup
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // outside performs every action, as the test directs. Its evidence is by idempotency key, and the rest by commitment id.

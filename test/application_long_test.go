@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/server"
 )
 
@@ -118,7 +118,7 @@ func (r release) kind() (tessel.Hostable, error) {
 }
 
 // deploy restarts servers on a release, one at a time, and waits for the site's health as an operator's script would.
-func (s *site) deploy(r release, servers ...*local.Server) {
+func (s *site) deploy(r release, servers ...*devcluster.Server) {
 	for _, server := range servers {
 		server.Stop()
 		server.Prepare = func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, releaseVariable+"="+string(r)) }

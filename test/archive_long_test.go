@@ -17,13 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/archive"
-	"github.com/tessel-freight/tessel/internal/archive/archivetest"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
 )
 
 var archiveOutage = flag.Duration("archive-outage", 8*time.Second, "how long the archive stays down, once the status says that it is")
@@ -48,7 +48,7 @@ func startArchivingSite(t *testing.T, address string) *site {
 	return startSealingSite(t, "--shards", "2", "--archive", address, "--local-history-mib", fmt.Sprint(localHistoryMiB), "--continuous-backup")
 }
 
-func bulkSubject(i int) string { return fmt.Sprint(local.Site, "/log/bulk-", i%bulkSubjects) }
+func bulkSubject(i int) string { return fmt.Sprint(devcluster.Site, "/log/bulk-", i%bulkSubjects) }
 
 // fillBulk saves events that do not compress.
 func (s *site) fillBulk(mib int) {
@@ -87,7 +87,7 @@ func (s *site) awaitProblem(words string) {
 }
 
 // localSegments lists the segments of entries on a server's disk.
-func (s *site) localSegments(server *local.Server) (names []string, bytes int64) {
+func (s *site) localSegments(server *devcluster.Server) (names []string, bytes int64) {
 	files, err := os.ReadDir(filepath.Join(s.Dir, server.Name, "segments"))
 	require.NoError(s.t, err)
 	for _, file := range files {
@@ -102,7 +102,7 @@ func (s *site) awaitLevelling() {
 	s.t.Helper()
 	s.awaitStatus("all is archived, and each disk is within its limit", func(status *tesselv1.SiteStatus) bool {
 		return len(status.Problems) == 0 && status.Archive.GetArchivedSegments() > 0 && status.Archive.WaitingSegments == 0 &&
-			!slices.ContainsFunc(s.Servers, func(server *local.Server) bool {
+			!slices.ContainsFunc(s.Servers, func(server *devcluster.Server) bool {
 				_, bytes := s.localSegments(server)
 				return bytes > localHistoryMiB<<20
 			})
@@ -120,7 +120,7 @@ func (s *site) readBulk() (entries int) {
 
 func objectOf(segment string) string {
 	shard, _, _ := strings.Cut(segment, "-")
-	return local.Site + "/segments/" + shard + "/" + segment
+	return devcluster.Site + "/segments/" + shard + "/" + segment
 }
 
 func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
@@ -145,7 +145,7 @@ func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
 	}
 	s.fillBulk(4)
 	for turn, end := 0, time.Now().Add(*archiveOutage); time.Now().Before(end); turn++ {
-		victim := s.Servers[turn%local.Size]
+		victim := s.Servers[turn%devcluster.Size]
 		victim.Kill()
 		tr.awaitSaves()
 		s.fillBulk(1)
@@ -170,7 +170,7 @@ func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
 	archivetest.Damage(t, server.Direct, objectOf(kept[1]))
 	await(t, "no server has those copies", func() bool {
 		s.fillBulk(1)
-		return !slices.ContainsFunc(s.Servers, func(server *local.Server) bool {
+		return !slices.ContainsFunc(s.Servers, func(server *devcluster.Server) bool {
 			now, _ := s.localSegments(server)
 			return slices.Contains(now, kept[0]) || slices.Contains(now, kept[1])
 		})
@@ -237,11 +237,11 @@ func TestASiteThatLosesAllItsDisksIsRestoredFromItsContinuousBackup(t *testing.T
 	s.awaitStatus("the backup has those", func(status *tesselv1.SiteStatus) bool { return status.Archive.GetBackedUp().AsTime().After(seen) })
 	// The traffic allows no unknown outcome, so the disks go under another load.
 	tr.judge()
-	load := wait.NewGroup()
+	load := syncx.NewGroup()
 	for i := range 16 {
 		load.Go(func(ctx context.Context) {
-			for wait.Sleep(ctx, time.Millisecond) {
-				_, _ = s.client.Send(ctx, appendRequest(fmt.Sprint(local.Site, "/log/load-", i), `{"events":[{"type":"e"}]}`))
+			for syncx.Sleep(ctx, time.Millisecond) {
+				_, _ = s.client.Send(ctx, appendRequest(fmt.Sprint(devcluster.Site, "/log/load-", i), `{"events":[{"type":"e"}]}`))
 			}
 		})
 	}
@@ -250,7 +250,7 @@ func TestASiteThatLosesAllItsDisksIsRestoredFromItsContinuousBackup(t *testing.T
 	load.Stop()
 	before := s.calls()
 
-	catalog := []string{server.Address, "--cluster", "local", "--site", local.Site}
+	catalog := []string{server.Address, "--cluster", "local", "--site", devcluster.Site}
 	require.Contains(t, run(t, 0, append([]string{"backup", "list"}, catalog...)...), "continuous")
 	require.Contains(t, run(t, 0, append([]string{"backup", "verify"}, catalog...)...), "every hash chain whole")
 	require.Contains(t, run(t, 0, s.restoreCommand(server.Address)...), "all that was saved after")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 func (s *site) takeBackup(t *testing.T) (path string) {
@@ -62,7 +62,7 @@ func TestBackupVerbs(t *testing.T) {
 	require.Contains(t, run(t, 1, s.restoreCommand(path+".cut")...), "cut short")
 	elsewhere := []string{"--cluster", "drill", "--data-dir", filepath.Join(s.Dir, "drill")}
 	require.Contains(t, run(t, 1, s.restoreCommand(path, elsewhere...)...), "of another site")
-	require.Contains(t, run(t, 0, s.restoreCommand(path, append(elsewhere, "--from-cluster", "local", "--json")...)...), `"site":"`+local.Site)
+	require.Contains(t, run(t, 0, s.restoreCommand(path, append(elsewhere, "--from-cluster", "local", "--json")...)...), `"site":"`+devcluster.Site)
 
 	run(t, 0, s.restoreCommand(path)...)
 	s.startServers()

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/crane"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/cli/crane"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // These time the interfaces that `tessel bench` leaves out. Give a count, as in

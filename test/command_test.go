@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/cli"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 // run runs a command line, and returns all that it printed.
@@ -26,8 +26,8 @@ func run(t *testing.T, wantExit int, args ...string) string {
 }
 
 // spawn runs a command line as a process of its own.
-func spawn(t *testing.T, args ...string) *local.Process {
-	p := &local.Process{Name: args[0], Args: args, LogPath: filepath.Join(t.TempDir(), "output")}
+func spawn(t *testing.T, args ...string) *devcluster.Process {
+	p := &devcluster.Process{Name: args[0], Args: args, LogPath: filepath.Join(t.TempDir(), "output")}
 	require.NoError(t, p.Start())
 	t.Cleanup(func() {
 		p.Stop()
@@ -36,7 +36,7 @@ func spawn(t *testing.T, args ...string) *local.Process {
 	return p
 }
 
-func awaitOutput(t *testing.T, p *local.Process, text string) (output string) {
+func awaitOutput(t *testing.T, p *devcluster.Process, text string) (output string) {
 	t.Helper()
 	await(t, p.Name+" prints "+text, func() bool {
 		ended := p.Obituary()
@@ -74,9 +74,9 @@ func TestBenchThroughAKill(t *testing.T) {
 }
 
 func TestDevRevivesServersAndKeepsData(t *testing.T) {
-	const subject = local.Site + "/log/tractor-17"
+	const subject = devcluster.Site + "/log/tractor-17"
 	data := t.TempDir()
-	start := func() (dev *local.Process, servers string) {
+	start := func() (dev *devcluster.Process, servers string) {
 		dev = spawn(t, "dev", "--port", "0", "--data", data)
 		return dev, regexp.MustCompile(`TESSEL_SERVER=(\S+)`).FindStringSubmatch(awaitOutput(t, dev, "Ctrl-C"))[1]
 	}
@@ -111,7 +111,7 @@ func TestSubjectAndCommitmentVerbs(t *testing.T) {
 		t.Helper()
 		return run(t, wantExit, append(args, "--timeout", "1m")...)
 	}
-	const subject = local.Site + "/log/tractor 17/ü"
+	const subject = devcluster.Site + "/log/tractor 17/ü"
 	const order = `{"events":[{"type":"assigned","data":{"box":"K-4471"}}],"commitments":[{"target":"crane","data":{"jam":true}}]}`
 	follower := spawn(t, "subject", "journal", subject, "--follow", "--server", servers, "--timeout", "1m")
 

@@ -20,7 +20,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 // rule fills in the first form of a ruling that a commitment was cancelled.
@@ -52,7 +52,7 @@ func (b *browser) awaitEntries(first, last int) {
 	await(b.t, fmt.Sprintf("entries %d to %d are shown", first, last), func() bool { return slices.Equal(want, b.positions()) })
 }
 
-func (s *site) startTractor() (*local.Tractor, *client.Client) {
+func (s *site) startTractor() (*devcluster.Tractor, *client.Client) {
 	tractor, err := s.AddTractor("tractor-9", 0, s.crane.Targets())
 	require.NoError(s.t, err)
 	require.NoError(s.t, tractor.AwaitHolding(s.t.Context()))

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 func containerID(i int) string { return fmt.Sprintf("yard/log/K-%06d", i) }
@@ -61,7 +61,7 @@ func (s *site) requireListedByHolders(earlier []*tesselv1.SubjectSummary) {
 
 const pageRows = 50
 
-func (s *site) holdsOverAPage(server *local.Server) bool {
+func (s *site) holdsOverAPage(server *devcluster.Server) bool {
 	held := 0
 	for _, err := range s.reader.Subjects(s.t.Context(), &tesselv1.ListSubjectsRequest{Host: server.Name}) {
 		require.NoError(s.t, err)
@@ -78,7 +78,7 @@ func (s *site) readFullPageOfAHost(b *browser) (host, list string) {
 	await(s.t, "a host's list has a second page", func() bool {
 		i := slices.IndexFunc(s.Servers, s.holdsOverAPage)
 		if i < 0 {
-			s.populate(local.Size*pageRows + 1)
+			s.populate(devcluster.Size*pageRows + 1)
 			return false
 		}
 		host = s.Servers[i].Name

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 // A risk is a handler that goes wrong for as long as a file exists.
@@ -33,7 +33,7 @@ var (
 		return nil
 	})
 	postRisk = tessel.Command(pads, "post-risk", func(d *tessel.Decision, _ pad, r risk) error {
-		takeRisk.Tell(d, pads.Subject(local.Site, r.How), r)
+		takeRisk.Tell(d, pads.Subject(devcluster.Site, r.How), r)
 		return nil
 	})
 )
@@ -55,7 +55,7 @@ func TestConsoleShowsHeldUpWorkAndRetriesOrDiscardsIt(t *testing.T) {
 	s, b := startSite(t), startBrowser(t)
 	s.startWorker("w1")
 	api, bug := s.Servers[0].API, newBug(t)
-	sender, failing, hanging := pads.Subject(local.Site, "sender"), pads.Subject(local.Site, "panic"), pads.Subject(local.Site, "hang")
+	sender, failing, hanging := pads.Subject(devcluster.Site, "sender"), pads.Subject(devcluster.Site, "panic"), pads.Subject(devcluster.Site, "hang")
 	order(s, post, sender, letter{To: "nowhere/pad/a", Note: "lost"})
 	order(s, postRisk, sender, risk{bug, "panic", markup})
 	order(s, postRisk, sender, risk{bug, "panic", "second"})
@@ -94,8 +94,8 @@ func TestConsoleShowsHeldUpWorkAndRetriesOrDiscardsIt(t *testing.T) {
 
 func TestConsoleBringsBackASubjectThatWasSetAside(t *testing.T) {
 	s, b := startSite(t), startBrowser(t)
-	worker, poisoned := s.startWorker("w1"), pads.Subject(local.Site, "exit")
-	order(s, postRisk, pads.Subject(local.Site, "sender"), risk{newBug(t), "exit", "poison"})
+	worker, poisoned := s.startWorker("w1"), pads.Subject(devcluster.Site, "exit")
+	order(s, postRisk, pads.Subject(devcluster.Site, "sender"), risk{newBug(t), "exit", "poison"})
 	b.open(s.Servers[0].API, "")
 	await(t, "the subject is set aside", func() bool {
 		if !worker.Running() {

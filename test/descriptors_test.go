@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 // fileLimitVariable lowers the limit of open files of a process that plays the tessel command.
@@ -62,7 +62,7 @@ func TestServersGoOnSavingUnderALowLimitOfOpenFiles(t *testing.T) {
 	t.Cleanup(target.Close)
 	s := &site{t: t}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), local.Options{Targets: map[string]config.Target{"slow": {URL: target.URL, Timeout: 2 * patience}}})
+	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Targets: map[string]config.Target{"slow": {URL: target.URL, Timeout: 2 * patience}}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	s.client, err = client.New(s.Addresses())

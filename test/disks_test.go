@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/api/paging"
 )
 
 func TestTwoEmptiedServersWaitUntilAnOperatorAcceptsTheLoss(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // outage is how long a whole site stays down: longer than any lease or election.
@@ -20,15 +20,15 @@ const outage = 2 * time.Second
 
 type fault struct {
 	name         string
-	strike, mend func(*local.Process) error
+	strike, mend func(*devcluster.Process) error
 	// abrupt faults leave calls that were under way in doubt.
 	abrupt bool
 }
 
 var faults = []fault{
-	{"kill", func(p *local.Process) error { p.Kill(); return nil }, (*local.Process).Start, true},
-	{"freeze", (*local.Process).Freeze, (*local.Process).Thaw, true},
-	{"restart", func(p *local.Process) error { p.Stop(); return nil }, (*local.Process).Start, false},
+	{"kill", func(p *devcluster.Process) error { p.Kill(); return nil }, (*devcluster.Process).Start, true},
+	{"freeze", (*devcluster.Process).Freeze, (*devcluster.Process).Thaw, true},
+	{"restart", func(p *devcluster.Process) error { p.Stop(); return nil }, (*devcluster.Process).Start, false},
 }
 
 func needsLinux(t *testing.T) {
@@ -75,7 +75,7 @@ func TestAllServersAtOnce(t *testing.T) {
 			tr.holdCalls()
 		}
 		var striking sync.WaitGroup
-		var struck [local.Size]error
+		var struck [devcluster.Size]error
 		for i, server := range tr.Servers {
 			striking.Go(func() { struck[i] = f.strike(server.Process) })
 		}
@@ -99,7 +99,7 @@ func TestAllServersAtOnce(t *testing.T) {
 func TestWokenHostIsRefused(t *testing.T) {
 	needsLinux(t)
 	s := startSite(t)
-	const subject = local.Site + "/log/tractor-17"
+	const subject = devcluster.Site + "/log/tractor-17"
 	s.crane.Hold()
 	first := s.append(subject, `{"events":[{"type":"first"}],"commitments":[{"target":"crane"}]}`)
 	await(t, "the crane is called", func() bool { return len(s.crane.Records()) == 1 })
@@ -175,7 +175,7 @@ func TestKeyWantedByTwoSubjectsRunsOnce(t *testing.T) {
 			s.Servers[0].Kill() // Claims are under way.
 		}
 		for i := range rivals[job] {
-			subject, ctx := fmt.Sprintf("%s/log/tractor-%d-%d", local.Site, job, i), s.context()
+			subject, ctx := fmt.Sprintf("%s/log/tractor-%d-%d", devcluster.Site, job, i), s.context()
 			sending.Go(func() {
 				receipt, err := s.client.Send(ctx, appendRequest(subject, fmt.Sprintf(`{"commitments":[{"target":"crane","key":"job-%d"}]}`, job)))
 				if failures[job][i] = err; err == nil {
@@ -198,7 +198,7 @@ func TestKeyWantedByTwoSubjectsRunsOnce(t *testing.T) {
 		require.Equal(t, tesselv1.CommitmentState_CANCELLED, loser.State)
 		require.Contains(t, loser.Settlement.Reason, winner.Subject)
 
-		record := s.crane.Records()[fmt.Sprintf("%s/k/job-%d", local.Site, job)]
+		record := s.crane.Records()[fmt.Sprintf("%s/k/job-%d", devcluster.Site, job)]
 		require.LessOrEqual(t, record.Calls, 1)
 		// The kill may fall between a release and its call. The crane then closes the key.
 		require.True(t, record.Moved || record.Closed && job < jobs/2, "job %d: %+v", job, record)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 const recorded = "yard/log/K 1"
@@ -25,7 +25,7 @@ type source struct {
 	lines *bufio.Reader
 }
 
-func (s *site) openSource(t *testing.T, server *local.Server, query, lastID string) source {
+func (s *site) openSource(t *testing.T, server *devcluster.Server, query, lastID string) source {
 	request, err := http.NewRequestWithContext(s.context(), http.MethodGet, "http://"+server.API+"/v1/feed?"+query, nil)
 	require.NoError(t, err)
 	if lastID != "" {
@@ -52,7 +52,7 @@ func (s source) next() map[string]string {
 }
 
 // awaitSource tries again while the site is electing leaders, as a browser would.
-func (s *site) awaitSource(t *testing.T, server *local.Server, query, lastID string) (opened source, firstID string) {
+func (s *site) awaitSource(t *testing.T, server *devcluster.Server, query, lastID string) (opened source, firstID string) {
 	await(t, "the feed opens", func() bool {
 		if opened = s.openSource(t, server, query, lastID); opened.StatusCode != http.StatusServiceUnavailable {
 			firstID = opened.next()["id"]
@@ -63,7 +63,7 @@ func (s *site) awaitSource(t *testing.T, server *local.Server, query, lastID str
 }
 
 // types reads some CloudEvents from one server, and returns their types and the last id.
-func (s *site) types(t *testing.T, server *local.Server, lastID string, count int) (types []string, _ string) {
+func (s *site) types(t *testing.T, server *devcluster.Server, lastID string, count int) (types []string, _ string) {
 	const query = "format=cloudevents&limit=1&from_now=true&kinds=log"
 	for events, _ := s.awaitSource(t, server, query, lastID); len(types) < count; {
 		event := events.next()

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 func notFound(err error) bool { return status.Code(err) == codes.NotFound }

@@ -14,11 +14,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/crane"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/cli/crane"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 // patience bounds every wait. It is far above what any should take.
@@ -43,13 +43,13 @@ func TestMain(m *testing.M) {
 
 // site is a cluster with a crane and a client.
 type site struct {
-	*local.Cluster
+	*devcluster.Cluster
 	t      testing.TB
 	crane  *crane.Crane
 	client *client.Client
 	reader paging.Reader
 	// others are the processes whose CPU a benchmark counts with the servers'.
-	others []*local.Process
+	others []*devcluster.Process
 }
 
 func startSite(t testing.TB) *site {
@@ -65,7 +65,7 @@ func startSite(t testing.TB) *site {
 func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
 	s := &site{t: t}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), local.Options{Targets: targets, TLS: *withTLS})
+	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Targets: targets, TLS: *withTLS})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, server := range s.Servers {
@@ -82,7 +82,7 @@ func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
 }
 
 // showLogOnFailure also fails the test if the race detector spoke in the child.
-func showLogOnFailure(t testing.TB, p *local.Process) {
+func showLogOnFailure(t testing.TB, p *devcluster.Process) {
 	const shown = 6000
 	log := logOf(t, p)
 	if _, race, found := strings.Cut(log, "WARNING: DATA RACE"); found {
@@ -93,7 +93,7 @@ func showLogOnFailure(t testing.TB, p *local.Process) {
 	}
 }
 
-func logOf(t testing.TB, p *local.Process) string {
+func logOf(t testing.TB, p *devcluster.Process) string {
 	log, err := os.ReadFile(p.LogPath)
 	require.NoError(t, err)
 	return string(log)
@@ -131,7 +131,7 @@ func (s *site) describe(subject string) *tesselv1.Description {
 	return description
 }
 
-func (s *site) holder(subject string) (server *local.Server) {
+func (s *site) holder(subject string) (server *devcluster.Server) {
 	await(s.t, subject+" has a holder", func() bool {
 		server = s.Server(s.describe(subject).Holder.GetName())
 		return server != nil

@@ -23,9 +23,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 // The figures in docs/performance.md come from -outage 5m -owe-rate 2000 -owing 200000.
@@ -53,7 +53,7 @@ type failingTarget struct {
 }
 
 func startFailingTarget(t testing.TB) *failingTarget {
-	address, release, err := local.ReservePort(0)
+	address, release, err := devcluster.ReservePort(0)
 	require.NoError(t, err)
 	t.Cleanup(release)
 	f := &failingTarget{address: address, ran: map[string]int{}, unavailable: map[string]int{}}

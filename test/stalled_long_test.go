@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-func toy(name any) string { return fmt.Sprint(local.Site, "/toy/", name) }
+func toy(name any) string { return fmt.Sprint(devcluster.Site, "/toy/", name) }
 
 func (s *site) siteStatus() *tesselv1.SiteStatus {
 	status, err := s.client.Admin().GetSite(s.context(), new(tesselv1.GetSiteRequest))
@@ -76,7 +76,7 @@ func TestATimerOutlivesAReleaseThatFailsOnIt(t *testing.T) {
 	s.play(toy("clock"), "tick", nil)
 	s.deploy(buggyRelease, s.Servers...)
 	s.awaitWarning(t, toy("clock"))
-	require.NotContains(t, s.command(t, "status", local.Site), "all is well")
+	require.NotContains(t, s.command(t, "status", devcluster.Site), "all is well")
 	require.Regexp(t, `timer next fired; try \d+ failed: handler_failed: panic: a bug in tick`, s.command(t, "parked", "list"))
 	require.Contains(t, s.fetch("/v1/parked?subject="+toy("clock")), "a bug in tick")
 	require.Regexp(t, `a bug in tick.*application_long_test.go`, s.allLogs())

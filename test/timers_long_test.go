@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 // BenchmarkTimersDueTogether sets a timer for the same moment on each of b.N subjects, as with -benchtime 100000x.
@@ -23,7 +23,7 @@ func BenchmarkTimersDueTogether(b *testing.B) {
 	b.Setenv(serversHostPads, "yes")
 	s := startSiteWith(b, nil)
 	s.bystanders(3 * time.Second)
-	padNumber := func(n int) string { return pads.Subject(local.Site, fmt.Sprint(n)) }
+	padNumber := func(n int) string { return pads.Subject(devcluster.Site, fmt.Sprint(n)) }
 	due := time.Now().Add(time.Duration(b.N)*slowestSetting + calmTime + 2*time.Second)
 	s.spread(b.N, 1024, func(n int) error {
 		_, _, err := remindAt.Send(b.Context(), s.client, padNumber(n), due)

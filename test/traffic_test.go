@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/paging"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 type traffic struct {
 	*site
 	subjects []*witness
-	reads    [local.Size]atomic.Int64
+	reads    [devcluster.Size]atomic.Int64
 
 	stopWriting, stopReading context.CancelFunc
 	writers, readers         sync.WaitGroup
@@ -68,7 +68,7 @@ func (s *site) startTraffic() *traffic {
 		tr.readers.Wait()
 	})
 	for i := range trafficSubjects {
-		w := &witness{subject: fmt.Sprintf("%s/log/tractor-%d", local.Site, i), receipts: map[string]*tesselv1.Receipt{}, hashes: map[uint64][]byte{}}
+		w := &witness{subject: fmt.Sprintf("%s/log/tractor-%d", devcluster.Site, i), receipts: map[string]*tesselv1.Receipt{}, hashes: map[uint64][]byte{}}
 		tr.subjects = append(tr.subjects, w)
 		for writer := range writersPerSubject {
 			tr.writers.Go(func() { tr.write(writing, w, writer) })

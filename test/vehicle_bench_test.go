@@ -17,10 +17,10 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // These put one load through every interface: fresh JSON reports of about 800 bytes, from vehicles of which a few are busy.
@@ -102,7 +102,7 @@ func newReport(n int) report {
 
 // someVehicle gives the busiest about 1% of the load.
 func someVehicle(kind string) string {
-	return fmt.Sprint(local.Site, "/", kind, "/", int(fleetSize*math.Pow(rand.Float64(), 1.85)))
+	return fmt.Sprint(devcluster.Site, "/", kind, "/", int(fleetSize*math.Pow(rand.Float64(), 1.85)))
 }
 
 func logReport(n int) []byte {
@@ -114,7 +114,7 @@ func logReport(n int) []byte {
 func (s *site) reports() int {
 	var total atomic.Int64
 	s.spread(fleetSize, 512, func(n int) error {
-		count, _, err := countReports.Send(s.t.Context(), s.client, vehicles.Subject(local.Site, fmt.Sprint(n)), tessel.None{})
+		count, _, err := countReports.Send(s.t.Context(), s.client, vehicles.Subject(devcluster.Site, fmt.Sprint(n)), tessel.None{})
 		total.Add(int64(count))
 		return err
 	})
@@ -182,8 +182,8 @@ func BenchmarkVehicles(b *testing.B) {
 	}
 }
 
-func (s *site) keys() *trust.Keys {
-	keys, err := trust.Load(env.Real(), trust.Files{Credential: s.Credential})
+func (s *site) keys() *pki.Keys {
+	keys, err := pki.Load(env.Real(), pki.Files{Credential: s.Credential})
 	require.NoError(s.t, err)
 	return keys
 }
@@ -243,7 +243,7 @@ func readReportsByHTTP(b *testing.B, s *site) {
 // uploadReports times the sync of what some tractors recorded offline, from the first step that arrives.
 func uploadReports(b *testing.B, s *site) {
 	const count = 8
-	var tractors []*local.Tractor
+	var tractors []*devcluster.Tractor
 	var onBoard []*client.Client
 	for i := range count {
 		tractor, err := s.AddTractor(fmt.Sprint("t", i), 0, nil)

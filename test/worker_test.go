@@ -16,8 +16,8 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/crane"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/crane"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/server"
 	"github.com/tessel-freight/tessel/worker"
 )
@@ -105,7 +105,7 @@ func askCrane(ctx context.Context, url, key, proof string) error {
 	return nil
 }
 
-func (s *site) startWorker(name string) *local.Process {
+func (s *site) startWorker(name string) *devcluster.Process {
 	w, err := s.NewWorker(name, workCommand)
 	require.NoError(s.t, err)
 	w.Args = append(w.Args, s.crane.URL)
@@ -151,7 +151,7 @@ func (s *site) awaitNotes(subject string, want ...string) {
 func TestWorkerKilledDuringAnAction(t *testing.T) {
 	s := startSite(t)
 	first := s.startWorker("w1")
-	subject := pads.Subject(local.Site, "tractor")
+	subject := pads.Subject(devcluster.Site, "tractor")
 	order(s, note, subject, "before")
 	s.crane.Hold()
 	id := order(s, assign, subject, "K-4471").Commitments[0]
@@ -178,7 +178,7 @@ func TestWorkerKilledDuringAnAction(t *testing.T) {
 func TestTimerFiresOnceAfterEverythingDied(t *testing.T) {
 	s := startSite(t)
 	w := s.startWorker("w1")
-	subject := pads.Subject(local.Site, "sleeper")
+	subject := pads.Subject(devcluster.Site, "sleeper")
 	order(s, remind, subject, time.Hour)
 	order(s, remind, subject, time.Second) // It replaces the first.
 	w.Kill()
@@ -198,7 +198,7 @@ func TestMessagesArriveOnceAndInOrderThroughKills(t *testing.T) {
 	w1 := s.startWorker("w1")
 	s.startWorker("w2")
 	const pairs, letters = 4, 30
-	name := func(role string, pair int) string { return pads.Subject(local.Site, role+strconv.Itoa(pair)) }
+	name := func(role string, pair int) string { return pads.Subject(devcluster.Site, role+strconv.Itoa(pair)) }
 	var want []string
 	for n := range letters {
 		want = append(want, strconv.Itoa(n))

@@ -13,9 +13,9 @@ import (
 	"errors"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/launch"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/node/launch"
 )
 
 type (

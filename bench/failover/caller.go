@@ -14,9 +14,9 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // patience is how long a request may be tried.
@@ -25,19 +25,19 @@ const patience = time.Minute
 // sender sends a request until it has an answer. It says which server the caller chose first, if that was the caller's choice.
 type sender func(request *tesselv1.SendRequest, done func(_ *tesselv1.Receipt, via string))
 
-// caller is one load's bench.Store, and keeps its waits.
+// caller is one load's loadgen.Store, and keeps its waits.
 type caller struct {
 	name, prefix string
-	shape        bench.Shape
+	shape        loadgen.Shape
 	api          tesselv1.SubjectsClient
 	kind         kind
 	send         sender
 
 	waits   timeline
-	figures bench.Figures
+	figures loadgen.Figures
 }
 
-func (c *caller) Append(a bench.Append, done func(bench.Answer)) {
+func (c *caller) Append(a loadgen.Append, done func(loadgen.Answer)) {
 	request := &tesselv1.SendRequest{Subject: c.prefix + strconv.Itoa(a.Subject)}
 	saved, due := c.kind.encode(request, a), a.Due
 	c.send(request, func(receipt *tesselv1.Receipt, via string) {
@@ -47,11 +47,11 @@ func (c *caller) Append(a bench.Append, done func(bench.Answer)) {
 			if saved != nil {
 				saved(receipt)
 			}
-			done(bench.Answer{Position: receipt.Position, Events: c.kind.events(receipt)})
+			done(loadgen.Answer{Position: receipt.Position, Events: c.kind.events(receipt)})
 		case code == string(refusal.WrongPosition), code == "overtaken":
-			done(bench.Answer{Conflict: true})
+			done(loadgen.Answer{Conflict: true})
 		default:
-			done(bench.Answer{Err: fmt.Errorf("%s: %s %s", receipt.Status, code, receipt.Refusal.GetReason())})
+			done(loadgen.Answer{Err: fmt.Errorf("%s: %s %s", receipt.Status, code, receipt.Refusal.GetReason())})
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // crane is the outside system. It has no check and drops no repeats, so a second call would show.
@@ -48,7 +48,7 @@ func (c *crane) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	now := time.Now()
 	id, _ := url.PathUnescape(r.Header.Get("Tessel-Commitment"))
 	c.note(id, func(a *action) { a.started, a.calls = now, a.calls+1 })
-	wait.Sleep(r.Context(), c.takes)
+	syncx.Sleep(r.Context(), c.takes)
 }
 
 // expect notes the commitments of a request that was saved.
@@ -87,7 +87,7 @@ const (
 // audit checks that each commitment ran once, or never ran and is in doubt. It returns how long each waited to start, but
 // for those that a failed host had been given to start. They were in doubt until that host answered for them, if it ever did.
 func (c *crane) audit(ctx context.Context, api tesselv1.SubjectsClient, faults []fault) (waits *timeline, doubts int, failed error) {
-	wait.Sleep(ctx, settleTime)
+	syncx.Sleep(ctx, settleTime)
 	waits = new(timeline)
 	var problems []error
 	all := c.snapshot()

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -66,14 +66,14 @@ func (o *outages) faults(from, until time.Time) (faults []fault) {
 }
 
 // watch waits until every server answers, and from then on notes each outage. It returns the site's name.
-func watch(ctx context.Context, servers []string, seen *outages) (_ *wait.Group, site string, _ error) {
+func watch(ctx context.Context, servers []string, seen *outages) (_ *syncx.Group, site string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()
 	for _, address := range servers {
 		w := &watcher{address: address}
 		routes := w.poll(ctx)
 		for routes == nil || slices.Contains(routes.Leaders, -1) {
-			if !wait.Sleep(ctx, pollEvery) {
+			if !syncx.Sleep(ctx, pollEvery) {
 				return nil, "", fmt.Errorf("%s did not answer with a leader for each shard in %v", address, startTime)
 			}
 			routes = w.poll(ctx)
@@ -81,7 +81,7 @@ func watch(ctx context.Context, servers []string, seen *outages) (_ *wait.Group,
 		w.hangUp()
 		site = routes.Site
 	}
-	watchers := wait.NewGroup()
+	watchers := syncx.NewGroup()
 	for _, address := range servers {
 		watchers.Go(func(ctx context.Context) { (&watcher{address: address}).run(ctx, seen) })
 	}
@@ -96,7 +96,7 @@ type watcher struct {
 
 func (w *watcher) run(ctx context.Context, seen *outages) {
 	var heard time.Time
-	for led := 0; wait.Sleep(ctx, pollEvery); {
+	for led := 0; syncx.Sleep(ctx, pollEvery); {
 		if routes := w.poll(ctx); routes != nil {
 			heard, led = time.Now(), 0
 			for _, leader := range routes.Leaders {

@@ -8,15 +8,15 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/bench/failover/bay"
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // kind puts an append in one kind's words. What it cannot decode comes back as zero, which the ledger finds wrong.
 type kind interface {
 	name() string
 	// encode may return what to call if the request is saved.
-	encode(request *tesselv1.SendRequest, a bench.Append) (saved func(*tesselv1.Receipt))
+	encode(request *tesselv1.SendRequest, a loadgen.Append) (saved func(*tesselv1.Receipt))
 	events(receipt *tesselv1.Receipt) uint64
 	payload(event *tesselv1.Event) []byte
 }
@@ -30,7 +30,7 @@ type logKind struct {
 
 func (*logKind) name() string { return "log" }
 
-func (k *logKind) encode(request *tesselv1.SendRequest, a bench.Append) (saved func(*tesselv1.Receipt)) {
+func (k *logKind) encode(request *tesselv1.SendRequest, a loadgen.Append) (saved func(*tesselv1.Receipt)) {
 	if k.json {
 		condition := ""
 		if a.Conditional {
@@ -74,7 +74,7 @@ type bayKind struct{ kiB int }
 
 func (bayKind) name() string { return bay.Kind.Name() }
 
-func (k bayKind) encode(request *tesselv1.SendRequest, a bench.Append) func(*tesselv1.Receipt) {
+func (k bayKind) encode(request *tesselv1.SendRequest, a loadgen.Append) func(*tesselv1.Receipt) {
 	command := bay.Append{Payload: a.Payload, Slots: k.kiB << 10 / bay.SlotBytes}
 	if a.Conditional {
 		command.After = &a.After

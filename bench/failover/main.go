@@ -16,12 +16,12 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 // plan is what the flags ask for.
 type plan struct {
-	bench.Shape
+	loadgen.Shape
 	commitEvery, owing int
 	httpRate           int
 	bays, bayKiB       int
@@ -50,7 +50,7 @@ func main() {
 }
 
 func parse(args []string) (*plan, error) {
-	p := &plan{Shape: bench.Shape{Size: 200, Skew: 0.8}}
+	p := &plan{Shape: loadgen.Shape{Size: 200, Skew: 0.8}}
 	flags := pflag.NewFlagSet("failover", pflag.ContinueOnError)
 	flags.IntVar(&p.Rate, "rate", 50_000, "requests a second through the Go client")
 	flags.IntVar(&p.Subjects, "subjects", 200_000, "how many subjects they go to")

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 const (
@@ -43,7 +43,7 @@ func (p *plan) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer watchers.Stop()
-	c, err := client.New(p.servers, client.WithMaxInFlight(bench.MaxInFlight))
+	c, err := client.New(p.servers, client.WithMaxInFlight(loadgen.MaxInFlight))
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (p *plan) run(ctx context.Context, out io.Writer) error {
 	callers := p.callers(c, fmt.Sprintf("%s/%%s/away-%08x-%%s-", siteName, rand.Uint32()), crane)
 	loads, loading := errgroup.WithContext(ctx)
 	for i, caller := range callers {
-		load := &bench.Load{Shape: caller.shape, Store: caller}
+		load := &loadgen.Load{Shape: caller.shape, Store: caller}
 		if i == 0 {
 			load.Measuring = func(ctx context.Context) {
 				fmt.Fprintln(out, "measuring")
@@ -83,11 +83,11 @@ func (p *plan) run(ctx context.Context, out io.Writer) error {
 
 // callers lists the loads, the main one first. names makes a prefix from a kind and a caller's name.
 func (p *plan) callers(c *client.Client, names string, crane *crane) []*caller {
-	add := func(name string, shape bench.Shape, kind kind, send sender) *caller {
+	add := func(name string, shape loadgen.Shape, kind kind, send sender) *caller {
 		return &caller{name: name, shape: shape, prefix: fmt.Sprintf(names, kind.name(), name), api: c.API(), kind: kind, send: send}
 	}
 	// The others start with the main one, which first has to create its subjects.
-	beside := func(rate, subjects int) bench.Shape {
+	beside := func(rate, subjects int) loadgen.Shape {
 		shape := p.Shape
 		shape.Rate, shape.Subjects, shape.Skew = rate, subjects, 0
 		shape.Duration += time.Duration(p.Subjects) * time.Second / 20_000
@@ -102,7 +102,7 @@ func (p *plan) callers(c *client.Client, names string, crane *crane) []*caller {
 	}
 	if p.tractors > 0 {
 		onBoard := add("tractors", beside(tractorRate*p.tractors, p.tractors), &logKind{}, untilRun(byClient(c)))
-		onBoard.prefix = local.Site + "/log/" + tractorPrefix
+		onBoard.prefix = devcluster.Site + "/log/" + tractorPrefix
 		callers = append(callers, onBoard)
 	}
 	return callers

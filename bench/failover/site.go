@@ -7,29 +7,29 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // site is three servers on this machine, and their workers.
 type site struct {
 	*plan
-	cluster *local.Cluster
+	cluster *devcluster.Cluster
 	// victims has the servers and then the workers.
-	victims []*local.Process
+	victims []*devcluster.Process
 	seen    *outages
 	err     error
 	release func()
 }
 
 func (p *plan) startSite(ctx context.Context, crane string, seen *outages) (_ *site, err error) {
-	s, options := &site{plan: p, seen: seen}, local.Options{Dir: p.dir}
-	if options.Cores, err = bench.ShareCores(p.serverCores); err != nil {
+	s, options := &site{plan: p, seen: seen}, devcluster.Options{Dir: p.dir}
+	if options.Cores, err = loadgen.ShareCores(p.serverCores); err != nil {
 		return nil, err
 	}
-	closed, release, err := local.ReservePort(0)
+	closed, release, err := devcluster.ReservePort(0)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (p *plan) startSite(ctx context.Context, crane string, seen *outages) (_ *s
 			cmd.Args[1] = "store"
 		}
 	}
-	if s.cluster, err = local.Start(ctx, options); err != nil {
+	if s.cluster, err = devcluster.Start(ctx, options); err != nil {
 		release()
 		return nil, err
 	}
@@ -81,11 +81,11 @@ func (s *site) close() {
 // makeFaults hits each process in turn, for as long as the load will outlast the fault.
 func (s *site) makeFaults(ctx context.Context, until time.Time) {
 	next := time.Now().Add(time.Second)
-	for n := 0; s.err == nil && next.Add(s.down).Before(until) && wait.Sleep(ctx, time.Until(next)); n++ {
+	for n := 0; s.err == nil && next.Add(s.down).Before(until) && syncx.Sleep(ctx, time.Until(next)); n++ {
 		next = next.Add(s.every)
 		turn := n % len(s.victims)
 		victim := s.victims[turn]
-		if turn >= local.Size {
+		if turn >= devcluster.Size {
 			s.seen.add(victim.Name, time.Now(), 1)
 		}
 		mend := victim.Start
@@ -94,7 +94,7 @@ func (s *site) makeFaults(ctx context.Context, until time.Time) {
 		} else {
 			victim.Kill()
 		}
-		wait.Sleep(ctx, s.down)
+		syncx.Sleep(ctx, s.down)
 		s.err = errors.Join(s.err, mend())
 	}
 }

@@ -12,8 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 const (
@@ -31,7 +31,7 @@ type etcd struct {
 }
 
 // StartEtcd starts three members.
-func StartEtcd(ctx context.Context, setup Setup) (bench.System, error) {
+func StartEtcd(ctx context.Context, setup Setup) (loadgen.System, error) {
 	e := &etcd{}
 	return e.open(ctx, setup, e)
 }
@@ -46,7 +46,7 @@ func (e *etcd) start(ctx context.Context) error {
 	for i, address := range peers {
 		members = append(members, serverName(i)+"=http://"+address)
 	}
-	for i := range local.Size {
+	for i := range devcluster.Size {
 		api, peer := "http://"+apis[i], "http://"+peers[i]
 		err := e.launch(asGoPeer, "etcd", "--name", serverName(i), "--data-dir", e.dataDir(i), "--log-level", "error",
 			"--listen-client-urls", api, "--advertise-client-urls", api,
@@ -102,7 +102,7 @@ func (e *etcd) findLeader(ctx context.Context) error {
 	}
 }
 
-func (e *etcd) Leader(ctx context.Context) (*local.Process, error) {
+func (e *etcd) Leader(ctx context.Context) (*devcluster.Process, error) {
 	if err := e.findLeader(ctx); err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 const (
@@ -42,7 +42,7 @@ type jetStream struct {
 }
 
 // StartNATS starts three servers, which lead equal numbers of streams.
-func StartNATS(ctx context.Context, setup Setup) (bench.System, error) {
+func StartNATS(ctx context.Context, setup Setup) (loadgen.System, error) {
 	j := &jetStream{newest: make([]uint64, setup.Subjects)}
 	return j.open(ctx, setup, j)
 }
@@ -53,7 +53,7 @@ func (j *jetStream) start(ctx context.Context) error {
 	if err := errors.Join(apiErr, routeErr); err != nil {
 		return err
 	}
-	for i := range local.Size {
+	for i := range devcluster.Size {
 		path := j.dataDir(i) + ".conf"
 		config := fmt.Appendf(nil, natsConfig, serverName(i), apis[i], j.dataDir(i), routes[i], strings.Join(routes, `", "nats://`))
 		if err := os.WriteFile(path, config, 0o600); err != nil {
@@ -64,7 +64,7 @@ func (j *jetStream) start(ctx context.Context) error {
 		}
 	}
 	for i := range natsStreams {
-		home := i % local.Size
+		home := i % devcluster.Size
 		for _, step := range []func(context.Context) error{
 			func(context.Context) error { return j.connect(slices.Concat(apis[home:], apis[:home])) },
 			func(ctx context.Context) error { return j.addStream(ctx, i, serverName(home)) },
@@ -93,7 +93,7 @@ func (j *jetStream) connect(addresses []string) error {
 // addStream succeeds once the stream exists, and the wanted server leads it.
 func (j *jetStream) addStream(ctx context.Context, i int, leader string) error {
 	name := "e" + strconv.Itoa(i)
-	stream, err := j.clients[i].CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{name + ".*"}, Storage: jetstream.FileStorage, Replicas: local.Size})
+	stream, err := j.clients[i].CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{name + ".*"}, Storage: jetstream.FileStorage, Replicas: devcluster.Size})
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (j *jetStream) addStream(ctx context.Context, i int, leader string) error {
 	return nil
 }
 
-func (j *jetStream) Leader(ctx context.Context) (*local.Process, error) {
+func (j *jetStream) Leader(ctx context.Context) (*devcluster.Process, error) {
 	// A handle of its own, because Info changes the handle.
 	stream, err := j.clients[0].Stream(ctx, "e0")
 	if err != nil {

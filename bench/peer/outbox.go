@@ -3,8 +3,8 @@ package peer
 import (
 	"context"
 
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/builtin"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
 )
 
 // Nothing is updated: a commitment is columns of its event, and a settlement is a row of another table. That is half as fast again as
@@ -34,7 +34,7 @@ type outbox struct {
 }
 
 // StartOutbox is StartPostgres for a load with actions in the process.
-func StartOutbox(ctx context.Context, setup Setup) (bench.System, error) {
+func StartOutbox(ctx context.Context, setup Setup) (loadgen.System, error) {
 	o := new(outbox)
 	return o.open(ctx, setup, o)
 }

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 // patience is how long one batch is tried for, as with Tessel's client.
@@ -28,7 +28,7 @@ type event struct {
 	subject  int
 	position uint64
 	payload  []byte
-	// call and key are as in bench.Append. A journal that carries the call out sets result.
+	// call and key are as in loadgen.Append. A journal that carries the call out sets result.
 	call, result []byte
 	key          string
 }
@@ -67,8 +67,8 @@ type queue struct {
 }
 
 type request struct {
-	bench.Append
-	done func(bench.Answer)
+	loadgen.Append
+	done func(loadgen.Answer)
 }
 
 func newOwner(j journal, subjects int, b batching) *owner {
@@ -78,7 +78,7 @@ func newOwner(j journal, subjects int, b batching) *owner {
 }
 
 // Append queues an event for its lane's next batch.
-func (o *owner) Append(a bench.Append, done func(bench.Answer)) {
+func (o *owner) Append(a loadgen.Append, done func(loadgen.Answer)) {
 	a.Payload = slices.Clone(a.Payload)
 	lane := a.Subject % o.lanes
 	q := &o.queues[lane]
@@ -111,7 +111,7 @@ func (o *owner) drain(lane int) {
 		}
 		err := o.save(lane, batch)
 		for i, e := range batch {
-			placed[i].done(bench.Answer{Position: e.position, Events: e.position, Result: e.result, Err: err})
+			placed[i].done(loadgen.Answer{Position: e.position, Events: e.position, Result: e.result, Err: err})
 		}
 	}
 }
@@ -122,7 +122,7 @@ func (o *owner) place(requests []request) (batch []event, placed []request) {
 	for _, r := range requests {
 		position := &o.positions[r.Subject]
 		if r.Conditional && r.After != *position {
-			r.done(bench.Answer{Conflict: true})
+			r.done(loadgen.Answer{Conflict: true})
 			continue
 		}
 		*position++

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 func TestMain(m *testing.M) {
@@ -34,7 +34,7 @@ func postgresBin(t *testing.T) string {
 	return bin
 }
 
-func started(t *testing.T, start func(context.Context, Setup) (bench.System, error), setup Setup) bench.System {
+func started(t *testing.T, start func(context.Context, Setup) (loadgen.System, error), setup Setup) loadgen.System {
 	system, err := start(t.Context(), setup)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, system.Close()) })
@@ -42,7 +42,7 @@ func started(t *testing.T, start func(context.Context, Setup) (bench.System, err
 }
 
 // requireFence writes as an owner whose positions are out of date would.
-func requireFence(t *testing.T, system bench.System, makeStale func()) {
+func requireFence(t *testing.T, system loadgen.System, makeStale func()) {
 	save := func(again bool, batch ...event) error {
 		return system.(journal).save(t.Context(), 0, batch, again)
 	}
@@ -95,12 +95,12 @@ func TestNATSRefusesAStaleOwner(t *testing.T) {
 }
 
 func TestEveryEventIsSavedOnceThroughAFault(t *testing.T) {
-	shape := bench.Shape{Rate: 500, Subjects: 20, Size: 200, Duration: 2 * time.Second}
-	for name, start := range map[string]func(context.Context, Setup) (bench.System, error){"etcd": StartEtcd, "nats": StartNATS} {
+	shape := loadgen.Shape{Rate: 500, Subjects: 20, Size: 200, Duration: 2 * time.Second}
+	for name, start := range map[string]func(context.Context, Setup) (loadgen.System, error){"etcd": StartEtcd, "nats": StartNATS} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			system := started(t, start, Setup{Subjects: shape.Subjects, Faults: true})
-			figures, err := bench.Measure(t.Context(), system, shape, bench.Rig{FreezeAt: time.Millisecond})
+			figures, err := loadgen.Measure(t.Context(), system, shape, loadgen.Rig{FreezeAt: time.Millisecond})
 			require.NoError(t, err)
 			require.NoError(t, figures.Err())
 			require.True(t, figures.Faulted)

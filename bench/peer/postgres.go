@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 const (
@@ -48,13 +48,13 @@ type postgres struct {
 }
 
 // StartPostgres starts a primary and two standbys. Appends are fenced by the journal's key alone, which is fastest.
-func StartPostgres(ctx context.Context, setup Setup) (bench.System, error) {
+func StartPostgres(ctx context.Context, setup Setup) (loadgen.System, error) {
 	p := &postgres{insert: insertByKey}
 	return p.open(ctx, setup, p)
 }
 
 // StartPostgresHeads is StartPostgres with a row for each subject, whose epoch and position every append checks.
-func StartPostgresHeads(ctx context.Context, setup Setup) (bench.System, error) {
+func StartPostgresHeads(ctx context.Context, setup Setup) (loadgen.System, error) {
 	p := &postgres{insert: insertByHead}
 	return p.open(ctx, setup, p)
 }
@@ -72,7 +72,7 @@ func (p *postgres) startWith(ctx context.Context, j journal, b batching) error {
 	return err
 }
 
-func (p *postgres) Leader(context.Context) (*local.Process, error) { return p.servers[0], nil }
+func (p *postgres) Leader(context.Context) (*devcluster.Process, error) { return p.servers[0], nil }
 
 // DiskBytes leaves out the log, whose size follows the settings and not the events.
 func (p *postgres) DiskBytes() (int64, error) {
@@ -80,7 +80,7 @@ func (p *postgres) DiskBytes() (int64, error) {
 	for i := range p.servers {
 		tables = append(tables, filepath.Join(p.dataDir(i), "base"))
 	}
-	return local.FolderBytes(tables...)
+	return devcluster.FolderBytes(tables...)
 }
 
 func columns(batch []event) (subjects []int32, positions []int64, payloads [][]byte) {

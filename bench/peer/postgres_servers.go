@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 const (
@@ -71,7 +71,7 @@ func (p *postgres) startServers(ctx context.Context, connections int) error {
 	if err := p.await(ctx, "connect to PostgreSQL", p.pool.Ping); err != nil {
 		return err
 	}
-	for i := 1; i < local.Size; i++ {
+	for i := 1; i < devcluster.Size; i++ {
 		name := serverName(i)
 		err := p.tool(ctx, "pg_basebackup", "--dbname", primary+"&application_name="+name, "--pgdata", p.dataDir(i),
 			"--checkpoint", "fast", "--write-recovery-conf", "--create-slot", "--slot", name, "--no-sync")
@@ -100,7 +100,7 @@ func (p *postgres) initialize(ctx context.Context, password string) error {
 func (p *postgres) standbysReady(ctx context.Context) error {
 	var ready int
 	err := p.pool.QueryRow(ctx, "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming' AND sync_state = 'quorum'").Scan(&ready)
-	if err == nil && ready != local.Size-1 {
+	if err == nil && ready != devcluster.Size-1 {
 		return fmt.Errorf("%d are streaming", ready)
 	}
 	return err

@@ -11,14 +11,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/bench"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 // Setup is what a peer is started with.
 type Setup struct {
 	Subjects int
-	Cores    [local.Size][]int
+	Cores    [devcluster.Size][]int
 	// Faults says that a server will be hit, so the client should be quick to try another.
 	Faults bool
 	// PostgresBin is the folder of PostgreSQL's programs.
@@ -38,18 +38,18 @@ type trio struct {
 	*owner
 	setup   Setup
 	dir     string
-	servers []*local.Process
+	servers []*devcluster.Process
 	// cleanups run in reverse order, before the servers are killed.
 	cleanups []func()
 }
 
 // starter is a peer that has yet to start.
 type starter interface {
-	bench.System
+	loadgen.System
 	start(ctx context.Context) error
 }
 
-func (t *trio) open(ctx context.Context, setup Setup, peer starter) (_ bench.System, err error) {
+func (t *trio) open(ctx context.Context, setup Setup, peer starter) (_ loadgen.System, err error) {
 	t.setup = setup
 	if t.dir, err = os.MkdirTemp("", "tessel-peer-"); err != nil {
 		return nil, err
@@ -66,8 +66,8 @@ func (t *trio) dataDir(i int) string { return filepath.Join(t.dir, serverName(i)
 
 // reserve finds a loopback address for each server.
 func (t *trio) reserve() (addresses []string, err error) {
-	for range local.Size {
-		address, release, err := local.ReservePort(0)
+	for range devcluster.Size {
+		address, release, err := devcluster.ReservePort(0)
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +79,7 @@ func (t *trio) reserve() (addresses []string, err error) {
 // launch starts the next server.
 func (t *trio) launch(prepare func(*exec.Cmd), args ...string) error {
 	i := len(t.servers)
-	p := &local.Process{Name: serverName(i), Args: args, Prepare: prepare, LogPath: t.dataDir(i) + ".log", Cores: t.setup.Cores[i]}
+	p := &devcluster.Process{Name: serverName(i), Args: args, Prepare: prepare, LogPath: t.dataDir(i) + ".log", Cores: t.setup.Cores[i]}
 	t.servers = append(t.servers, p)
 	return p.Start()
 }
@@ -111,9 +111,9 @@ func (t *trio) await(ctx context.Context, what string, step func(context.Context
 	}
 }
 
-func (t *trio) Servers() []*local.Process { return t.servers }
+func (t *trio) Servers() []*devcluster.Process { return t.servers }
 
-func (t *trio) DiskBytes() (int64, error) { return local.FolderBytes(t.dir) }
+func (t *trio) DiskBytes() (int64, error) { return devcluster.FolderBytes(t.dir) }
 
 func (t *trio) Close() error {
 	if t.owner != nil {

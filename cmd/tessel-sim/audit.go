@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
 type auditFlags struct {
@@ -56,7 +56,7 @@ func (f *auditFlags) audit(ctx context.Context, job *runner.Job, cluster *reach.
 	if err != nil {
 		return err
 	}
-	timeline.WriteHosts(part, job.Plan, start, hosts, made)
+	nemesis.WriteHosts(part, job.Plan, start, hosts, made)
 	return part.Close()
 }
 

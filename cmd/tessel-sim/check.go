@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/report"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
@@ -67,12 +67,12 @@ func (f *reportFlags) judge(cmd *cobra.Command, evidence *record.Record, outcome
 }
 
 // checkUnlessStopped leaves the check running if ctx ends, since the process is then about to.
-func checkUnlessStopped(ctx context.Context, evidence *record.Record) (*check.Result, error) {
-	var result *check.Result
+func checkUnlessStopped(ctx context.Context, evidence *record.Record) (*checker.Result, error) {
+	var result *checker.Result
 	checked := make(chan error, 1)
 	go func() {
 		var err error
-		result, err = check.Check(evidence)
+		result, err = checker.Check(evidence)
 		checked <- err
 	}()
 	select {
@@ -84,7 +84,7 @@ func checkUnlessStopped(ctx context.Context, evidence *record.Record) (*check.Re
 }
 
 // writeJSON adds the outcome's members to the report's.
-func writeJSON(w io.Writer, result *check.Result, outcome runner.Outcome) error {
+func writeJSON(w io.Writer, result *checker.Result, outcome runner.Outcome) error {
 	var judged bytes.Buffer
 	if err := report.WriteJSON(&judged, result); err != nil {
 		return err
@@ -104,7 +104,7 @@ func writeJSON(w io.Writer, result *check.Result, outcome runner.Outcome) error 
 	return encoder.Encode(members)
 }
 
-func summarise(w io.Writer, result *check.Result, outcome runner.Outcome) {
+func summarise(w io.Writer, result *checker.Result, outcome runner.Outcome) {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(w, "%-9s %s\n", label, fmt.Sprintf(format, args...))
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 )
 
 func abandonCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func abandonCommand() *cobra.Command {
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, servers []string) error {
 		result, err := paging.Call(ctx, r.Timeout, r.client.Admin().AbandonServers, &tesselv1.AbandonRequest{Site: site, Servers: servers, Yes: *yes})
 		if err == nil {
-			err = emit(r, result, show.Abandonment)
+			err = emit(r, result, render.Abandonment)
 		}
 		switch {
 		case err != nil || len(result.Shards) == 0:

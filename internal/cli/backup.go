@@ -10,18 +10,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessel-freight/tessel/internal/archive"
-	"github.com/tessel-freight/tessel/internal/archive/s3"
-	"github.com/tessel-freight/tessel/internal/backup"
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/durable"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/launch"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/show"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/node/launch"
+	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archive/s3"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 func backupCommand() *cobra.Command {
@@ -47,7 +47,7 @@ func takeCommand() *cobra.Command {
 		if *toArchive {
 			summary, err = backup.TakeToArchive(ctx, r.client.Admin(), r.Timeout, *rate)
 		} else {
-			err = durable.Create(args[0], 0o600, func(file io.Writer) (err error) {
+			err = atomicfile.Create(args[0], 0o600, func(file io.Writer) (err error) {
 				summary, err = backup.Download(ctx, r.client.Admin(), r.Timeout, *rate, file)
 				return err
 			})
@@ -55,7 +55,7 @@ func takeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return emit(r, summary, show.Backup)
+		return emit(r, summary, render.Backup)
 	})
 }
 
@@ -89,7 +89,7 @@ func readCommand(cmd *cobra.Command, catalog openCatalog, use func(context.Conte
 			if err := use(ctx, reader); err != nil {
 				return err
 			}
-			return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, reader.Summary, show.Backup)
+			return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, reader.Summary, render.Backup)
 		}
 		if archive.IsAddress(args[0]) {
 			backups, err := catalog(ctx, args[0])
@@ -123,7 +123,7 @@ func listBackupsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, list, show.Backups)
+		return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, list, render.Backups)
 	})
 	return cmd
 }

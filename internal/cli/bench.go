@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tessel-freight/tessel/internal/bench"
+	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
 // The load's own garbage collection would be counted against the servers, so make it rare.
@@ -17,8 +17,8 @@ const benchGCPercent = 400
 
 // Later versions are measured against earlier ones: no flag here may change its name, meaning or default.
 func benchCommand() *cobra.Command {
-	var shape bench.Shape
-	var rig bench.Rig
+	var shape loadgen.Shape
+	var rig loadgen.Rig
 	var addresses []string
 	cmd := &cobra.Command{
 		Use: "bench", Short: "Put a checked load on a cluster, and print one line of figures", Args: cobra.NoArgs,
@@ -38,10 +38,10 @@ func benchCommand() *cobra.Command {
 		if flags.Changed("concurrency") {
 			shape.Rate = 0
 		}
-		if !*own && rig != (bench.Rig{}) {
+		if !*own && rig != (loadgen.Rig{}) {
 			return errors.New("--server-cores, --tls, --kill-at and --freeze-at need --local")
 		}
-		if (*listen != "") != (!*own && shape.Action == bench.ByHTTP) {
+		if (*listen != "") != (!*own && shape.Action == loadgen.ByHTTP) {
 			return errors.New("--action http needs --listen with a running cluster, and nothing else takes it")
 		}
 		if err := shape.Check(); err != nil {
@@ -52,11 +52,11 @@ func benchCommand() *cobra.Command {
 	}
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) (err error) {
 		debug.SetGCPercent(benchGCPercent)
-		var figures bench.Figures
+		var figures loadgen.Figures
 		if *own {
-			figures, err = bench.Local(cmd.Context(), shape, rig)
+			figures, err = loadgen.Local(cmd.Context(), shape, rig)
 		} else {
-			figures, err = bench.Remote(cmd.Context(), shape, addresses, credential(), *listen)
+			figures, err = loadgen.Remote(cmd.Context(), shape, addresses, credential(), *listen)
 		}
 		if err != nil {
 			return err
@@ -75,7 +75,7 @@ func benchCommand() *cobra.Command {
 	return cmd
 }
 
-func shapeFlags(flags *pflag.FlagSet, shape *bench.Shape) {
+func shapeFlags(flags *pflag.FlagSet, shape *loadgen.Shape) {
 	flags.IntVar(&shape.Rate, "rate", 50_000, "open loop: requests a second")
 	flags.IntVar(&shape.Concurrency, "concurrency", 0, "closed loop: requests in flight")
 	flags.IntVar(&shape.Subjects, "subjects", 200_000, "how many subjects")
@@ -89,7 +89,7 @@ func shapeFlags(flags *pflag.FlagSet, shape *bench.Shape) {
 	flags.BoolVar(&shape.Keys, "keys", false, "with --action: choose each commitment's idempotency key")
 }
 
-func rigFlags(flags *pflag.FlagSet, rig *bench.Rig) {
+func rigFlags(flags *pflag.FlagSet, rig *loadgen.Rig) {
 	flags.IntVar(&rig.ServerCores, "server-cores", 0, "with --local: pin each server to this many cores, and the load to the rest")
 	flags.BoolVar(&rig.TLS, "tls", false, "with --local: use mutual TLS on every connection")
 	flags.DurationVar(&rig.KillAt, "kill-at", 0, "with --local: kill a server this far into the measured time")

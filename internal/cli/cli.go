@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/show"
-	"github.com/tessel-freight/tessel/internal/verify"
+	"github.com/tessel-freight/tessel/internal/api/verify"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // Exit codes. docs/cli.md promises them to scripts.
@@ -119,11 +119,11 @@ func exitCode(ctx context.Context, err error) int {
 // explain keeps an error's own line breaks, but not those in a refusal, whose reason anyone may write.
 func explain(err error) string {
 	if errors.As(err, new(*tesselv1.Refusal)) {
-		return show.Text(err.Error())
+		return render.Text(err.Error())
 	}
 	lines := strings.Split(strings.ReplaceAll(err.Error(), "\t", "  "), "\n")
 	for i, line := range lines {
-		lines[i] = show.Text(line)
+		lines[i] = render.Text(line)
 	}
 	return strings.Join(lines, "\n        ")
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 )
 
 func commitmentCommand() *cobra.Command {
@@ -42,7 +42,7 @@ func listCommitmentsCommand() *cobra.Command {
 		if len(args) > 0 {
 			request.Subject = args[0]
 		}
-		return emitAll(cmd, r, r.Commitments(ctx, &request), show.CommitmentLine, "No commitments.")
+		return emitAll(cmd, r, r.Commitments(ctx, &request), render.CommitmentLine, "No commitments.")
 	})
 }
 
@@ -54,7 +54,7 @@ func parseState(name string) tesselv1.CommitmentState {
 func describeCommitmentCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT ID", Short: "Say all that is known of a commitment", Args: cobra.ExactArgs(2)}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		return emitAnswer(ctx, r, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: args[0], Id: args[1]}, show.Commitment)
+		return emitAnswer(ctx, r, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: args[0], Id: args[1]}, render.Commitment)
 	})
 }
 
@@ -63,7 +63,7 @@ func cancelCommand() *cobra.Command {
 	by, reason := signatureFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.CancelCommitmentRequest{Subject: args[0], Id: args[1], By: *by, Reason: *reason}
-		return emitAnswer(ctx, r, r.API.CancelCommitment, request, show.Decided)
+		return emitAnswer(ctx, r, r.API.CancelCommitment, request, render.Decided)
 	})
 }
 
@@ -81,7 +81,7 @@ func resolveCommand() *cobra.Command {
 	key := cmd.Flags().String("key", "", "the idempotency key that you looked into; the ruling is refused if the commitment has a fresh one by now")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
-		return emitAnswer(ctx, r, r.API.ResolveCommitment, request, show.Decided)
+		return emitAnswer(ctx, r, r.API.ResolveCommitment, request, render.Decided)
 	})
 }
 

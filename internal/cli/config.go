@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 func configCommand() *cobra.Command {

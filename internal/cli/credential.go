@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tessel-freight/tessel/internal/config"
-	"github.com/tessel-freight/tessel/internal/issuer"
-	"github.com/tessel-freight/tessel/internal/show"
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/ca"
 )
 
 const (
@@ -45,23 +45,23 @@ func issueCommand() *cobra.Command {
 		Use: "issue read|send|operate|tractor|worker|server NAME", Short: "Write a new credential file", Args: cobra.ExactArgs(2),
 		Example: "  tessel credential issue operate kim\n  tessel credential issue tractor t17 --subject yard/tractor/t17 --send-to 'yard/job/*'",
 	}
-	var id trust.Identity
+	var id pki.Identity
 	dir, flags := dirFlag(cmd), cmd.Flags()
 	flags.StringVar(&id.Site, "site", "", "a server's or worker's site")
 	flags.StringVar(&id.Subject, "subject", "", "the one subject that a tractor may host")
 	sendTo := flags.StringArray("send-to", nil, "what a tractor's messages may address besides its own subject, as [COMMAND@]SITE/KIND/NAME with * for any; repeat it for more")
 	hosts := flags.StringSlice("host", nil, "a server's names and addresses, which curl and the like check")
-	days := flags.Int("days", int(issuer.DefaultLife/day), "how long it lasts")
+	days := flags.Int("days", int(ca.DefaultLife/day), "how long it lasts")
 	out := flags.StringP("out", "o", "", "the file, which must not exist (default NAME.pem)")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *days < 1 || *days > maxDays {
 			return fmt.Errorf("--days must be from 1 to %d", maxDays)
 		}
-		id.Role, id.Name, id.SendTo = trust.Role(args[0]), args[1], trust.ReachOf(*sendTo...)
+		id.Role, id.Name, id.SendTo = pki.Role(args[0]), args[1], pki.ReachOf(*sendTo...)
 		return id.Check()
 	}
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
-		folder, err := issuer.Open(*dir)
+		folder, err := ca.Open(*dir)
 		if err != nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func issueCommand() *cobra.Command {
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, the credential of %v. It is secret, and expires on %s.\n", path, id, summary.Expires.Format(time.DateOnly))
 		}
-		if err == nil && id.Role == trust.Tractor && id.SendTo == "" {
+		if err == nil && id.Role == pki.Tractor && id.SendTo == "" {
 			fmt.Fprintln(cmd.OutOrStdout(), "With no --send-to, this tractor may send no message to another subject.")
 		}
 		return err
@@ -86,7 +86,7 @@ func revokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var chosen []trust.Summary
+		var chosen []pki.Summary
 		for _, record := range records {
 			if record.Name == args[0] || record.Serial == args[0] {
 				chosen = append(chosen, record.Summary)
@@ -95,21 +95,21 @@ func revokeCommand() *cobra.Command {
 		switch {
 		case len(chosen) == 0:
 			return fmt.Errorf("no credential has the name or serial %q; `tessel credential show` lists them", args[0])
-		case slices.ContainsFunc(chosen, func(s trust.Summary) bool { return !s.Is(chosen[0].Identity) }):
+		case slices.ContainsFunc(chosen, func(s pki.Summary) bool { return !s.Is(chosen[0].Identity) }):
 			return errors.New("that name has several roles, sites or subjects; give a serial from `tessel credential show`")
 		}
 		if err := folder.Revoke(chosen); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %d of the credentials of %v.\nThat takes effect on each server once you copy %s to it. No restart is needed.\n",
-			len(chosen), chosen[0].Identity, folder.Path(issuer.RevocationsFile))
+			len(chosen), chosen[0].Identity, folder.Path(ca.RevocationsFile))
 		return nil
 	})
 	return cmd
 }
 
-func openRecords(dir string) (*issuer.Issuer, []issuer.Record, error) {
-	folder, err := issuer.Open(dir)
+func openRecords(dir string) (*ca.Issuer, []ca.Record, error) {
+	folder, err := ca.Open(dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -121,11 +121,11 @@ func showCredentialCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show [FILE]", Short: "Say whose a credential is, or list all that the cluster has issued", Args: cobra.MaximumNArgs(1)}
 	dir := dirFlag(cmd)
 	cmd.RunE = action(func(cmd *cobra.Command, args []string) (err error) {
-		records := make([]issuer.Record, 1)
+		records := make([]ca.Record, 1)
 		if len(args) == 0 {
 			_, records, err = openRecords(*dir)
 		} else {
-			records[0].Summary, err = issuer.Read(args[0])
+			records[0].Summary, err = ca.Read(args[0])
 		}
 		if err != nil {
 			return err
@@ -135,8 +135,8 @@ func showCredentialCommand() *cobra.Command {
 	return cmd
 }
 
-func listCredentials(out io.Writer, records []issuer.Record) error {
-	slices.SortFunc(records, func(a, b issuer.Record) int {
+func listCredentials(out io.Writer, records []ca.Record) error {
+	slices.SortFunc(records, func(a, b ca.Record) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name), a.Expires.Compare(b.Expires))
 	})
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -146,8 +146,8 @@ func listCredentials(out io.Writer, records []issuer.Record) error {
 		if r.Revoked {
 			expires = "revoked"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", show.Text(r.Name), r.Role, show.Text(cmp.Or(r.Site, r.Subject, "-")),
-			show.Text(r.Cluster), expires, r.Serial, show.Text(cmp.Or(strings.Join(r.Hosts, ","), "-")), show.Text(cmp.Or(r.SendTo.String(), "-")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", render.Text(r.Name), r.Role, render.Text(cmp.Or(r.Site, r.Subject, "-")),
+			render.Text(r.Cluster), expires, r.Serial, render.Text(cmp.Or(strings.Join(r.Hosts, ","), "-")), render.Text(cmp.Or(r.SendTo.String(), "-")))
 	}
 	return table.Flush()
 }

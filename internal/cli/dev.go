@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessel-freight/tessel/internal/crane"
-	"github.com/tessel-freight/tessel/internal/demo"
-	"github.com/tessel-freight/tessel/internal/local"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/cli/crane"
+	"github.com/tessel-freight/tessel/internal/cli/demo"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 )
 
 const (
@@ -36,14 +36,14 @@ func demoCommand() *cobra.Command {
 }
 
 func devCommand() *cobra.Command {
-	var options local.Options
+	var options devcluster.Options
 	cmd := &cobra.Command{Use: "dev", Short: "Run three servers, a tractor and a stand-in crane on this machine", Args: cobra.NoArgs}
 	cmd.Flags().IntVar(&options.FirstPort, "port", devPort, "the first of four API ports, or 0 for any free ones")
 	cmd.Flags().StringVar(&options.Dir, "data", "", "keep the data in this folder, instead of deleting it on exit")
 	laneTime := cmd.Flags().Duration("lane-time", 20*time.Second, "the tractor is online for this long, and then offline for as long; 0 keeps it online")
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		outliveOutput(cmd, args)
-		if last := math.MaxUint16 - local.Size; options.FirstPort < 0 || options.FirstPort > last {
+		if last := math.MaxUint16 - devcluster.Size; options.FirstPort < 0 || options.FirstPort > last {
 			return fmt.Errorf("--port must be from 0 to %d", last)
 		}
 		return nil
@@ -58,10 +58,10 @@ func devCommand() *cobra.Command {
 // dev is all that `tessel dev` runs.
 type dev struct {
 	out          io.Writer
-	options      local.Options
+	options      devcluster.Options
 	crane        *crane.Crane
-	cluster      *local.Cluster
-	tractor      *local.Tractor
+	cluster      *devcluster.Cluster
+	tractor      *devcluster.Tractor
 	workerConfig string
 }
 
@@ -71,7 +71,7 @@ func (d *dev) run(ctx context.Context, laneTime time.Duration) (err error) {
 	}
 	defer d.crane.Close()
 	d.options.Targets = d.crane.Targets()
-	if d.cluster, err = local.Start(ctx, d.options); errors.Is(err, local.ErrPort) {
+	if d.cluster, err = devcluster.Start(ctx, d.options); errors.Is(err, devcluster.ErrPort) {
 		return fmt.Errorf("%w; --port moves the servers", err)
 	} else if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (d *dev) run(ctx context.Context, laneTime time.Duration) (err error) {
 func (d *dev) startTractor(ctx context.Context) (err error) {
 	port := 0
 	if d.options.FirstPort != 0 {
-		port = d.options.FirstPort + local.Size
+		port = d.options.FirstPort + devcluster.Size
 	}
 	if d.tractor, err = d.cluster.AddTractor("tractor-9", port, d.options.Targets); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (d *dev) tend(ctx context.Context, laneTime time.Duration) error {
 }
 
 func (d *dev) revive() error {
-	processes := []*local.Process{d.tractor.Process}
+	processes := []*devcluster.Process{d.tractor.Process}
 	for _, s := range d.cluster.Servers {
 		processes = append(processes, s.Process)
 	}
@@ -134,7 +134,7 @@ func (d *dev) revive() error {
 		if err := p.Start(); err != nil {
 			return err
 		}
-		fmt.Fprintf(d.out, "%s died, and is now process %d. Its log is %s\n", p.Name, p.PID(), show.Text(p.LogPath))
+		fmt.Fprintf(d.out, "%s died, and is now process %d. Its log is %s\n", p.Name, p.PID(), render.Text(p.LogPath))
 	}
 	return nil
 }
@@ -143,7 +143,7 @@ func (d *dev) listParts() {
 	part := func(name, format string, args ...any) {
 		fmt.Fprintf(d.out, "  %-9s %s\n", name, fmt.Sprintf(format, args...))
 	}
-	fmt.Fprintf(d.out, "Site %q is up, with gRPC and HTTP/JSON on each address.\n\n", local.Site)
+	fmt.Fprintf(d.out, "Site %q is up, with gRPC and HTTP/JSON on each address.\n\n", devcluster.Site)
 	for _, s := range d.cluster.Servers {
 		part(s.Name, "%s  (process %d)", s.API, s.PID())
 	}
@@ -154,8 +154,8 @@ func (d *dev) listParts() {
 	if d.options.Dir != "" {
 		fate = "kept"
 	}
-	part("data", "%s  (%s)", show.Text(d.cluster.Dir), fate)
-	part("worker", "%s  (settings for a worker with your own kinds)", show.Text(d.workerConfig))
+	part("data", "%s  (%s)", render.Text(d.cluster.Dir), fate)
+	part("worker", "%s  (settings for a worker with your own kinds)", render.Text(d.workerConfig))
 }
 
 func (d *dev) suggestCommands() {
@@ -174,5 +174,5 @@ func (d *dev) suggestCommands() {
   tessel host list
 
 Press Ctrl-C to stop.
-`, local.Site+"/log/tractor-17", survivor.API, d.crane.URL, victim.PID(), victim.Name, d.tractor.Subject, d.tractor.API)
+`, devcluster.Site+"/log/tractor-17", survivor.API, d.crane.URL, victim.PID(), victim.Name, d.tractor.Subject, d.tractor.API)
 }

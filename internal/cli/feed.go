@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/cloudevents"
-	"github.com/tessel-freight/tessel/internal/durable"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/api/cloudevents"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
 )
 
 // cursorFileBytes is above the size of a cursor of the most shards that a site can have.
@@ -102,13 +102,13 @@ func (f *feedPrinter) print(entries []*tesselv1.FeedEntry) error {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintln(out, show.JSONText(line))
+			fmt.Fprintln(out, render.JSONText(line))
 		}
 		return out.Flush()
 	}
 	lines := &remote{json: f.json, out: out}
 	for _, entry := range entries {
-		if err := emit(lines, entry, show.FeedEntry); err != nil {
+		if err := emit(lines, entry, render.FeedEntry); err != nil {
 			return err
 		}
 	}
@@ -123,7 +123,7 @@ func (f *feedPrinter) keep(cursor string) error {
 		return err
 	}
 	f.kept = cursor
-	return durable.Replace(f.cursorFile, ordinaryFile, durable.Bytes([]byte(cursor+"\n")))
+	return atomicfile.Replace(f.cursorFile, ordinaryFile, atomicfile.Bytes([]byte(cursor+"\n")))
 }
 
 // flushIfFile keeps a power cut from leaving the cursor ahead of the output.

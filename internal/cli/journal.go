@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/durable"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/show"
-	"github.com/tessel-freight/tessel/internal/verify"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/api/verify"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
 )
 
 func journalGroup() *cobra.Command {
@@ -132,7 +132,7 @@ func (r *remote) verdict(head verify.Head, err error) error {
 			verify.Head
 		}{whole{true}, head})
 	default:
-		_, err = fmt.Fprintf(r.out, "%s is whole up to position %d, whose hash is %s\n", show.Text(head.Subject), head.Position, base64.StdEncoding.EncodeToString(head.Hash))
+		_, err = fmt.Fprintf(r.out, "%s is whole up to position %d, whose hash is %s\n", render.Text(head.Subject), head.Position, base64.StdEncoding.EncodeToString(head.Hash))
 	}
 	return err
 }
@@ -140,7 +140,7 @@ func (r *remote) verdict(head verify.Head, err error) error {
 func printJSON(out io.Writer, v any) error {
 	line, err := json.Marshal(v)
 	if err == nil {
-		_, err = fmt.Fprintln(out, show.JSONText(line))
+		_, err = fmt.Fprintln(out, render.JSONText(line))
 	}
 	return err
 }
@@ -160,7 +160,7 @@ func exportCommand() *cobra.Command {
 		if *output == "-" {
 			return export(r.out)
 		}
-		return r.verdict(head, durable.Replace(*output, ordinaryFile, export))
+		return r.verdict(head, atomicfile.Replace(*output, ordinaryFile, export))
 	})
 }
 

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/show"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // moveWait is how long a move is watched before it is shown as pending.
@@ -28,13 +28,13 @@ func moveCommand() *cobra.Command {
 		now, err := paging.Call(ctx, r.Timeout, r.client.Admin().MoveSubject, request)
 		pending := func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }
 		for end := time.Now().Add(moveWait); err == nil && slices.ContainsFunc(now.Inbox, pending) && time.Now().Before(end); {
-			wait.Sleep(ctx, progressEvery/10)
+			syncx.Sleep(ctx, progressEvery/10)
 			now, err = r.describe(ctx, args[0])
 		}
 		if err != nil {
 			return err
 		}
-		return emit(r, now, show.Description)
+		return emit(r, now, render.Description)
 	})
 }
 
@@ -48,6 +48,6 @@ func takeoverCommand() *cobra.Command {
 	by, reason := signatureFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.TakeOverSubjectRequest{Subject: args[0], To: append(args, "")[1], Epoch: *epoch, Stopped: *stopped, By: *by, Reason: *reason}
-		return emitAnswer(ctx, r, r.client.Admin().TakeOverSubject, request, show.Description)
+		return emitAnswer(ctx, r, r.client.Admin().TakeOverSubject, request, render.Description)
 	})
 }

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 )
 
 // ordinaryFile is the mode of output that is no secret, before the umask.
@@ -26,12 +26,12 @@ func (r *remote) report(err error) error {
 	if !ok || !r.json {
 		return err
 	}
-	text, bad := show.JSON(refused)
+	text, bad := render.JSON(refused)
 	rest := "}"
 	if failed, ok := errors.AsType[apiwire.Failure](err); ok && bad == nil {
 		receipt := failed.Receipt.CloneVT()
 		receipt.Refusal = nil
-		rest, bad = show.JSON(receipt) // It has a status at least.
+		rest, bad = render.JSON(receipt) // It has a status at least.
 		rest = strings.Replace(rest, "{", ",", 1)
 	}
 	if bad == nil {
@@ -45,7 +45,7 @@ func emit[M proto.Message](r *remote, message M, words func(M) string) (err erro
 	var text string
 	if !r.json {
 		text = words(message)
-	} else if text, err = show.JSON(message); err != nil {
+	} else if text, err = render.JSON(message); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintln(r.out, text)

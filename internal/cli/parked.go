@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 )
 
 func parkedCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func listParkedCommand() *cobra.Command {
 		if len(args) > 0 {
 			request.Subject = args[0]
 		}
-		return emitAll(cmd, r, r.Parked(ctx, &request), show.ParkedLine, "Nothing is parked.")
+		return emitAll(cmd, r, r.Parked(ctx, &request), render.ParkedLine, "Nothing is parked.")
 	})
 }
 
@@ -50,7 +50,7 @@ func retryParkedCommand() *cobra.Command {
 			cmd.PrintErrln("Nothing is parked.")
 		}
 		for _, subject := range subjects {
-			words := func(*tesselv1.RetryParkedResponse) string { return show.Text(subject) + " will try again now." }
+			words := func(*tesselv1.RetryParkedResponse) string { return render.Text(subject) + " will try again now." }
 			if err := emitAnswer(ctx, r, r.API.RetryParked, &tesselv1.RetryParkedRequest{Subject: subject}, words); err != nil {
 				return err
 			}
@@ -85,6 +85,6 @@ func discardParkedCommand() *cobra.Command {
 	}
 	by, reason := signatureFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		return emitAnswer(ctx, r, r.API.DiscardParked, &tesselv1.DiscardParkedRequest{Subject: args[0], Id: id, By: *by, Reason: *reason}, show.Discarded)
+		return emitAnswer(ctx, r, r.API.DiscardParked, &tesselv1.DiscardParkedRequest{Subject: args[0], Id: id, By: *by, Reason: *reason}, render.Discarded)
 	})
 }

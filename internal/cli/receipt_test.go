@@ -21,9 +21,9 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/apijson"
-	"github.com/tessel-freight/tessel/internal/gateway/gatewaytest"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/api/apijson"
+	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // fill gives every field a value of its own, so that a field which is added later is tested too.

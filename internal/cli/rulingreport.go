@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // tellRulings prints a line for each ruling and then a summary, and fails if any ruling did.
@@ -43,17 +43,17 @@ func (r *remote) tellRulings(cmd *cobra.Command, plan []*ruling) error {
 
 func (r *remote) tellRuling(one *ruling) error {
 	c := one.commitment
-	line := fmt.Sprintf("%-9s  %-9s", one.progress, show.State(one.state))
+	line := fmt.Sprintf("%-9s  %-9s", one.progress, render.State(one.state))
 	if one.line > 0 {
 		line += fmt.Sprintf("  line %d", one.line)
 	}
 	if c != nil {
-		line += "  " + show.CommitmentName(c)
+		line += "  " + render.CommitmentName(c)
 	}
 	if one.why != nil {
-		line += "  " + show.Text(one.why.Error())
+		line += "  " + render.Text(one.why.Error())
 	} else if one.line > 0 {
-		line += "  because " + show.Text(one.reason)
+		line += "  because " + render.Text(one.reason)
 	}
 	if r.json {
 		text, err := json.Marshal(struct {

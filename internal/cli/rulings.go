@@ -14,9 +14,9 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // rulingsAtOnce is high because a ruling for a tractor that is offline takes a second to be called pending.
@@ -104,9 +104,9 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	case first.GetState() == r.state:
 		r.progress = already
 	case first != nil:
-		r.fail(refusal.New(refusal.WrongState, "%s is %s already, by %s: %s", c.Id, show.State(first.State), first.By, first.Reason))
+		r.fail(refusal.New(refusal.WrongState, "%s is %s already, by %s: %s", c.Id, render.State(first.State), first.By, first.Reason))
 	case c.State != tesselv1.CommitmentState_IN_DOUBT:
-		r.fail(refusal.New(refusal.WrongState, "%s is %s, and only a commitment in doubt takes a ruling", c.Id, show.State(c.State)))
+		r.fail(refusal.New(refusal.WrongState, "%s is %s, and only a commitment in doubt takes a ruling", c.Id, render.State(c.State)))
 	default:
 		r.progress = planned
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/edge"
-	"github.com/tessel-freight/tessel/internal/config"
+	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/server"
 )
 

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/show"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const progressEvery = 200 * time.Millisecond
@@ -28,7 +28,7 @@ func statusCommand() *cobra.Command {
 		for i := 0; i < len(sites); i++ {
 			status, err := r.site(ctx, sites[i])
 			if err == nil {
-				err = emit(r, status, show.Site)
+				err = emit(r, status, render.Site)
 			}
 			if err != nil {
 				return err
@@ -74,8 +74,8 @@ func serverStateCommand(verb, summary string, call serverCall, finished func(*te
 		for shown, begun := "", false; err == nil; status, err = r.site(ctx, status.Site) {
 			if i := slices.IndexFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.Name == args[0] }); i >= 0 {
 				host := status.Hosts[i]
-				if line := show.Progress(host); line != shown {
-					shown, err = line, emit(r, host, show.Progress)
+				if line := render.Progress(host); line != shown {
+					shown, err = line, emit(r, host, render.Progress)
 				}
 				active := host.State == tesselv1.ServerState_ACTIVE
 				if err != nil || *detach || finished(host) {
@@ -86,7 +86,7 @@ func serverStateCommand(verb, summary string, call serverCall, finished func(*te
 				}
 				begun = !active
 			}
-			if !wait.Sleep(ctx, progressEvery) {
+			if !syncx.Sleep(ctx, progressEvery) {
 				return ctx.Err()
 			}
 		}
@@ -103,7 +103,7 @@ func hostCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Hosts: status.Hosts, Tractors: status.Tractors}, show.Hosts)
+		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Hosts: status.Hosts, Tractors: status.Tractors}, render.Hosts)
 	}), hostVersionsCommand())
 }
 
@@ -117,6 +117,6 @@ func hostVersionsCommand() *cobra.Command {
 			return err
 		}
 		behind := slices.DeleteFunc(status.Tractors, func(t *tesselv1.TractorStatus) bool { return t.CannotRead == "" })
-		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Code: status.Code, Tractors: behind}, show.Code)
+		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Code: status.Code, Tractors: behind}, render.Code)
 	})
 }

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/settle"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func subjectCommand() *cobra.Command {
@@ -38,7 +38,7 @@ func listSubjectsCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Host, "host", "", "only those that this server, worker or tractor holds")
 	cmd.Flags().BoolVar(&request.Rejected, "rejected", false, "only those that have rejected steps")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		return emitAll(cmd, r, r.Subjects(ctx, &request), show.SubjectLine, "No subjects.")
+		return emitAll(cmd, r, r.Subjects(ctx, &request), render.SubjectLine, "No subjects.")
 	})
 }
 
@@ -106,7 +106,7 @@ func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error 
 	if err != nil {
 		return refusalIn(receipt)
 	}
-	return emit(r, receipt, show.Receipt)
+	return emit(r, receipt, render.Receipt)
 }
 
 // refusalIn is the error for a receipt that has a refusal.
@@ -134,7 +134,7 @@ func (r *remote) outcome(ctx context.Context, request *tesselv1.GetOutcomeReques
 	if receipt.Refusal != nil {
 		return refusalIn(receipt)
 	}
-	if err = emit(r, receipt, show.Receipt); err == nil && receipt.Status == tesselv1.Status_REJECTED {
+	if err = emit(r, receipt, render.Receipt); err == nil && receipt.Status == tesselv1.Status_REJECTED {
 		return errRejected
 	}
 	return err
@@ -144,9 +144,9 @@ func describeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT", Short: "Say who a subject is, what it did and what it owes", Args: cobra.ExactArgs(1)}
 	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: as the tractor has it, offline too")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		format := show.Description
+		format := render.Description
 		if *provisional {
-			format = show.OnBoard
+			format = render.OnBoard
 		}
 		return emitAnswer(ctx, r, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional}, format)
 	})
@@ -174,7 +174,7 @@ func journalCommand() *cobra.Command {
 				break
 			}
 			if err == nil {
-				err = emit(r, entry, func(e *tesselv1.JournalEntry) string { return show.Entry(e.Entry) })
+				err = emit(r, entry, func(e *tesselv1.JournalEntry) string { return render.Entry(e.Entry) })
 			}
 			if err != nil {
 				return err

@@ -6,13 +6,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 )
 
 func rejectedCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rejected SUBJECT", Short: "Print the steps that a tractor recorded and the site rejected", Args: cobra.ExactArgs(1)}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		return emitAll(cmd, r, r.Rejected(ctx, args[0]), show.Rejected, "No rejected steps.")
+		return emitAll(cmd, r, r.Rejected(ctx, args[0]), render.Rejected, "No rejected steps.")
 	})
 }
 
@@ -28,7 +28,7 @@ func (r *remote) readProvisional(ctx context.Context, ask *tesselv1.ReadJournalR
 			break
 		}
 		if err == nil && (page.Withdrawn || len(page.Entries)+len(page.Provisional) > 0) {
-			err = emit(r, page, show.Page)
+			err = emit(r, page, render.Page)
 		}
 		if err != nil {
 			return err

@@ -8,9 +8,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/seen"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/dedup"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // archive is the ledger's work with the request ids that are not in its memory.
 type archive struct {
-	seen *seen.Set
+	seen *dedup.Set
 	// pinned counts the requests on the host by id. Only the memory can stop those from running again, so their rows stay.
 	pinned map[requestKey]int
 	// sweptAt is the time of the last sweep, and sweptTo the bytes that it left.
@@ -33,8 +33,8 @@ type archive struct {
 	learntOf *pb.Recall
 }
 
-func markOf(name string, sequence uint64) seen.Mark {
-	return seen.Mark{Fingerprint: xxhash.Sum64String(string(keyOf(name, sequence))), Sequence: sequence}
+func markOf(name string, sequence uint64) dedup.Mark {
+	return dedup.Mark{Fingerprint: xxhash.Sum64String(string(keyOf(name, sequence))), Sequence: sequence}
 }
 
 // doubts reports whether a request may have run though the memory has no outcome for it.
@@ -91,7 +91,7 @@ func (l *ledger) sweep() (changed bool, err error) {
 	if !due && learnt == nil {
 		return false, nil
 	}
-	var marks []seen.Mark
+	var marks []dedup.Mark
 	for _, id := range learnt.GetIds() {
 		marks = append(marks, markOf(id.Name, id.Sequence))
 	}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 const (
@@ -49,7 +49,7 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 	for _, encoded := range c.Requests {
 		remembered := new(pb.Remembered)
 		if err := remembered.UnmarshalVT(encoded); err != nil {
-			return fmt.Errorf("%s: %w: %w", checkpointFile, folder.ErrDamaged, err)
+			return fmt.Errorf("%s: %w: %w", checkpointFile, datadir.ErrDamaged, err)
 		}
 		l.requests.add(remembered, l.Env.Clock.Uptime())
 	}

@@ -3,8 +3,8 @@ package edge
 import (
 	"context"
 
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Confirm implements host.Provisional.
@@ -13,7 +13,7 @@ func (s localShard) Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
 		result, err := session.Command(ctx, &pb.Command{Command: &pb.Command_Confirm{Confirm: confirm}})
 		switch {
 		case err != nil, result.Verdict == pb.Verdict_REFUSED && result.Refusal.Retryable():
-			wait.Sleep(ctx, retryPause)
+			syncx.Sleep(ctx, retryPause)
 		case result.Verdict == pb.Verdict_ACCEPTED:
 			return result
 		default:

@@ -11,20 +11,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/trust/trusttest"
-	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 )
 
-func withTLS(y *yard) { y.Authority = trusttest.New(y.T) }
+func withTLS(y *yard) { y.Authority = pkitest.New(y.T) }
 
 func (tr *tractor) enrol() []byte {
 	if tr.credential == nil {
-		tr.credential = tr.Authority.Issue(trust.Identity{Role: trust.Tractor, Name: tr.name, Subject: tr.subject})
+		tr.credential = tr.Authority.Issue(pki.Identity{Role: pki.Tractor, Name: tr.name, Subject: tr.subject})
 	}
 	return tr.credential
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func TestAnOfflineTractorKnowsAnIDForADayAndThenForgetsIt(t *testing.T) {

@@ -19,21 +19,21 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/env/fdlimit"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/lane"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/settle"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/version"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/env/fdlimit"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // Config describes a tractor.
@@ -54,7 +54,7 @@ type Config struct {
 	// SpoolBytes bounds what is recorded and not yet synced. Zero means limits.SpoolBytes.
 	SpoolBytes int64
 	// TLS names the credential for the links to the site, if there is one.
-	TLS trust.Files
+	TLS pki.Files
 	Env env.Env
 	Log *slog.Logger
 }
@@ -83,19 +83,19 @@ type Tractor struct {
 	cfg      Config
 	self     *tesselv1.Host
 	routes   *tesselv1.Routes
-	data     *folder.Folder
+	data     *datadir.Folder
 	ledger   *ledger
 	host     *host.Host
 	code     *ownCode
 	uplink   *uplink.Client
 	lanes    lane.Pool
-	tasks    *wait.Group
+	tasks    *syncx.Group
 	awaiting *settle.Waits
 	// forwards holds a token for each request that is on its way to the site.
 	forwards chan struct{}
 
-	failed wait.Failure
-	parts  wait.Closers
+	failed syncx.Failure
+	parts  syncx.Closers
 }
 
 // Start starts a tractor from its disk. It does not wait for the network.
@@ -105,7 +105,7 @@ func Start(cfg Config) (*Tractor, error) {
 		return nil, err
 	}
 	t := &Tractor{
-		cfg: cfg, tasks: wait.NewGroup(), failed: wait.NewFailure(), forwards: make(chan struct{}, maxForwards),
+		cfg: cfg, tasks: syncx.NewGroup(), failed: syncx.NewFailure(), forwards: make(chan struct{}, maxForwards),
 		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 		routes: &tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}},
 	}
@@ -123,12 +123,12 @@ func (t *Tractor) start(site string) (err error) {
 		return err
 	}
 	cfg.Kinds = kind.ShareCalls(cfg.Kinds, shares.Actions)
-	keys, err := trust.LoadAs(cfg.Env, cfg.TLS, trust.Identity{Role: trust.Tractor, Name: cfg.Name, Subject: cfg.Subject})
+	keys, err := pki.LoadAs(cfg.Env, cfg.TLS, pki.Identity{Role: pki.Tractor, Name: cfg.Name, Subject: cfg.Subject})
 	if err != nil {
 		return err
 	}
-	owner := folder.Owner{Site: site, Name: cfg.Name, Layout: "the tractor of " + cfg.Subject}
-	if t.data, err = folder.OpenOn(cfg.Env, cfg.DataDir, owner, t.self.Boot); err != nil {
+	owner := datadir.Owner{Site: site, Name: cfg.Name, Layout: "the tractor of " + cfg.Subject}
+	if t.data, err = datadir.OpenOn(cfg.Env, cfg.DataDir, owner, t.self.Boot); err != nil {
 		return err
 	}
 	t.parts.Add(t.data.Close)

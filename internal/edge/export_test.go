@@ -2,8 +2,8 @@ package edge
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
 )
 
 // HostFinds returns what the host would answer a retry with, if it looked the id up now.

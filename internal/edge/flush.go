@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/spool"
-	"github.com/tessel-freight/tessel/internal/uplink"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/spool"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/kind"
 )
 
 // A disk that has lost its identity is started under another name, so the shard forbids all of its upload.

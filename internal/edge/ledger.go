@@ -9,11 +9,11 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/spool"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/spool"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // inTouchBytes is the backlog up to which a new step will be saved soon.
@@ -24,13 +24,13 @@ const inTouchBytes = 256 << 10
 type ledger struct {
 	*Config
 	self   *tesselv1.Host
-	data   *folder.Folder
+	data   *datadir.Folder
 	spool  *spool.Spool
-	tasks  *wait.Group
+	tasks  *syncx.Group
 	queued queuedIDs
 	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.
-	changed                                   wait.Signal
-	flushDue, uploadDue, stewardDue, learnDue wait.Bell
+	changed                                   syncx.Signal
+	flushDue, uploadDue, stewardDue, learnDue syncx.Bell
 
 	mu sync.Mutex
 	durable

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -133,7 +133,7 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 		if answer, err = s.askIfLinked(ctx, q); err != nil || len(answer.GetJournal().GetEntries()) > 0 {
 			return answer, err
 		}
-		wait.Sleep(ctx, retryPause)
+		syncx.Sleep(ctx, retryPause)
 	}
 }
 
@@ -162,7 +162,7 @@ func (s localShard) ask(ctx context.Context, q *pb.Query, link func(context.Cont
 		if answer, err := session.Query(ctx, q); err == nil || !refusal.From(err).Retryable() {
 			return answer, err
 		}
-		wait.Sleep(ctx, retryPause)
+		syncx.Sleep(ctx, retryPause)
 	}
 	return nil, uplink.Offline()
 }

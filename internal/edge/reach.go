@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/pki"
 )
 
 // withinReach makes a handler fail if it sends a message that the tractor's credential does not
 // allow. The site would not take that step, and every later one would wait behind it.
-func withinReach(kinds []kind.Hosted, keys *trust.Keys) []kind.Hosted {
+func withinReach(kinds []kind.Hosted, keys *pki.Keys) []kind.Hosted {
 	if keys == nil {
 		return kinds
 	}
@@ -24,7 +24,7 @@ func withinReach(kinds []kind.Hosted, keys *trust.Keys) []kind.Hosted {
 
 type confinedKind struct {
 	kind.Kind
-	keys *trust.Keys
+	keys *pki.Keys
 }
 
 func (k confinedKind) New() kind.State { return confinedState{k.Kind.New(), k.keys} }
@@ -36,7 +36,7 @@ func (k confinedKind) Restore(version uint32, data []byte) (kind.State, error) {
 
 type confinedState struct {
 	kind.State
-	keys *trust.Keys
+	keys *pki.Keys
 }
 
 func (s confinedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/kind"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/pki"
 )
 
 // The kind "radio" counts its calls, and makes them to any subject.
@@ -44,7 +44,7 @@ func withRadios(y *yard) {
 	y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = y.radios(), 1 }
 }
 
-func (y *yard) radioTractor(sendTo trust.Reach) *tractor {
+func (y *yard) radioTractor(sendTo pki.Reach) *tractor {
 	tr := y.park("t1")
 	tr.subject = "yard/radio/t1"
 	tr.reissue(sendTo)
@@ -56,8 +56,8 @@ func (y *yard) radioTractor(sendTo trust.Reach) *tractor {
 	return tr.awaitHolding()
 }
 
-func (tr *tractor) reissue(sendTo trust.Reach) {
-	tr.credential = tr.Authority.Issue(trust.Identity{Role: trust.Tractor, Name: tr.name, Subject: tr.subject, SendTo: sendTo})
+func (tr *tractor) reissue(sendTo pki.Reach) {
+	tr.credential = tr.Authority.Issue(pki.Identity{Role: pki.Tractor, Name: tr.name, Subject: tr.subject, SendTo: sendTo})
 	tr.Authority.Install(tr.disk, tr.credential)
 	time.Sleep(5 * time.Second)
 }
@@ -107,7 +107,7 @@ func TestATractorSendsOnlyWhereItsCredentialAllows(t *testing.T) {
 
 func TestANarrowerCredentialLosesNoRecordedStep(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
-		tr := y.radioTractor(trust.Everywhere)
+		tr := y.radioTractor(pki.Everywhere)
 		tr.goOffline()
 		_, receipt, err := radioCall.Send(y.ctx, tr, tr.subject, "yard/radio/crane")
 		require.NoError(t, err)

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // learn fetches the older ids of the day, which did not come with the subject, for as long as a session lasts.
@@ -29,7 +29,7 @@ func (t *Tractor) learn(ctx context.Context, session *uplink.Session) {
 			answer, err := session.Query(ctx, &pb.Query{Query: &pb.Query_Recall{Recall: stretch}})
 			if answer.GetRecalled() == nil {
 				t.cfg.Log.Debug("asking for the day's request ids", "error", err)
-				wait.Sleep(ctx, resendPause)
+				syncx.Sleep(ctx, resendPause)
 				continue
 			}
 			l.mu.Lock()

@@ -7,17 +7,17 @@ import (
 	"io/fs"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/seen"
-	"github.com/tessel-freight/tessel/internal/spool"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/dedup"
+	"github.com/tessel-freight/tessel/internal/edge/spool"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
-func openLedger(cfg *Config, self *tesselv1.Host, data *folder.Folder, fatal func(error)) (*ledger, error) {
+func openLedger(cfg *Config, self *tesselv1.Host, data *datadir.Folder, fatal func(error)) (*ledger, error) {
 	l := &ledger{
-		Config: cfg, self: self, data: data, run: self.Boot, tasks: wait.NewGroup(),
-		flushDue: wait.NewBell(), uploadDue: wait.NewBell(), stewardDue: wait.NewBell(), learnDue: wait.NewBell(),
+		Config: cfg, self: self, data: data, run: self.Boot, tasks: syncx.NewGroup(),
+		flushDue: syncx.NewBell(), uploadDue: syncx.NewBell(), stewardDue: syncx.NewBell(), learnDue: syncx.NewBell(),
 		archive: archive{pinned: map[requestKey]int{}}, queued: queuedIDs{},
 	}
 	if err := l.recoverOrSalvage(); err != nil {
@@ -74,7 +74,7 @@ func (l *ledger) recover() (err error) {
 	if err != nil {
 		return err
 	}
-	if l.seen, err = seen.Open(l.Env.FS, l.DataDir, checkpoint.Marks, l.Env.Clock.Uptime()); err != nil {
+	if l.seen, err = dedup.Open(l.Env.FS, l.DataDir, checkpoint.Marks, l.Env.Clock.Uptime()); err != nil {
 		return errors.Join(err, l.spool.Close())
 	}
 	_, l.end = l.spool.Span()

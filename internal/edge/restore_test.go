@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func TestATractorThatOutlivesItsSiteHasItsStepsRejectedAndItsReportsBelieved(t *testing.T) {

@@ -3,17 +3,17 @@ package edge
 import (
 	"errors"
 
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/spool"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/spool"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // recoverOrSalvage gives up the chain of a damaged spool, but none of its whole
 // steps. The shard saves those that extend the journal, and rejects the rest.
 func (l *ledger) recoverOrSalvage() error {
 	damage := l.recover()
-	if !errors.Is(damage, spool.ErrDamaged) && !errors.Is(damage, folder.ErrDamaged) && !env.Unreadable(damage) {
+	if !errors.Is(damage, spool.ErrDamaged) && !errors.Is(damage, datadir.ErrDamaged) && !env.Unreadable(damage) {
 		return damage
 	}
 	l.Log.Error("this tractor's disk is damaged; it keeps the damaged files aside, uploads what is whole, and then takes its subject up from the site",

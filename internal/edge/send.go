@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/gateway"
-	"github.com/tessel-freight/tessel/internal/lane"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/settle"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -181,7 +181,7 @@ func (t *Tractor) aside(r *trip, work func(context.Context, *trip)) {
 }
 
 func (t *Tractor) reroute(ctx context.Context, r *trip) {
-	wait.Sleep(ctx, reroutePause)
+	syncx.Sleep(ctx, reroutePause)
 	t.route(r)
 }
 

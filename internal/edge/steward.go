@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -224,7 +224,7 @@ func (s *steward) watchTwin() {
 
 func (s *steward) takeUp(ctx context.Context, seen *pb.Authority) error {
 	// A claim that keeps being denied must not become a busy loop.
-	wait.Sleep(ctx, retryPause-time.Since(s.adoptedAt))
+	syncx.Sleep(ctx, retryPause-time.Since(s.adoptedAt))
 	s.adoptedAt = time.Now()
 	answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Base{Base: s.ledger.askBase()}})
 	if err != nil {

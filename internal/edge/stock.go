@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // stockroom is what the ledger knows of the part of the inbox that is on board.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // The tractor runs the request offline, and no longer knows its id when it finds the copy in its inbox.
@@ -87,7 +87,7 @@ func TestARetryThatRacesItsCopyIsNotAnsweredBeforeTheFlush(t *testing.T) {
 		tr.goOffline()
 		tr.kill()
 		var stalling atomic.Bool
-		stalled, resumed := wait.NewBell(), make(chan struct{})
+		stalled, resumed := syncx.NewBell(), make(chan struct{})
 		resume := sync.OnceFunc(func() { close(resumed) })
 		defer resume()
 		cfg := tr.config()

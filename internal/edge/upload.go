@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/uplink"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -57,7 +57,7 @@ type batch struct {
 func (u *uploader) run(ctx context.Context) error {
 	for {
 		u.land()
-		if pause := time.Until(u.resendAt); pause > 0 && !wait.Sleep(ctx, pause) {
+		if pause := time.Until(u.resendAt); pause > 0 && !syncx.Sleep(ctx, pause) {
 			return nil
 		}
 		if err := u.send(); err != nil {

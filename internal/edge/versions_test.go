@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 func TestACommandOfALaterVersionIsRefusedAndHaltsNoReplica(t *testing.T) {

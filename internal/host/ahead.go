@@ -2,7 +2,7 @@ package host
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // A busy host would spend most of its time waiting for memory: each step follows dozens of

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/reply"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // arrival is a batch of requests that their subjects do not have yet.
@@ -63,10 +63,10 @@ func (t *table) deliverUnlocked(kit *kit) {
 
 func (t *table) admitSome(batch *arrival, first, count int, kit *kit) {
 	sends := batch.requests[first : first+count]
-	var ids [admittedAtOnce]fingerprint.Print
+	var ids [admittedAtOnce]hashmap.Print
 	prefetchRequests(sends)
 	for i, send := range sends {
-		ids[i] = fingerprint.OfString(send.Subject)
+		ids[i] = hashmap.OfString(send.Subject)
 	}
 	t.subjects.expect(ids[:count])
 	requests, onHost := make([]request, count), t.host.queued.Load()

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/reply"
+	"github.com/tessel-freight/tessel/internal/core/reply"
 )
 
 // offered records the replies to one batch, and how long each took.

@@ -3,7 +3,7 @@ package host
 import (
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Requests past these weights are refused as overloaded. A request weighs its
@@ -76,7 +76,7 @@ const dumpBytes = 16 << 20
 const maxFailures = 8
 
 var (
-	reloadBackoff = wait.Backoff{First: 2 * time.Millisecond, Last: time.Second}
+	reloadBackoff = syncx.Backoff{First: 2 * time.Millisecond, Last: time.Second}
 	// actionBackoff spaces a breaker's probes, the releases of an action that was not sent, and the checks or repeats of one in doubt.
-	actionBackoff = wait.Backoff{First: 250 * time.Millisecond, Last: 30 * time.Second}
+	actionBackoff = syncx.Backoff{First: 250 * time.Millisecond, Last: 30 * time.Second}
 )

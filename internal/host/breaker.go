@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/pace"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/pace"
 )
 
 const (

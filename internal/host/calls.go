@@ -3,7 +3,7 @@ package host
 import (
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
 // A release holds a slot while it is being saved. For a quick action that is most of the time, so its slots would

@@ -3,8 +3,8 @@ package host
 import (
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/fifo"
-	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // crew gives a table's subjects their turns. Usually one goroutine does, so the table, the queue to its

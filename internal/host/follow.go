@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -47,7 +47,7 @@ type Replicas interface {
 type follower struct {
 	host     *Host
 	replicas Replicas
-	due      wait.Bell
+	due      syncx.Bell
 
 	mu                      sync.Mutex
 	batches                 []appliedBatch
@@ -97,7 +97,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 }
 
 func (h *Host) startFollowing(replicas Replicas) {
-	h.follower = &follower{host: h, replicas: replicas, due: wait.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
+	h.follower = &follower{host: h, replicas: replicas, due: syncx.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
 	h.goroutines.Go(func() { h.follower.run(h.ctx) })
 }
 
@@ -107,10 +107,10 @@ func (f *follower) run(ctx context.Context) {
 	if deaths == fatalFollows {
 		f.host.log.Warn("earlier processes ended while they kept other hosts' subjects warm, so this one waits before it does", "wait", followRest)
 		f.replicas.MarkFollowing(fatalFollows - 1)
-		wait.Sleep(ctx, followRest)
+		syncx.Sleep(ctx, followRest)
 	}
 	f.mark = deaths + 1
-	for await(ctx, f.due); wait.Sleep(ctx, followEvery); await(ctx, f.due) {
+	for await(ctx, f.due); syncx.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
 		batches := f.batches
 		f.batches, f.bytes = nil, 0
@@ -166,7 +166,7 @@ func (f *follower) pass(ctx context.Context, batches []appliedBatch) {
 }
 
 func (f *follower) followStep(t *table, step *pb.Step, now time.Duration) {
-	h, id := f.host, fingerprint.OfString(step.Subject)
+	h, id := f.host, hashmap.OfString(step.Subject)
 	s, exists := t.standbys.claim(id)
 	var hosted *hostedKind
 	if s == nil {
@@ -247,7 +247,7 @@ func (s *standby) apply(view *decide.View, entry *tesselv1.Entry, hash chain.Has
 }
 
 func (t *table) followSnapshot(save *pb.SaveSnapshot) {
-	id := fingerprint.OfString(save.Subject)
+	id := hashmap.OfString(save.Subject)
 	s, _ := t.standbys.claim(id)
 	if s != nil && s.view.Position() == save.Snapshot.GetPosition() {
 		s.tail = tailAfter(save.Snapshot)

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Go cannot stop a goroutine. So a handler that does not return is left behind: the
@@ -41,7 +41,7 @@ func newMember() *member {
 }
 
 func (h *Host) watchHandlers() {
-	for wait.Sleep(h.ctx, watchEvery) {
+	for syncx.Sleep(h.ctx, watchEvery) {
 		stalled := new(tesselv1.Stalled)
 		var named []*member
 		for _, t := range h.tables {

@@ -3,8 +3,8 @@ package host
 import (
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/reply"
 )
 
 // kit is what a goroutine lends to each subject whose turn it runs.

@@ -3,7 +3,7 @@ package host
 import (
 	"sync"
 
-	"github.com/tessel-freight/tessel/internal/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
 type job interface{ do() }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Provisional is a Cluster that accepts a step once it is on the host's own
@@ -25,7 +25,7 @@ type Provisional interface {
 }
 
 // keptReleaseBackoff spaces the tries of an action whose release is kept.
-var keptReleaseBackoff = wait.Backoff{First: 100 * time.Millisecond, Last: time.Second}
+var keptReleaseBackoff = syncx.Backoff{First: 100 * time.Millisecond, Last: time.Second}
 
 // Resume makes a subject look again for commitments to release.
 func (h *Host) Resume(subject string) {

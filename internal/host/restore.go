@@ -2,16 +2,16 @@ package host
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // fetch reads an image and rebuilds the state from a standby, or else from the newest snapshot that restores.
 func (l *load) fetch() error {
-	a, id := l.a, fingerprint.OfString(l.a.id)
+	a, id := l.a, hashmap.OfString(l.a.id)
 	ask := &pb.Load{Subject: a.id, EventsOnly: a.table.host.provisional == nil}
 	warm, _ := a.table.standbys.claim(id)
 	defer a.table.standbys.release(id, warm)

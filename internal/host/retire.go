@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // turnsWait is how long a yield waits for handlers that are running. A later step is rejected, and its request tried elsewhere.
@@ -56,7 +56,7 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 	// Each subject sees in its next turn that its run is over, and sends its callers on.
 	run = t.run.Swap(rand.Uint64() | 1)
 	for until := h.clock.Uptime() + turnsWait; t.takingTurns() && h.clock.Uptime() < until && ctx.Err() == nil; {
-		wait.Sleep(ctx, time.Millisecond)
+		syncx.Sleep(ctx, time.Millisecond)
 	}
 	// Commands keep their order, so the steps in flight are saved first.
 	return run, h.Fence(ctx, shard, &pb.Fence{Run: run, Yield: true})

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // A subject's entries since its last snapshot stay in its shard's live state, even with an archive.
@@ -36,7 +36,7 @@ func (a *incarnation) retire(retired chan<- retiree) {
 }
 
 func (h *Host) snapshotRetirees(retired <-chan retiree) {
-	for wait.Sleep(h.ctx, retireeEvery) {
+	for syncx.Sleep(h.ctx, retireeEvery) {
 		select {
 		case <-h.ctx.Done():
 		case r := <-retired:

@@ -3,8 +3,8 @@ package host
 import (
 	"iter"
 
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // roll finds a table's subjects by id, and lists them by when they last became idle. Some that are listed may be busy again.
@@ -12,7 +12,7 @@ import (
 // Both go by numbers, so a subject has one pointer to it, and the collector meets subjects
 // in about the order that they lie in memory. Pointers in a map and a list made it jump about.
 type roll struct {
-	numbers fingerprint.Map[uint32]
+	numbers hashmap.Map[uint32]
 	// The list is a ring through places[0], which has no subject.
 	places []place
 	vacant []uint32
@@ -26,11 +26,11 @@ type place struct {
 func newRoll() roll { return roll{places: make([]place, 1)} }
 
 // find returns nil unless the subject is in memory.
-func (r *roll) find(id string) *incarnation { return r.at(fingerprint.OfString(id)) }
+func (r *roll) find(id string) *incarnation { return r.at(hashmap.OfString(id)) }
 
-func (r *roll) at(id fingerprint.Print) *incarnation { return r.places[r.numberOf(id)].subject }
+func (r *roll) at(id hashmap.Print) *incarnation { return r.places[r.numberOf(id)].subject }
 
-func (r *roll) numberOf(id fingerprint.Print) uint32 {
+func (r *roll) numberOf(id hashmap.Print) uint32 {
 	if number := r.numbers.Get(id); number != nil {
 		return *number
 	}
@@ -38,7 +38,7 @@ func (r *roll) numberOf(id fingerprint.Print) uint32 {
 }
 
 // expect starts to fetch these subjects.
-func (r *roll) expect(ids []fingerprint.Print) {
+func (r *roll) expect(ids []hashmap.Print) {
 	for _, id := range ids {
 		r.numbers.Expect(id)
 	}
@@ -57,12 +57,12 @@ func (r *roll) add(a *incarnation) {
 		a.number, r.places = uint32(len(r.places)), append(r.places, place{})
 	}
 	r.places[a.number] = place{subject: a}
-	*r.numbers.Add(fingerprint.OfString(a.id)) = a.number
+	*r.numbers.Add(hashmap.OfString(a.id)) = a.number
 }
 
 func (r *roll) remove(a *incarnation) {
 	r.unlist(a)
-	r.numbers.Delete(fingerprint.OfString(a.id))
+	r.numbers.Delete(hashmap.OfString(a.id))
 	r.places[a.number].subject, r.vacant = nil, append(r.vacant, a.number)
 }
 

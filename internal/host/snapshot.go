@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/pb"
 )
 
 // A snapshot is due once the tail has passed one of the first two bounds and

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/fingerprint"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // standby is the state of a subject that runs elsewhere, as of some entry. If the subject comes here, its load reads only
@@ -31,11 +31,11 @@ type standbys struct {
 	total *atomic.Int64
 
 	mu  sync.Mutex
-	all fingerprint.Map[*standby]
+	all hashmap.Map[*standby]
 }
 
 // claim returns a subject's standby, or nil. It says whether there is one, since another may have claimed it.
-func (s *standbys) claim(id fingerprint.Print) (_ *standby, exists bool) {
+func (s *standbys) claim(id hashmap.Print) (_ *standby, exists bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := s.all.Get(id)
@@ -46,7 +46,7 @@ func (s *standbys) claim(id fingerprint.Print) (_ *standby, exists bool) {
 }
 
 // add returns a new standby, claimed, or nil if the subject has one.
-func (s *standbys) add(id fingerprint.Print) *standby {
+func (s *standbys) add(id hashmap.Print) *standby {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	place := s.all.Add(id)
@@ -59,7 +59,7 @@ func (s *standbys) add(id fingerprint.Print) *standby {
 }
 
 // release ends a claim. A standby that has no view any more is dropped. kept may be nil.
-func (s *standbys) release(id fingerprint.Print, kept *standby) {
+func (s *standbys) release(id hashmap.Print, kept *standby) {
 	switch {
 	case kept == nil:
 	case kept.view == nil:
@@ -77,10 +77,10 @@ func (s *standbys) release(id fingerprint.Print, kept *standby) {
 }
 
 // trim looks at a page of standbys from a key on, and drops those that match. It returns the next page's key, which is zero after the last.
-func (s *standbys) trim(from fingerprint.Print, most int, unwanted func(*standby) bool) (next fingerprint.Print) {
+func (s *standbys) trim(from hashmap.Print, most int, unwanted func(*standby) bool) (next hashmap.Print) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var dropped []fingerprint.Print
+	var dropped []hashmap.Print
 	for id, found := range s.all.From(from) {
 		if most--; most < 0 {
 			next = id
@@ -127,7 +127,7 @@ func (h *Host) shedStandbys() {
 		left = false
 		for _, t := range h.tables {
 			before := t.standbys.count()
-			t.standbys.trim(fingerprint.Random(), before/64+1, func(*standby) bool { return h.standbyRoom() < 0 })
+			t.standbys.trim(hashmap.Random(), before/64+1, func(*standby) bool { return h.standbyRoom() < 0 })
 			left = left || t.standbys.count() < before
 		}
 	}
@@ -145,7 +145,7 @@ func (t *table) adopt(id string, from []byte, s *standby) {
 
 // standBy keeps the state of a subject whose run has ended, since the subject may well come back. Its view must not be used again.
 func (a *incarnation) standBy() {
-	t, id := a.table, fingerprint.OfString(a.id)
+	t, id := a.table, hashmap.OfString(a.id)
 	if t.host.provisional != nil || a.view == nil || !a.view.Whole() {
 		return
 	}

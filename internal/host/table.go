@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // table holds one shard's subjects that are in memory, and carries mail to them.
@@ -26,7 +26,7 @@ type table struct {
 	leases       leaseGauge
 	standbys     standbys
 	// standbysSweptTo belongs to the sweep.
-	standbysSweptTo fingerprint.Print
+	standbysSweptTo hashmap.Print
 
 	mu          sync.Mutex
 	subjects    roll

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // A stack overflow, or running out of memory, ends the process before it can say whose handler did it, and the next
@@ -33,7 +33,7 @@ const (
 )
 
 // trialBackoff comes before a trial that follows a death, by their number.
-var trialBackoff = wait.Backoff{First: 500 * time.Millisecond, Last: 2 * time.Second}
+var trialBackoff = syncx.Backoff{First: 500 * time.Millisecond, Last: 2 * time.Second}
 
 // inputs is a set of pb.TrialInput.
 type inputs uint8
@@ -202,7 +202,7 @@ func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 // A read would not do: it needs no disk, and a trial's note stands for as long as two writes take. It returns nil if the host closes first.
 func (t *table) awaitSoleTrial(pause time.Duration) (makeWay func()) {
 	h := t.host
-	for quick := steadyWrite; wait.Sleep(h.ctx, pause); quick = min(2*quick, aloneFor) {
+	for quick := steadyWrite; syncx.Sleep(h.ctx, pause); quick = min(2*quick, aloneFor) {
 		select {
 		case h.soleTrial <- struct{}{}:
 		case <-h.ctx.Done():

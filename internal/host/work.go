@@ -6,7 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // A step costs about as much as the memory that it touches, so a subject holds only the parts that it is using.

@@ -9,13 +9,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/archiver"
-	"github.com/tessel-freight/tessel/internal/backup"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/store/segment"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 const (
@@ -68,7 +68,7 @@ func (n *lifetime) keepArchive() {
 	n.spawn(func(ctx context.Context) {
 		// The next server to keep the continuous backup may be unable to look up its time.
 		var backedUp time.Time
-		for ok := true; ok; ok = wait.Sleep(ctx, announceArchiveEvery) {
+		for ok := true; ok; ok = syncx.Sleep(ctx, announceArchiveEvery) {
 			status := g.archiver.Status()
 			own, failure := g.backups.Standing()
 			backedUp = backup.Later(backedUp, own, n.clock.Now())
@@ -84,7 +84,7 @@ func (n *lifetime) keepArchive() {
 }
 
 // reportArchive adds what the servers say of the archive, and of a recent restore.
-func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, view *roster.View) {
+func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, view *membership.View) {
 	now := n.clock.Now()
 	if m.GetBackupUnixMs() != 0 && now.Sub(time.UnixMilli(int64(m.Era))) < restoreIsNews {
 		status.Warnings = append(status.Warnings, "the site was restored, and has lost all that was saved after "+time.UnixMilli(m.BackupUnixMs).UTC().Format(time.RFC3339))

@@ -6,14 +6,14 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/dispatch"
-	"github.com/tessel-freight/tessel/internal/gateway"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/reply"
-	"github.com/tessel-freight/tessel/internal/route"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/routing/dispatch"
+	"github.com/tessel-freight/tessel/internal/routing/route"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/subject"
 )
 
 // backend is a site as the gateway needs it.

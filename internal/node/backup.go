@@ -10,13 +10,13 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/backup"
-	"github.com/tessel-freight/tessel/internal/control"
-	"github.com/tessel-freight/tessel/internal/disk"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/placement"
-	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 func (g *groups) offerBackups() {
@@ -45,7 +45,7 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 	case !slices.Contains(cfg.founders(), cfg.Name):
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
 	}
-	data, err := folder.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, cfg.owner(), rand.Uint64()|1)
+	data, err := datadir.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, cfg.owner(), rand.Uint64()|1)
 	if err != nil {
 		return err
 	}
@@ -53,14 +53,14 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 	return data.Restore(func() error { return cfg.fill(ctx, data, from) })
 }
 
-func (c *Config) fill(ctx context.Context, data *folder.Folder, from *backup.Reader) error {
+func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Reader) error {
 	var founders []*pb.Server
 	for _, name := range c.founders() {
 		founders = append(founders, &pb.Server{Name: name, Address: c.addresses()[name], State: tesselv1.ServerState_ACTIVE})
 	}
 	// It gets a new id, under which it believes no process of the earlier site.
 	site := placement.Restored(founders, c.Shards+1, c.Name)
-	files, err := disk.GuardManifest(c.Env.FS, data.Path(storeFolder))
+	files, err := diskhealth.GuardManifest(c.Env.FS, data.Path(storeFolder))
 	if err != nil {
 		return err
 	}
@@ -73,5 +73,5 @@ func (c *Config) fill(ctx context.Context, data *folder.Folder, from *backup.Rea
 		return err
 	}
 	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.Taken.AsTime().UnixMilli()
-	return control.Plant(data, site)
+	return controller.Plant(data, site)
 }

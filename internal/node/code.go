@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -22,13 +22,13 @@ const (
 )
 
 func (n *lifetime) announceUnreadable(ctx context.Context) {
-	for wait.Sleep(ctx, unreadableEvery) {
+	for syncx.Sleep(ctx, unreadableEvery) {
 		n.roster.AnnounceUnreadable(false, n.host.Unreadable())
 	}
 }
 
 // viewFor is the view of the hosts that can read a subject. It is empty if the shard does not answer.
-func (n *lifetime) viewFor(id string) (_ *roster.View, kindName string) {
+func (n *lifetime) viewFor(id string) (_ *membership.View, kindName string) {
 	parsed, _ := subject.Parse(id)
 	view, answered := n.roster.View().For(id, parsed.Kind, func(q *pb.Query) *pb.Answer {
 		ctx, cancel := context.WithTimeout(context.Background(), needsTime)
@@ -37,13 +37,13 @@ func (n *lifetime) viewFor(id string) (_ *roster.View, kindName string) {
 		return answer
 	})
 	if !answered {
-		return new(roster.View), parsed.Kind
+		return new(membership.View), parsed.Kind
 	}
 	return view, parsed.Kind
 }
 
 // codeInUse groups the hosts by what they run.
-func codeInUse(view *roster.View, tractors map[string]*tesselv1.Code) (groups []*tesselv1.CodeInUse) {
+func codeInUse(view *membership.View, tractors map[string]*tesselv1.Code) (groups []*tesselv1.CodeInUse) {
 	byCode := map[string]*tesselv1.CodeInUse{}
 	groupOf := func(code *tesselv1.Code) *tesselv1.CodeInUse {
 		key := string(pb.Encode(code))
@@ -71,7 +71,7 @@ func codeInUse(view *roster.View, tractors map[string]*tesselv1.Code) (groups []
 }
 
 // codeWarnings names the subjects that are stopped, or kept from where they belong, by code that cannot read them.
-func codeWarnings(view *roster.View, tractors []*tesselv1.TractorStatus) (warnings []string) {
+func codeWarnings(view *membership.View, tractors []*tesselv1.TractorStatus) (warnings []string) {
 	for _, name := range slices.Sorted(maps.Keys(view.Heard)) {
 		member := view.Heard[name]
 		for _, u := range member.Unreadable {

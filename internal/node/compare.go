@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/jury"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
 // rebuildSpread keeps servers that are outvoted at one time from giving up their stores at one time.
@@ -18,8 +18,8 @@ const rebuildSpread = 3 * time.Second
 
 // compareReplicas has this server's digests weighed against the others'.
 func (g *groups) compareReplicas() {
-	n, outvoted := g.node, wait.NewBell()
-	g.jury = jury.New(jury.Config{
+	n, outvoted := g.node, syncx.NewBell()
+	g.jury = consistency.New(consistency.Config{
 		Others: g.otherReplicas,
 		Found:  func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
 		Outvoted: func(shard uint32) {
@@ -27,7 +27,7 @@ func (g *groups) compareReplicas() {
 			outvoted.Ring()
 		},
 	})
-	n.mesh.Handle(roster.DigestChannel, func(from string, frame []byte) {
+	n.mesh.Handle(membership.DigestChannel, func(from string, frame []byte) {
 		if digest := new(pb.Digest); digest.UnmarshalVT(frame) == nil && g.shards.Get(digest.Shard) != nil {
 			g.jury.Theirs(from, digest)
 		}
@@ -53,14 +53,14 @@ func (g *groups) otherReplicas(shard uint32) []string {
 
 func (g *groups) digested(digest *pb.Digest, lap uint64) {
 	for _, server := range g.otherReplicas(digest.Shard) {
-		g.node.mesh.Send(server, roster.DigestChannel, pb.Encode(digest))
+		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(digest))
 	}
 	g.jury.Own(digest, lap)
 }
 
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
 func (g *groups) rebuildWhenSpared(ctx context.Context) {
-	for wait.Sleep(ctx, rand.N(rebuildSpread)) {
+	for syncx.Sleep(ctx, rand.N(rebuildSpread)) {
 		if g.spared() {
 			g.node.failed.Report(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
 			return

@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/archive"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/env/fdlimit"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/placement"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/trust"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/env/fdlimit"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // Member is a server, as its peers reach it.
@@ -70,8 +70,8 @@ type Config struct {
 	APIHosts []string
 	Kinds    []kind.Hosted
 	// TLS names the credential, if there is one. keys are what it holds, for every lifetime and guest.
-	TLS    trust.Files
-	keys   *trust.Keys
+	TLS    pki.Files
+	keys   *pki.Keys
 	shares fdlimit.Shares
 	// guest marks a worker that stands for a server of another site.
 	guest bool
@@ -92,11 +92,11 @@ func (c *Config) cacheShares() (awake, heads int64) {
 }
 
 func (c *Config) loadKeys() (err error) {
-	self := trust.Identity{Role: trust.Worker, Name: c.Name, Site: c.Site}
+	self := pki.Identity{Role: pki.Worker, Name: c.Name, Site: c.Site}
 	if c.isServer() {
-		self.Role = trust.Server
+		self.Role = pki.Server
 	}
-	c.keys, err = trust.LoadAs(c.Env, c.TLS, self)
+	c.keys, err = pki.LoadAs(c.Env, c.TLS, self)
 	return err
 }
 
@@ -145,6 +145,6 @@ func (c *Config) addresses() map[string]string {
 	return addresses
 }
 
-func (c *Config) owner() folder.Owner {
-	return folder.Owner{Cluster: c.Cluster, Site: c.Site, Name: c.Name, Layout: c.layoutOf(c.Shards)}
+func (c *Config) owner() datadir.Owner {
+	return datadir.Owner{Cluster: c.Cluster, Site: c.Site, Name: c.Name, Layout: c.layoutOf(c.Shards)}
 }

@@ -7,11 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-freight/tessel/internal/disk"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 const (
@@ -32,7 +32,7 @@ func storeIsDamaged(err error) bool {
 
 // openStore sets a damaged store aside and makes an empty one. The restart rule
 // then has its replicas catch up before they count.
-func (n *lifetime) openStore(files vfs.FS, data *folder.Folder) (*store.Store, error) {
+func (n *lifetime) openStore(files vfs.FS, data *datadir.Folder) (*store.Store, error) {
 	if _, err := listSetAside(data); err != nil {
 		return nil, err
 	}
@@ -54,8 +54,8 @@ func (n *lifetime) openStore(files vfs.FS, data *folder.Folder) (*store.Store, e
 	return n.tryStore(files, data)
 }
 
-func (n *lifetime) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, error) {
-	files, err := disk.GuardManifest(files, data.Path(storeFolder))
+func (n *lifetime) tryStore(files vfs.FS, data *datadir.Folder) (*store.Store, error) {
+	files, err := diskhealth.GuardManifest(files, data.Path(storeFolder))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (n *lifetime) tryStore(files vfs.FS, data *folder.Folder) (*store.Store, er
 }
 
 // listSetAside fails if too much has been set aside.
-func listSetAside(data *folder.Folder) (all []string, _ error) {
+func listSetAside(data *datadir.Folder) (all []string, _ error) {
 	for _, under := range []string{"", logFolder} {
 		paths, err := data.Aside(under)
 		if err != nil {

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/tessel-freight/tessel/internal/env/fdlimit"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/env/fdlimit"
 )
 
 // fitDescriptors holds each part of the process to its share of the limit of open files. Guests inherit the result.

@@ -15,13 +15,13 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // projection keeps all that a feed gives, by subject.
@@ -80,7 +80,7 @@ func only(t *testing.T, s *nodetest.Site, server string) tesselv1.SubjectsClient
 
 // hop reads a few small pages from one server, and then goes on at another, until ctx ends.
 func (p *projection) hop(ctx context.Context, t *testing.T, servers []tesselv1.SubjectsClient) {
-	for random := rand.New(rand.NewPCG(1, 2)); wait.Sleep(ctx, 300*time.Millisecond); {
+	for random := rand.New(rand.NewPCG(1, 2)); syncx.Sleep(ctx, 300*time.Millisecond); {
 		stay, leave := context.WithTimeout(ctx, time.Second)
 		stream, err := servers[random.IntN(len(servers))].FollowFeed(stay, &tesselv1.FollowFeedRequest{Cursor: p.cursor, Limit: 3})
 		for pages := random.IntN(8); err == nil && pages > 0; pages-- {
@@ -111,7 +111,7 @@ func TestAFeedHasNoGapOrRepeatThroughKillsCopiesAndMoves(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) { cfg.LogBudget = 16 << 10 }
 		load, c := s.Found().StartLoad(12, 300*time.Millisecond), s.Client()
-		live, hopping, readers := newProjection(), newProjection(), wait.NewGroup()
+		live, hopping, readers := newProjection(), newProjection(), syncx.NewGroup()
 		defer readers.Stop()
 		readers.Go(func(ctx context.Context) {
 			if err := live.follow(ctx, c, new(tesselv1.FollowFeedRequest)); ctx.Err() == nil {

@@ -12,20 +12,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/archiver"
-	"github.com/tessel-freight/tessel/internal/backup"
-	"github.com/tessel-freight/tessel/internal/consensus"
-	"github.com/tessel-freight/tessel/internal/control"
-	"github.com/tessel-freight/tessel/internal/disk"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/history"
-	"github.com/tessel-freight/tessel/internal/jury"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/placement"
-	"github.com/tessel-freight/tessel/internal/replica"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/twins"
+	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/shard/consistency"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
+	"github.com/tessel-freight/tessel/internal/storage/history"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 // groups is a process's replicas: of shards, and of the control group, which
@@ -33,38 +33,38 @@ import (
 type groups struct {
 	node    *lifetime
 	shards  *replica.Set
-	control atomic.Pointer[control.Replica]
+	control atomic.Pointer[controller.Replica]
 
 	files  vfs.FS
-	health atomic.Pointer[disk.Health]
-	data   *folder.Folder
+	health atomic.Pointer[diskhealth.Health]
+	data   *datadir.Folder
 	state  *store.Store
 	// engine is nil until the site map has given this server its Raft id.
-	engine atomic.Pointer[consensus.Engine]
+	engine atomic.Pointer[multiraft.Engine]
 	shared *replica.Config
 
 	backups *backup.Service
 	// archiver is nil unless the site has an archive.
 	archiver *archiver.Archiver
 	history  *history.Keeper
-	twins    *twins.Guard
-	jury     *jury.Jury
+	twins    *cloneguard.Guard
+	jury     *consistency.Jury
 	// dissent is set once the other replicas have outvoted this server's.
 	dissent atomic.Pointer[string]
 }
 
 // attach gives a server's groups their disk and their way to other servers.
-func (g *groups) attach(files vfs.FS, data *folder.Folder, state *store.Store) {
+func (g *groups) attach(files vfs.FS, data *datadir.Folder, state *store.Store) {
 	g.files, g.data, g.state = files, data, state
-	g.health.Store(new(disk.Health))
+	g.health.Store(new(diskhealth.Health))
 	g.guardAgainstTwins()
 	g.compareReplicas()
 	g.offerBackups()
 	g.archiver = g.newArchiver()
 	g.keepHistory()
-	g.node.mesh.Handle(roster.ShardClockChannel, func(from string, frame []byte) {
+	g.node.mesh.Handle(membership.ShardClockChannel, func(from string, frame []byte) {
 		if answer := g.shards.HearClock(frame); answer != nil {
-			g.node.mesh.Send(from, roster.ShardClockChannel, answer)
+			g.node.mesh.Send(from, membership.ShardClockChannel, answer)
 		}
 	})
 	g.transport().deliverTo(&g.engine, map[purpose]func(io.ReadWriteCloser){forBackup: g.backups.Serve, forSegments: g.history.Serve})
@@ -79,8 +79,8 @@ func (g *groups) open() error {
 		return nil
 	}
 	n, cfg := g.node, &g.node.cfg
-	self := consensus.NodeID(n.maps.Map().ID(cfg.Name))
-	engine, err := consensus.Open(consensus.Config{
+	self := multiraft.NodeID(n.maps.Map().ID(cfg.Name))
+	engine, err := multiraft.Open(multiraft.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 	})
@@ -91,18 +91,18 @@ func (g *groups) open() error {
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
 		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Grant: n.host.Grant, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Imported: g.history.Survey,
-		AskClock: func(to consensus.NodeID, frame []byte) bool {
-			return n.mesh.Send(g.transport().name(to), roster.ShardClockChannel, frame)
+		AskClock: func(to multiraft.NodeID, frame []byte) bool {
+			return n.mesh.Send(g.transport().name(to), membership.ShardClockChannel, frame)
 		},
 	}
 	return g.reportSetAside()
 }
 
 // servers lists all that have not been removed.
-func (g *groups) servers() (ids []consensus.NodeID) {
+func (g *groups) servers() (ids []multiraft.NodeID) {
 	for i, server := range g.node.maps.Map().Servers {
 		if server.State != tesselv1.ServerState_REMOVED {
-			ids = append(ids, consensus.NodeID(i+1))
+			ids = append(ids, multiraft.NodeID(i+1))
 		}
 	}
 	return ids
@@ -125,7 +125,7 @@ func (g *groups) stopControl() {
 	}
 }
 
-func (g *groups) Start(group uint32, founders []consensus.NodeID) error {
+func (g *groups) Start(group uint32, founders []multiraft.NodeID) error {
 	if err := g.open(); err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (g *groups) Start(group uint32, founders []consensus.NodeID) error {
 		defer g.history.Survey()
 		return g.shards.Add(g.shared, group, founders)
 	}
-	r, err := control.Start(control.Config{
+	r, err := controller.Start(controller.Config{
 		Group: group, Self: g.shared.Self, Engine: g.shared.Engine, Folder: g.data,
 		Maps: g.node.maps, Roster: g.shared.Roster, Clock: g.shared.Clock, Log: g.shared.Log,
 		HistoryWait: cmp.Or(g.node.cfg.HistoryWait, placement.HistoryWait),
@@ -148,18 +148,18 @@ func (g *groups) Erase(group uint32) error {
 	}
 	if g.isControl(group) {
 		g.stopControl()
-		return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), control.Erase(g.data))
+		return errors.Join(g.shared.Engine.Drop(multiraft.GroupID(group)), controller.Erase(g.data))
 	}
 	g.shards.Stop(group)
 	g.jury.Forget(group)
-	return errors.Join(g.shared.Engine.Drop(consensus.GroupID(group)), g.state.Drop(group))
+	return errors.Join(g.shared.Engine.Drop(multiraft.GroupID(group)), g.state.Drop(group))
 }
 
 func (g *groups) Flush() error { return g.shared.Engine.Flush() }
 
 // remains finds what a folder without a site map has left of its site.
-func (n *lifetime) remains(data *folder.Folder) (_ *pb.SiteMap, used bool, _ error) {
-	state, err := control.Stored(data)
+func (n *lifetime) remains(data *datadir.Folder) (_ *pb.SiteMap, used bool, _ error) {
+	state, err := controller.Stored(data)
 	if err != nil || state != nil {
 		return state.GetMap(), true, err
 	}
@@ -169,7 +169,7 @@ func (n *lifetime) remains(data *folder.Folder) (_ *pb.SiteMap, used bool, _ err
 	return nil, true, err
 }
 
-func (g *groups) Raft(group uint32) *consensus.Group {
+func (g *groups) Raft(group uint32) *multiraft.Group {
 	if r := g.shards.Get(group); r != nil {
 		return r.Raft()
 	}
@@ -231,7 +231,7 @@ func (g *groups) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answe
 
 // ownReplicas is what a server's host needs for its standbys.
 type ownReplicas struct {
-	*folder.Following
+	*datadir.Following
 	node *lifetime
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/tessel-freight/tessel/internal/history"
+	"github.com/tessel-freight/tessel/internal/storage/history"
 )
 
 // keepHistory has the server seal, repair and scrub its shards' history.

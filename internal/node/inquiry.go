@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // inquiryTime bounds the wait for another host's answer.
@@ -23,15 +23,15 @@ type inquiries struct {
 // listen starts to answer, once the node has its host.
 func (q *inquiries) listen() {
 	n := q.node
-	n.mesh.Handle(roster.InquiryChannel, func(from string, data []byte) {
+	n.mesh.Handle(membership.InquiryChannel, func(from string, data []byte) {
 		if inquiry := new(pb.Inquiry); inquiry.UnmarshalVT(data) == nil {
 			n.host.AtWork(inquiry.Subject, inquiry.Commitment, func(atWork bool) {
 				inquiry.AtWork = atWork
-				n.mesh.Send(from, roster.InquiryAnswerChannel, pb.Encode(inquiry))
+				n.mesh.Send(from, membership.InquiryAnswerChannel, pb.Encode(inquiry))
 			})
 		}
 	})
-	n.mesh.Handle(roster.InquiryAnswerChannel, func(_ string, data []byte) {
+	n.mesh.Handle(membership.InquiryAnswerChannel, func(_ string, data []byte) {
 		if answer := new(pb.Inquiry); answer.UnmarshalVT(data) == nil {
 			if asker, waits := q.open.LoadAndDelete(answer.Nonce); waits {
 				asker.(chan bool) <- answer.AtWork
@@ -52,7 +52,7 @@ func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) b
 	nonce, answer := rand.Uint64(), make(chan bool, 1)
 	q.open.Store(nonce, answer)
 	defer q.open.Delete(nonce)
-	q.node.mesh.Send(host, roster.InquiryChannel, pb.Encode(&pb.Inquiry{Nonce: nonce, Subject: subject, Commitment: commitment}))
+	q.node.mesh.Send(host, membership.InquiryChannel, pb.Encode(&pb.Inquiry{Nonce: nonce, Subject: subject, Commitment: commitment}))
 	select {
 	case atWork := <-answer:
 		return atWork

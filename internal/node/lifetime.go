@@ -10,23 +10,23 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/dispatch"
-	"github.com/tessel-freight/tessel/internal/fleet"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/gateway"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/reconciler"
+	"github.com/tessel-freight/tessel/internal/cluster/recovery"
+	"github.com/tessel-freight/tessel/internal/cluster/sitetime"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/edge/liveness"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/mesh"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/replica"
-	"github.com/tessel-freight/tessel/internal/rescue"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/route"
-	"github.com/tessel-freight/tessel/internal/sitemap"
-	"github.com/tessel-freight/tessel/internal/sitetime"
-	"github.com/tessel-freight/tessel/internal/upkeep"
-	"github.com/tessel-freight/tessel/internal/version"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/routing/dispatch"
+	"github.com/tessel-freight/tessel/internal/routing/route"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // lease is how long after asking its shard a server or worker may start an
@@ -41,33 +41,33 @@ type lifetime struct {
 	cfg  Config
 	boot uint64
 	// data is nil on a worker.
-	data *folder.Folder
+	data *datadir.Folder
 
-	mesh       *mesh.Mesh
-	roster     *roster.Roster
+	mesh       *transport.Mesh
+	roster     *membership.Roster
 	clock      *sitetime.Keeper
-	fleet      *fleet.Fleet
-	maps       *sitemap.Keeper
+	fleet      *liveness.Fleet
+	maps       *topology.Keeper
 	groups     *groups
-	upkeep     *upkeep.Keeper
+	upkeep     *reconciler.Keeper
 	router     *route.Router
 	host       *host.Host
 	dispatcher *dispatch.Dispatcher
 	gateway    *gateway.Gateway
 	visits     visits
-	rescuer    *rescue.Rescuer
+	rescuer    *recovery.Rescuer
 	room       room
 
-	failed wait.Failure
+	failed syncx.Failure
 	// closed ends when the lifetime has.
 	closed context.Context
-	parts  wait.Closers
+	parts  syncx.Closers
 }
 
 // begin starts a lifetime's parts, from a complete config.
 func begin(cfg Config) (*lifetime, error) {
 	cfg.recallShards()
-	n := &lifetime{cfg: cfg, boot: rand.Uint64() | 1, failed: wait.NewFailure()}
+	n := &lifetime{cfg: cfg, boot: rand.Uint64() | 1, failed: syncx.NewFailure()}
 	var end context.CancelFunc
 	n.closed, end = context.WithCancel(context.Background())
 	n.parts.AddStop(end)
@@ -104,7 +104,7 @@ func (n *lifetime) Close() error { return n.parts.Close() }
 
 // spawn runs a task until the lifetime ends.
 func (n *lifetime) spawn(task func(context.Context)) {
-	tasks := wait.NewGroup()
+	tasks := syncx.NewGroup()
 	tasks.Go(task)
 	n.parts.AddStop(tasks.Stop)
 }
@@ -118,8 +118,8 @@ func (n *lifetime) startWorker() error {
 }
 
 // run sets the assembled parts going.
-func (n *lifetime) run(replicas upkeep.Replicas) {
-	n.upkeep = upkeep.Start(upkeep.Config{
+func (n *lifetime) run(replicas reconciler.Replicas) {
+	n.upkeep = reconciler.Start(reconciler.Config{
 		Maps: n.maps, Roster: n.roster, Replicas: replicas, Host: n.host, Shards: n.router,
 		Clock: n.cfg.Env.Clock, Log: n.cfg.Log, Fatal: n.failed.Report,
 	})
@@ -131,7 +131,7 @@ func (n *lifetime) run(replicas upkeep.Replicas) {
 }
 
 // assemble makes the parts that servers and workers share.
-func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *pb.Presence) (err error) {
+func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *pb.Presence) (err error) {
 	cfg := &n.cfg
 	n.data = data
 	for _, hosted := range cfg.Kinds {
@@ -153,17 +153,17 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 			return err
 		}
 	}
-	n.mesh = mesh.New(mesh.Config{
+	n.mesh = transport.New(transport.Config{
 		Cluster: cfg.meshName(), OtherCluster: n.meetOtherSite,
 		Name: cfg.Name, Boot: n.boot, Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
-		Keys: cfg.keys, Site: cfg.Site, OpenTo: roster.OpenChannels(),
+		Keys: cfg.keys, Site: cfg.Site, OpenTo: membership.OpenChannels(),
 	})
 	n.parts.Add(n.mesh.Close)
-	n.roster = roster.New(roster.Config{
+	n.roster = membership.New(membership.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
 	})
 	n.clock = sitetime.New(cfg.Env.Clock, n.mesh, n.roster, cfg.Log)
-	n.maps, err = sitemap.Start(sitemap.Config{
+	n.maps, err = topology.Start(topology.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
 		Remains: func() (*pb.SiteMap, bool, error) { return n.remains(data) },
@@ -172,9 +172,9 @@ func (n *lifetime) assemble(peers net.Listener, data *folder.Folder, presence *p
 		return err
 	}
 	n.parts.AddStop(n.maps.Close)
-	n.fleet = fleet.New(n.mesh, n.roster, n.clock)
+	n.fleet = liveness.New(n.mesh, n.roster, n.clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards)}
-	n.rescuer = rescue.New(rescue.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Clock: cfg.Env.Clock, Raft: n.groups.Raft})
+	n.rescuer = recovery.New(recovery.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Clock: cfg.Env.Clock, Raft: n.groups.Raft})
 	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	awake, _ := cfg.cacheShares()

@@ -16,15 +16,15 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // timedLoad sends 200 requests a second to 60 subjects, whether or not earlier ones were answered.
 type timedLoad struct {
-	tasks *wait.Group
+	tasks *syncx.Group
 
 	mu      sync.Mutex
 	timings []*timing
@@ -33,12 +33,12 @@ type timedLoad struct {
 type timing struct{ began, saved time.Time }
 
 func startTimedLoad(t *testing.T, c *client.Client, padding int) *timedLoad {
-	tasks := wait.NewGroup()
+	tasks := syncx.NewGroup()
 	l := &timedLoad{tasks: tasks}
 	data := pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: "e", Data: bytes.Repeat([]byte("1"), 1+padding)}}})
 	t.Cleanup(tasks.Stop)
 	tasks.Go(func(ctx context.Context) {
-		for n := 0; wait.Sleep(ctx, 5*time.Millisecond); n++ {
+		for n := 0; syncx.Sleep(ctx, 5*time.Millisecond); n++ {
 			tasks.Go(func(ctx context.Context) {
 				timed := &timing{began: time.Now()}
 				l.mu.Lock()
@@ -75,12 +75,12 @@ func (l *timedLoad) measure(span time.Duration) (p99, longest time.Duration) {
 func (s *sickSite) delay(name string, by time.Duration) { s.Net.SetDelay(name, fault.Anyone, by) }
 
 // keepStalling cuts a link for 100 to 300 ms at a time, with gaps of up to twice the mean.
-func keepStalling(s *nodetest.Site, tasks *wait.Group, a, b string, meanGap time.Duration) {
+func keepStalling(s *nodetest.Site, tasks *syncx.Group, a, b string, meanGap time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(a[len(a)-1]), uint64(b[len(b)-1])))
 	tasks.Go(func(ctx context.Context) {
-		for wait.Sleep(ctx, time.Duration(random.Int64N(int64(2*meanGap)))) {
+		for syncx.Sleep(ctx, time.Duration(random.Int64N(int64(2*meanGap)))) {
 			s.Net.CutBoth(a, b)
-			wait.Sleep(ctx, time.Duration(100+random.IntN(200))*time.Millisecond)
+			syncx.Sleep(ctx, time.Duration(100+random.IntN(200))*time.Millisecond)
 			s.Net.HealBoth(a, b)
 		}
 	})
@@ -88,27 +88,27 @@ func keepStalling(s *nodetest.Site, tasks *wait.Group, a, b string, meanGap time
 
 // limps are the ways for s1 to be slow. Each lasts until its tasks stop.
 var limps = map[string]struct {
-	begin  func(*sickSite, *wait.Group)
+	begin  func(*sickSite, *syncx.Group)
 	reason string
 	// avoidedAfter is when the site's p99 must be back.
 	avoidedAfter time.Duration
 	// mayBeFenced says that the server falls quiet for long enough to be a suspect.
 	mayBeFenced bool
 }{
-	"late packets": {func(s *sickSite, tasks *wait.Group) {
+	"late packets": {func(s *sickSite, tasks *syncx.Group) {
 		s.delay("s1", 40*time.Millisecond)
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.delay("s1", 0) })
 	}, "round trips to it take 4", 2 * time.Second, false},
-	"lost packets": {func(s *sickSite, tasks *wait.Group) {
+	"lost packets": {func(s *sickSite, tasks *syncx.Group) {
 		s.Net.SetFlaws("s1", fault.Flaws{Loss: 0.1})
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.Net.SetFlaws("s1", fault.Flaws{}) })
 	}, "", 2 * time.Second, true},
-	"stalling links": {func(s *sickSite, tasks *wait.Group) {
+	"stalling links": {func(s *sickSite, tasks *syncx.Group) {
 		for _, other := range append(s.Servers()[1:], "client") {
 			keepStalling(s.Site, tasks, "s1", other, 200*time.Millisecond)
 		}
 	}, "round trips to it take", 5 * time.Second, false},
-	"slow flushes": {func(s *sickSite, tasks *wait.Group) {
+	"slow flushes": {func(s *sickSite, tasks *syncx.Group) {
 		s.stall(30*time.Millisecond, "s1")
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.stall(0, "s1") })
 	}, "its flushes take 30ms", 2 * time.Second, false},
@@ -120,7 +120,7 @@ func TestASiteRoutesAroundASlowServer(t *testing.T) {
 			t.Run(fmt.Sprint(name, " on ", servers), func(t *testing.T) {
 				inSickSite(t, servers, func(t *testing.T, s *sickSite) {
 					s.stall(time.Millisecond, s.Servers()...)
-					checked, load, faults := s.StartLoad(12, time.Second), startTimedLoad(t, s.Client(), 0), wait.NewGroup()
+					checked, load, faults := s.StartLoad(12, time.Second), startTimedLoad(t, s.Client(), 0), syncx.NewGroup()
 					defer faults.Stop()
 					calm, _ := load.measure(time.Second)
 					limp.begin(s, faults)

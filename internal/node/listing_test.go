@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/paging"
-	"github.com/tessel-freight/tessel/internal/refusal"
 )
 
 func subjectsListed(t *testing.T, list iter.Seq2[*tesselv1.SubjectSummary, error]) (ids []string) {

@@ -16,13 +16,13 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/builtin"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/subject"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // epochs adds up how often the subjects have begun on a host.
@@ -73,18 +73,18 @@ func TestNeedlessFailoversCancelNothingAndLeaveNothingInDoubt(t *testing.T) {
 						mu.Lock()
 						rings[call.IdempotencyKey]++
 						mu.Unlock()
-						wait.Sleep(ctx, 50*time.Millisecond)
+						syncx.Sleep(ctx, 50*time.Millisecond)
 						return nil, ctx.Err()
 					}})
 				}
-				c, visitors, visits := s.Found().Client(), wait.NewGroup(), 0
+				c, visitors, visits := s.Found().Client(), syncx.NewGroup(), 0
 				defer visitors.Stop()
 				var subjects []string
 				for i := range 24 {
 					id := fmt.Sprint("yard/porch/", i)
 					subjects = append(subjects, id)
 					visitors.Go(func(ctx context.Context) {
-						for pause := time.Duration(i) * 3 * time.Millisecond; wait.Sleep(ctx, pause); pause = 70 * time.Millisecond {
+						for pause := time.Duration(i) * 3 * time.Millisecond; syncx.Sleep(ctx, pause); pause = 70 * time.Millisecond {
 							_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: id, Command: "visit", Data: []byte("1")})
 							assert.NoError(t, err)
 							mu.Lock()

@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/disk"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/twins"
-	"github.com/tessel-freight/tessel/internal/wait"
-	"github.com/tessel-freight/tessel/internal/wal"
+	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/raft/wal"
+	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 // restartEvery spaces a server's lifetimes, and its attempts to start on a full disk.
@@ -30,7 +30,7 @@ type Process struct {
 	cfg Config
 	// life is nil between lifetimes.
 	life   atomic.Pointer[lifetime]
-	tasks  *wait.Group
+	tasks  *syncx.Group
 	failed chan error
 	close  func() error
 	// falseStarts counts the lifetimes in a row that the store's damage ended early, while they led nothing.
@@ -45,7 +45,7 @@ func Start(cfg Config) (*Process, error) {
 	if err := cfg.loadKeys(); err != nil {
 		return nil, err
 	}
-	p := &Process{cfg: cfg, tasks: wait.NewGroup(), failed: make(chan error, 1)}
+	p := &Process{cfg: cfg, tasks: syncx.NewGroup(), failed: make(chan error, 1)}
 	if err := p.begin(); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func Start(cfg Config) (*Process, error) {
 		p.tasks.Stop()
 		if life := p.life.Load(); life != nil {
 			// What a full disk kept the store from writing is in the log.
-			if err := life.Close(); !disk.NoRoom(err) {
+			if err := life.Close(); !diskhealth.NoRoom(err) {
 				return err
 			}
 		}
@@ -86,7 +86,7 @@ func (p *Process) Close() error { return p.close() }
 // begin starts a lifetime, unless there is no room for one.
 func (p *Process) begin() error {
 	life, err := begin(p.cfg)
-	if disk.NoRoom(err) && !errors.Is(err, store.ErrStuck) {
+	if diskhealth.NoRoom(err) && !errors.Is(err, store.ErrStuck) {
 		p.cfg.Log.Error("waiting for room on the disk", "error", err)
 		return nil
 	}
@@ -121,7 +121,7 @@ func (p *Process) supervise(ctx context.Context) error {
 
 func restartMends(cause error) bool {
 	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || errors.Is(cause, env.ErrUnreadable) ||
-		disk.NoRoom(cause) || errors.Is(cause, twins.ErrReplaced)
+		diskhealth.NoRoom(cause) || errors.Is(cause, cloneguard.ErrReplaced)
 }
 
 // end closes a failed lifetime, or says why no other can follow it.

@@ -13,15 +13,15 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/trust/trusttest"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 )
 
 func TestClientsLearnOfARevokedServer(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := secureSite(t, nodetest.NewNetwork(1), trusttest.New(t), "yard").Found()
-		credential := trusttest.File(t, s.Authority.Issue(trust.Identity{Role: trust.Read, Name: "kim"}))
+		s := secureSite(t, nodetest.NewNetwork(1), pkitest.New(t), "yard").Found()
+		credential := pkitest.File(t, s.Authority.Issue(pki.Identity{Role: pki.Read, Name: "kim"}))
 		connect := func(machine string) *client.Client {
 			c, err := client.New([]string{"yard1:2"}, client.WithCredential(credential), client.WithDialer(s.Net.Boot(machine).Dial))
 			require.NoError(t, err)
@@ -38,7 +38,7 @@ func TestClientsLearnOfARevokedServer(t *testing.T) {
 		require.NoError(t, ask(running))
 
 		// The thief keeps the list that the stolen server had.
-		s.Authority.Revoke(trusttest.Read(t, s.Disks["yard1"], "/credential.pem"))
+		s.Authority.Revoke(pkitest.Read(t, s.Disks["yard1"], "/credential.pem"))
 		s.Authority.Install(s.Disks["yard2"], nil)
 		time.Sleep(5 * time.Second)
 		s.Kill("yard2", "yard3")
@@ -46,7 +46,7 @@ func TestClientsLearnOfARevokedServer(t *testing.T) {
 		require.ErrorContains(t, ask(running), "is revoked")
 
 		require.NoError(t, ask(connect("unaware")), "the stolen server still answers")
-		trusttest.Write(t, vfs.Default, filepath.Join(filepath.Dir(credential), trust.RevocationsFile), s.Authority.List())
+		pkitest.Write(t, vfs.Default, filepath.Join(filepath.Dir(credential), pki.RevocationsFile), s.Authority.List())
 		require.ErrorContains(t, ask(connect("laptop")), "is revoked")
 	})
 }

@@ -6,18 +6,18 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/consensus"
-	"github.com/tessel-freight/tessel/internal/control"
-	"github.com/tessel-freight/tessel/internal/disk"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
 )
 
 // watchDisk has the site told how this server's disk stands.
-func (n *lifetime) watchDisk(files *disk.FS) {
-	n.parts.AddStop(disk.Watch(disk.Config{
+func (n *lifetime) watchDisk(files *diskhealth.FS) {
+	n.parts.AddStop(diskhealth.Watch(diskhealth.Config{
 		FS: files, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Log: n.cfg.Log,
-		Changed: func(health disk.Health) {
+		Changed: func(health diskhealth.Health) {
 			n.groups.health.Store(&health)
 			n.roster.Announce(func(p *pb.Presence) { p.DiskFull, p.FlushLagMs = health.Full, uint32(health.Lag.Milliseconds()) })
 		},
@@ -40,7 +40,7 @@ func (g *groups) flushWait() time.Duration {
 	return 0
 }
 
-func (g *groups) full(group consensus.GroupID) bool {
+func (g *groups) full(group multiraft.GroupID) bool {
 	return g.health.Load().Full && !g.isControl(uint32(group))
 }
 
@@ -65,7 +65,7 @@ func (n *lifetime) followRoom(ctx context.Context) {
 		view, changed := n.roster.Watch()
 		m, refusals := n.maps.Map(), map[uint32]*tesselv1.Refusal{}
 		for shard := range uint32(n.cfg.Shards) {
-			if full := control.LacksRoom(m, view, shard); full != "" {
+			if full := controller.LacksRoom(m, view, shard); full != "" {
 				refusals[shard] = refusal.New(refusal.DiskFull, "shard %d cannot save, since %s", shard, full)
 			}
 		}

@@ -7,14 +7,14 @@ import (
 	"net"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/disk"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/gateway"
-	"github.com/tessel-freight/tessel/internal/metrics"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/relay"
-	"github.com/tessel-freight/tessel/internal/store"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/relay"
+	"github.com/tessel-freight/tessel/internal/node/metrics"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 func (n *lifetime) startServer() error {
@@ -56,11 +56,11 @@ func (n *lifetime) startServer() error {
 	return n.serveAPI(api, tractors)
 }
 
-func (n *lifetime) openDisk() (*disk.FS, *folder.Folder, *store.Store, error) {
+func (n *lifetime) openDisk() (*diskhealth.FS, *datadir.Folder, *store.Store, error) {
 	cfg := &n.cfg
-	files := disk.NewFS(cfg.Env.FS, cfg.DataDir)
+	files := diskhealth.NewFS(cfg.Env.FS, cfg.DataDir)
 	n.parts.AddStop(files.Retire)
-	data, err := folder.Open(files, cfg.DataDir, cfg.Env.Machine, cfg.owner(), n.boot)
+	data, err := datadir.Open(files, cfg.DataDir, cfg.Env.Machine, cfg.owner(), n.boot)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tessel-freight/tessel/internal/folder"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/sitemap"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // DefaultShards is for new sites. It gives each of 24 servers a shard to lead, and each of 75 a replica.
@@ -45,7 +45,7 @@ func (c *Config) recallShards() {
 		c.Shards = int(found)
 	}
 	if c.isServer() {
-		if stored := c.shardsIn(folder.StoredLayout(c.Env.FS, c.DataDir)); stored != 0 {
+		if stored := c.shardsIn(datadir.StoredLayout(c.Env.FS, c.DataDir)); stored != 0 {
 			c.Shards = stored
 		}
 	}
@@ -60,13 +60,13 @@ func (n *lifetime) meetOtherSite(meshName string, status []byte) {
 		return
 	}
 	if shards := cfg.shardsIn(layout); shards != 0 {
-		n.failed.Report(sitemap.ShardsError{Site: shards, Own: cfg.Shards})
+		n.failed.Report(topology.ShardsError{Site: shards, Own: cfg.Shards})
 	}
 }
 
 // adoptShards reports whether a lifetime ended for its number of shards alone, and the next will have the site's.
 func (n *lifetime) adoptShards(cause error) bool {
-	other, differs := errors.AsType[sitemap.ShardsError](cause)
+	other, differs := errors.AsType[topology.ShardsError](cause)
 	if !differs || n.cfg.foundShards == nil {
 		return false
 	}

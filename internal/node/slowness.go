@@ -3,15 +3,15 @@ package node
 import (
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/limp"
-	"github.com/tessel-freight/tessel/internal/upkeep"
+	"github.com/tessel-freight/tessel/internal/cluster/reconciler"
+	"github.com/tessel-freight/tessel/internal/cluster/slowness"
 )
 
 // watchSlowness has this server give up its work while it is much slower than its peers.
-func (n *lifetime) watchSlowness() *limp.Watcher {
-	return limp.New(limp.Config{
+func (n *lifetime) watchSlowness() *slowness.Watcher {
+	return slowness.New(slowness.Config{
 		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, CPUTime: n.cfg.Env.CPUTime, Log: n.cfg.Log,
-		Changed: func(v limp.Verdict) { n.upkeep.SetSlowness(upkeep.Slowness(v)) },
+		Changed: func(v slowness.Verdict) { n.upkeep.SetSlowness(reconciler.Slowness(v)) },
 	})
 }
 

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // narrowNet carries a byte each byteTime on the connections that it dials.
@@ -69,7 +69,7 @@ func TestALinkThatKeepsStallingBuildsNoBacklog(t *testing.T) {
 				caller, err := client.New([]string{"s1:2"}, client.WithDialer(s.Net.Boot("client").Dial), client.WithGivenAddressesOnly())
 				require.NoError(t, err)
 				t.Cleanup(func() { _ = caller.Close() })
-				checked, load, faults := s.StartLoad(6, time.Second), startTimedLoad(t, caller, 1500), wait.NewGroup()
+				checked, load, faults := s.StartLoad(6, time.Second), startTimedLoad(t, caller, 1500), syncx.NewGroup()
 				defer faults.Stop()
 				keepStalling(s, faults, "s1", "s2", 30*time.Millisecond)
 				time.Sleep(time.Second)

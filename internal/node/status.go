@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/control"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // relayedStatusTime bounds the wait for another site's server, which spends half of it at most on its roll call.
@@ -40,7 +40,7 @@ func (b backend) Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteSt
 func (n *lifetime) awaitAnyLeader(ctx context.Context) (group uint32, ok bool) {
 	for {
 		view, changed := n.roster.Watch()
-		if led := slices.IndexFunc(view.Leaders, func(l roster.Leader) bool { return l.Term != 0 }); led >= 0 {
+		if led := slices.IndexFunc(view.Leaders, func(l membership.Leader) bool { return l.Term != 0 }); led >= 0 {
 			return uint32(led), true
 		}
 		select {
@@ -58,12 +58,12 @@ func (n *lifetime) answerStatus(ctx context.Context, mapVersion uint64, patience
 }
 
 // awaitHandOvers returns a view in which no group is just between two leaders, if one comes soon.
-func (n *lifetime) awaitHandOvers(ctx context.Context, m *pb.SiteMap) *roster.View {
+func (n *lifetime) awaitHandOvers(ctx context.Context, m *pb.SiteMap) *membership.View {
 	ctx, cancel := context.WithTimeout(ctx, handOverTime)
 	defer cancel()
 	for {
 		view, changed := n.roster.Watch()
-		if ctx.Err() != nil || !control.MayBeHandingOver(m, view) {
+		if ctx.Err() != nil || !controller.MayBeHandingOver(m, view) {
 			return view
 		}
 		select {
@@ -84,7 +84,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 		m, changed = n.maps.Watch()
 	}
 	_, missing := n.roster.CallRoll(ctx)
-	status := control.Status(m, n.awaitHandOvers(ctx, m), missing, n.fleet.List())
+	status := controller.Status(m, n.awaitHandOvers(ctx, m), missing, n.fleet.List())
 	status.Problems = append(status.Problems, n.maps.Obstacles()...)
 	status.Warnings = append(status.Warnings, breakerWarnings(status.Hosts)...)
 	if outage := n.fleet.Outage(); outage != "" {

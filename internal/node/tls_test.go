@@ -10,21 +10,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/builtin"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/mesh"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/placement"
-	"github.com/tessel-freight/tessel/internal/roster"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/trust/trusttest"
 )
 
-func secureSite(t *testing.T, net *fault.MemNetwork, authority *trusttest.Authority, name string) *nodetest.Site {
+func secureSite(t *testing.T, net *fault.MemNetwork, authority *pkitest.Authority, name string) *nodetest.Site {
 	s := nodetest.NewSite(t, net, name, 3)
 	s.Authority = authority
 	return s
@@ -33,7 +33,7 @@ func secureSite(t *testing.T, net *fault.MemNetwork, authority *trusttest.Author
 func TestSiteWithTLSRidesOutFaultsAndNewCredentials(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := secureSite(t, nodetest.NewNetwork(1), trusttest.New(t), "yard").Found()
+		s := secureSite(t, nodetest.NewNetwork(1), pkitest.New(t), "yard").Found()
 		load := s.StartLoad(6, 100*time.Millisecond)
 		s.Net.CutBoth("yard1", "yard2")
 		time.Sleep(time.Second)
@@ -46,8 +46,8 @@ func TestSiteWithTLSRidesOutFaultsAndNewCredentials(t *testing.T) {
 
 		var old [][]byte
 		for name, disk := range s.Disks {
-			old = append(old, trusttest.Read(t, disk, "/credential.pem"))
-			s.Authority.Install(disk, s.Authority.Issue(trust.Identity{Role: trust.Server, Name: name, Site: s.Name}))
+			old = append(old, pkitest.Read(t, disk, "/credential.pem"))
+			s.Authority.Install(disk, s.Authority.Issue(pki.Identity{Role: pki.Server, Name: name, Site: s.Name}))
 		}
 		time.Sleep(3 * time.Second)
 		s.Authority.Revoke(old...)
@@ -63,7 +63,7 @@ func TestSiteWithTLSRidesOutFaultsAndNewCredentials(t *testing.T) {
 func TestWorkersAndGuestsHostWithTLS(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		net, authority := nodetest.NewNetwork(1), trusttest.New(t)
+		net, authority := nodetest.NewNetwork(1), pkitest.New(t)
 		east, west := secureSite(t, net, authority, "east"), secureSite(t, net, authority, "west").Found()
 		east.Adjust = func(cfg *node.Config) {
 			cfg.Others = map[string]node.OtherSite{"west": {Servers: west.Founders, Shards: nodetest.Shards, Host: true}}
@@ -73,10 +73,10 @@ func TestWorkersAndGuestsHostWithTLS(t *testing.T) {
 			Cluster: "test", Site: "west", Name: "w1", Servers: west.Founders, Shards: nodetest.Shards, Kinds: []kind.Hosted{builtin.Log(nil).Hosted()},
 			Env: env.Env{FS: vfs.NewMem(), Net: net.Boot("w1"), Clock: fault.NewFakeClock()}, Log: slog.New(slog.DiscardHandler),
 		}
-		cfg.TLS = authority.Install(cfg.Env.FS, authority.Issue(trust.Identity{Role: trust.Worker, Name: "w1", Site: "east"}))
+		cfg.TLS = authority.Install(cfg.Env.FS, authority.Issue(pki.Identity{Role: pki.Worker, Name: "w1", Site: "east"}))
 		_, err := node.Start(cfg)
 		require.ErrorContains(t, err, "is that of the worker w1 of site east")
-		authority.Install(cfg.Env.FS, authority.Issue(trust.Identity{Role: trust.Worker, Name: "w1", Site: "west"}))
+		authority.Install(cfg.Env.FS, authority.Issue(pki.Identity{Role: pki.Worker, Name: "w1", Site: "west"}))
 		worker, err := node.Start(cfg)
 		require.NoError(t, err)
 		defer worker.Close()
@@ -101,10 +101,10 @@ func TestWorkersAndGuestsHostWithTLS(t *testing.T) {
 func TestAWorkersCredentialMakesNoServerAndNoMap(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := secureSite(t, nodetest.NewNetwork(1), trusttest.New(t), "yard").Found()
-		poser := mesh.New(mesh.Config{
+		s := secureSite(t, nodetest.NewNetwork(1), pkitest.New(t), "yard").Found()
+		poser := transport.New(transport.Config{
 			Cluster: "test/yard (6 shards, founded by yard1, yard2, yard3)", Site: "yard", Name: "w1", Boot: 1,
-			Keys: s.Authority.Keys(s.Authority.Issue(trust.Identity{Role: trust.Worker, Name: "w1", Site: "yard"})),
+			Keys: s.Authority.Keys(s.Authority.Issue(pki.Identity{Role: pki.Worker, Name: "w1", Site: "yard"})),
 			Env:  env.Env{Net: s.Net.Boot("w1"), Clock: fault.NewFakeClock()},
 		})
 		poser.SetPeers(map[string]string{"yard1": "yard1:1", "yard2": "yard2:1", "yard3": "yard3:1"})
@@ -116,7 +116,7 @@ func TestAWorkersCredentialMakesNoServerAndNoMap(t *testing.T) {
 			var heard pb.Presence
 			require.NoError(t, heard.UnmarshalVT(peer.Status))
 			// A server that believed this map would stop, since it has no groups.
-			require.True(t, poser.Send(peer.Name, roster.MapChannel, pb.Encode(&pb.SiteMap{Format: placement.Format, SiteId: heard.SiteId, Version: 1000})))
+			require.True(t, poser.Send(peer.Name, membership.MapChannel, pb.Encode(&pb.SiteMap{Format: placement.Format, SiteId: heard.SiteId, Version: 1000})))
 		}
 		time.Sleep(5 * time.Second)
 		require.Nil(t, nodetest.Host(s.AwaitHealth(), "w1"))
@@ -129,26 +129,26 @@ func TestAWorkersCredentialMakesNoServerAndNoMap(t *testing.T) {
 func TestOnlyAServersCredentialCommandsTheControlGroup(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := secureSite(t, nodetest.NewNetwork(1), trusttest.New(t), "yard").Found()
+		s := secureSite(t, nodetest.NewNetwork(1), pkitest.New(t), "yard").Found()
 		leader := s.AwaitHealth().Control.Leader
-		ask := func(name string, id trust.Identity) *pb.Result {
-			peer := mesh.New(mesh.Config{
+		ask := func(name string, id pki.Identity) *pb.Result {
+			peer := transport.New(transport.Config{
 				Cluster: "test/yard (6 shards, founded by yard1, yard2, yard3)", Site: "yard", Name: name, Boot: 1,
 				Keys: s.Authority.Keys(s.Authority.Issue(id)), Env: env.Env{Net: s.Net.Boot(name), Clock: fault.NewFakeClock()},
 			})
 			replies := make(chan []byte, 1)
-			peer.Handle(roster.ReplyChannel, func(_ string, frame []byte) { replies <- frame })
+			peer.Handle(membership.ReplyChannel, func(_ string, frame []byte) { replies <- frame })
 			peer.SetPeers(map[string]string{leader: leader + ":1"})
 			peer.Start()
 			defer peer.Close()
 			time.Sleep(time.Second)
 			begin := &pb.Command{Command: &pb.Command_BeginDecision{BeginDecision: &tesselv1.BeginDecisionRequest{Server: "yard3"}}}
-			require.True(t, peer.Send(leader, roster.AskChannel, pb.Encode(&pb.Ask{Ticket: &pb.Ticket{Shard: nodetest.Shards}, Commands: [][]byte{pb.Encode(begin)}})))
+			require.True(t, peer.Send(leader, membership.AskChannel, pb.Encode(&pb.Ask{Ticket: &pb.Ticket{Shard: nodetest.Shards}, Commands: [][]byte{pb.Encode(begin)}})))
 			var reply pb.Reply
 			require.NoError(t, reply.UnmarshalVT(<-replies))
 			return pb.First(reply.Results)
 		}
-		require.Equal(t, "forbidden", ask("w1", trust.Identity{Role: trust.Worker, Name: "w1", Site: "yard"}).GetRefusal().GetCode())
-		require.NotZero(t, ask("east.e1", trust.Identity{Role: trust.Server, Name: "e1", Site: "east"}).GetToken().GetToken())
+		require.Equal(t, "forbidden", ask("w1", pki.Identity{Role: pki.Worker, Name: "w1", Site: "yard"}).GetRefusal().GetCode())
+		require.NotZero(t, ask("east.e1", pki.Identity{Role: pki.Server, Name: "e1", Site: "east"}).GetToken().GetToken())
 	})
 }

@@ -7,12 +7,12 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/tessel-freight/tessel/internal/bulk"
-	"github.com/tessel-freight/tessel/internal/consensus"
-	"github.com/tessel-freight/tessel/internal/mesh"
-	"github.com/tessel-freight/tessel/internal/roster"
-	"github.com/tessel-freight/tessel/internal/sitemap"
-	"github.com/tessel-freight/tessel/internal/twins"
+	"github.com/tessel-freight/tessel/internal/cluster/bulk"
+	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
 const siteIDBytes = 8
@@ -34,14 +34,14 @@ const (
 // raftTransport carries Raft over the mesh, which knows servers by name. Each
 // frame ends with the site's id, so a disk from another cluster is never believed.
 type raftTransport struct {
-	mesh  *mesh.Mesh
-	maps  *sitemap.Keeper
-	twins *twins.Guard
+	mesh  *transport.Mesh
+	maps  *topology.Keeper
+	twins *cloneguard.Guard
 }
 
 func (g *groups) guardAgainstTwins() {
 	n := g.node
-	g.twins = &twins.Guard{Mesh: n.mesh, Roster: n.roster, Clock: n.cfg.Env.Clock}
+	g.twins = &cloneguard.Guard{Mesh: n.mesh, Roster: n.roster, Clock: n.cfg.Env.Clock}
 	n.spawn(func(ctx context.Context) {
 		if err := g.twins.Run(ctx); err != nil {
 			n.failed.Report(err)
@@ -49,15 +49,15 @@ func (g *groups) guardAgainstTwins() {
 	})
 }
 
-func (t raftTransport) name(id consensus.NodeID) string {
+func (t raftTransport) name(id multiraft.NodeID) string {
 	return t.maps.Map().Server(uint64(id)).GetName()
 }
 
-func (t raftTransport) Send(to consensus.NodeID, frame []byte) {
-	t.mesh.SendNow(t.name(to), roster.RaftChannel, binary.LittleEndian.AppendUint64(frame, t.maps.Map().SiteId))
+func (t raftTransport) Send(to multiraft.NodeID, frame []byte) {
+	t.mesh.SendNow(t.name(to), membership.RaftChannel, binary.LittleEndian.AppendUint64(frame, t.maps.Map().SiteId))
 }
 
-func (t raftTransport) Dial(ctx context.Context, to consensus.NodeID) (io.ReadWriteCloser, error) {
+func (t raftTransport) Dial(ctx context.Context, to multiraft.NodeID) (io.ReadWriteCloser, error) {
 	return bulk.Dial(ctx, func(ctx context.Context) (io.ReadWriteCloser, error) { return t.connect(ctx, t.name(to), forRaft) })
 }
 
@@ -72,21 +72,21 @@ func (t raftTransport) connect(ctx context.Context, to string, why purpose) (io.
 	return stream, nil
 }
 
-func (t raftTransport) Silent(id consensus.NodeID) bool { return t.mesh.Silent(t.name(id)) }
+func (t raftTransport) Silent(id multiraft.NodeID) bool { return t.mesh.Silent(t.name(id)) }
 
-func (t raftTransport) Suspect(id consensus.NodeID) bool { return t.mesh.Suspect(t.name(id)) }
+func (t raftTransport) Suspect(id multiraft.NodeID) bool { return t.mesh.Suspect(t.name(id)) }
 
 // sender returns the Raft id of a server of this very site that has no twin, or else zero.
-func (t raftTransport) sender(name string, siteID uint64) consensus.NodeID {
+func (t raftTransport) sender(name string, siteID uint64) multiraft.NodeID {
 	if m := t.maps.Map(); m.GetSiteId() == siteID && t.twins.Trusts(name) {
-		return consensus.NodeID(m.ID(name))
+		return multiraft.NodeID(m.ID(name))
 	}
 	return 0
 }
 
 // deliverTo passes what other servers send to the engine, once there is one.
-func (t raftTransport) deliverTo(engine *atomic.Pointer[consensus.Engine], others map[purpose]func(io.ReadWriteCloser)) {
-	t.mesh.Handle(roster.RaftChannel, func(from string, frame []byte) {
+func (t raftTransport) deliverTo(engine *atomic.Pointer[multiraft.Engine], others map[purpose]func(io.ReadWriteCloser)) {
+	t.mesh.Handle(membership.RaftChannel, func(from string, frame []byte) {
 		e, end := engine.Load(), len(frame)-siteIDBytes
 		if e == nil || end < 0 {
 			return

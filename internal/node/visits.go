@@ -7,9 +7,9 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // visits are a server's ways into other sites. It joins one as a guest: a worker
@@ -20,11 +20,11 @@ type visits struct {
 
 	mu     sync.RWMutex
 	guests map[string]*lifetime // nil once closed
-	tasks  *wait.Group
+	tasks  *syncx.Group
 }
 
 func (v *visits) start(home *Config, machine env.Env) error {
-	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*lifetime{}, wait.NewGroup()
+	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*lifetime{}, syncx.NewGroup()
 	for site, other := range home.Others {
 		if site == home.Site {
 			continue // One list of sites may serve a whole cluster.
@@ -82,7 +82,7 @@ func (v *visits) replaceOnFailure(ctx context.Context, site string, guest *lifet
 		adopted := guest.adoptShards(cause)
 		if cause = errors.Join(cause, guest.Close()); !adopted {
 			guest.cfg.Log.Warn("joining the site again", "reason", cause)
-			wait.Sleep(ctx, restartEvery)
+			syncx.Sleep(ctx, restartEvery)
 		}
 	}
 	v.mu.Lock()

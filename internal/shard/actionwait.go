@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // actionWait describes the barrier that stands longest, or returns nil.

@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"github.com/tessel-freight/tessel/internal/fingerprint"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // cache keeps what plain steps need of some rows, without pointers. Writes go
 // through to the tables, so what it holds never changes an answer. A nil cache holds nothing.
 type cache[V any] struct {
-	rows fingerprint.Map[stamped[V]]
+	rows hashmap.Map[stamped[V]]
 	// now counts batches.
 	now uint32
 }
@@ -18,7 +18,7 @@ type stamped[V any] struct {
 }
 
 // get returns nil if the row is not there. The pointer is good until the cache changes.
-func (c *cache[V]) get(key fingerprint.Print) *V {
+func (c *cache[V]) get(key hashmap.Print) *V {
 	if c == nil {
 		return nil
 	}
@@ -28,7 +28,7 @@ func (c *cache[V]) get(key fingerprint.Print) *V {
 	return nil
 }
 
-func (c *cache[V]) set(key fingerprint.Print, row V) {
+func (c *cache[V]) set(key hashmap.Print, row V) {
 	if c != nil {
 		*c.rows.Add(key) = stamped[V]{row, c.now}
 	}
@@ -42,9 +42,9 @@ const evictionSample = 6
 func (c *cache[V]) trim(bytes int) {
 	c.now++
 	for c.rows.Len() > bytes/c.rows.BytesPerKey() {
-		var stalest fingerprint.Print
+		var stalest hashmap.Print
 		age, seen := uint32(0), 0
-		for key, kept := range c.rows.From(fingerprint.Random()) {
+		for key, kept := range c.rows.From(hashmap.Random()) {
 			if c.now-kept.set >= age {
 				stalest, age = key, c.now-kept.set
 			}

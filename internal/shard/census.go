@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // Census adds a shard to a summary. For one that is to be verified, it checks every journal against its hash chain.

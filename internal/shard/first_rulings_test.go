@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
-	"github.com/tessel-freight/tessel/internal/version"
 )
 
 func (r *rig) toldTo(tractor uint32) *tesselv1.Commitment {

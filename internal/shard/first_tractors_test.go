@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
-	"github.com/tessel-freight/tessel/internal/version"
 )
 
 func TestATryThatIsUnderWayIsKeptFromATractorOfTheFirstRelease(t *testing.T) {

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/subject"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // Fold returns a commitment as it stands after a valid change, which entry holds.

@@ -2,9 +2,9 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 func (v *view) forms(subject string) kind.Forms {

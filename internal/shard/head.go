@@ -3,9 +3,9 @@ package shard
 import (
 	"errors"
 
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // head is a subject's row and the end of its journal.
@@ -13,7 +13,7 @@ type head struct {
 	*pb.SubjectRow
 	tip
 	subject string
-	print   fingerprint.Print
+	print   hashmap.Print
 	// What the indexes say of the subject, so that save writes only changes.
 	indexedRun     uint64
 	indexedPending bool
@@ -21,9 +21,9 @@ type head struct {
 
 // head returns a subject's head, which is at position 0 if it does not exist.
 // A machine's is good until the end of the command.
-func (v *view) head(subject string) *head { return v.headOf(subject, fingerprint.OfString(subject)) }
+func (v *view) head(subject string) *head { return v.headOf(subject, hashmap.OfString(subject)) }
 
-func (v *view) headOf(subject string, key fingerprint.Print) *head {
+func (v *view) headOf(subject string, key hashmap.Print) *head {
 	h, fresh := v.heads.take(subject, key)
 	if !fresh {
 		return h

@@ -3,9 +3,9 @@ package shard
 import (
 	"strings"
 
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // tip is what a cache keeps of a head.
@@ -53,7 +53,7 @@ func (hs *heads) clone(subject string) string {
 }
 
 // take returns the present command's copy of a head, which is empty if it is fresh.
-func (hs *heads) take(subject string, key fingerprint.Print) (h *head, fresh bool) {
+func (hs *heads) take(subject string, key hashmap.Print) (h *head, fresh bool) {
 	switch {
 	case hs == nil:
 		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
@@ -80,7 +80,7 @@ func (hs *heads) take(subject string, key fingerprint.Print) (h *head, fresh boo
 func (hs *heads) endCommand() { hs.first.SubjectRow, hs.others = nil, nil }
 
 // exists reports whether a subject is known to have a journal.
-func (hs *heads) exists(key fingerprint.Print) bool {
+func (hs *heads) exists(key hashmap.Print) bool {
 	cached := hs.cached.get(key)
 	return cached != nil && cached.position > 0
 }

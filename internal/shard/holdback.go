@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // A tractor cannot know how full its outbox is, so that is no reason to reject its

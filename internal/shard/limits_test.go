@@ -10,13 +10,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/mesh"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
-	"github.com/tessel-freight/tessel/internal/uplink"
 )
 
 func TestWhatASubjectMayHaveWaiting(t *testing.T) {
@@ -86,7 +86,7 @@ func TestTheImageOfASubjectAtItsLimitsReachesAnyHost(t *testing.T) {
 
 	image := r.image(subject)
 	const absent = limits.SnapshotBytes + limits.TimerBytes + 2*limits.PageBytes // a snapshot, timers and an inbox
-	require.Less(t, image.SizeVT()+absent, min(mesh.MaxFrame, uplink.MaxCallBytes))
+	require.Less(t, image.SizeVT()+absent, min(transport.MaxFrame, uplink.MaxCallBytes))
 	require.Len(t, image.Commitments, limits.Unsettled)
 	first, last := image.Commitments[0], image.Commitments[limits.Unsettled-1]
 	require.Equal(t, []string{reason, reason}, []string{first.Doubt, first.HandlerFailure})

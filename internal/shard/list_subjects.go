@@ -5,14 +5,14 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/listing"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pagetoken"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // listSubjects reads the narrowest index that its filters allow.
 func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
-	after, valid := listing.After(q.GetPageToken())
+	after, valid := pagetoken.After(q.GetPageToken())
 	if !valid {
 		return Refused(invalid("the page token is not from this list"))
 	}
@@ -34,7 +34,7 @@ func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
 	for _, index := range indexes {
 		parts = append(parts, v.pageOfIndex(index, q, after))
 	}
-	return &pb.Answer{Answer: &pb.Answer_Subjects{Subjects: listing.Merge(parts, listing.Limit(q))}}
+	return &pb.Answer{Answer: &pb.Answer_Subjects{Subjects: pagetoken.Merge(parts, pagetoken.Limit(q))}}
 }
 
 // pageOfIndex lists an index whose keys go on with a subject. It seeks past whatever the
@@ -46,8 +46,8 @@ func (v *view) pageOfIndex(index rowKey, q *tesselv1.ListSubjectsRequest, after 
 		if id == "" {
 			break
 		}
-		if len(list.Subjects) == listing.Limit(q) || seeks == limits.PageItems {
-			list.NextPageToken = listing.Token(after)
+		if len(list.Subjects) == pagetoken.Limit(q) || seeks == limits.PageItems {
+			list.NextPageToken = pagetoken.Token(after)
 			break
 		}
 		if after, from = id, nextMatch(id, q); from == id {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tessel-freight/tessel/internal/chain"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 )
 
 // mirrorTables is a sorted list of rows. It drops what only a real shard acts on.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // The front of a queue, and all the fronts of one call of Outgoing, end at these sizes.

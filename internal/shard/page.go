@@ -3,7 +3,7 @@ package shard
 import (
 	"math"
 
-	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 )
 
 const unbounded = math.MaxInt

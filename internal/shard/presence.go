@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // Which tractors are heard is in no log. So a timer that waits for one has no

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // A request to a tractor passes through the inbox even if its caller did not ask to queue it. If its handler fails, the

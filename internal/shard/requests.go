@@ -5,11 +5,11 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // Request ids are filed under the generation of the shard's clock in which they
@@ -42,7 +42,7 @@ type lane struct{ sequence, generation uint64 }
 
 // newest returns the sequence of a lane's newest request, or 0 if there is none.
 func (v *view) newest(name string) uint64 {
-	key := fingerprint.OfString(name)
+	key := hashmap.OfString(name)
 	var l lane
 	if cached := v.lanes.get(key); cached != nil {
 		l = *cached
@@ -210,7 +210,7 @@ func (m *Machine) commitRequest(d *draft) {
 }
 
 func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
-	m.lanes.set(fingerprint.OfString(id.Name), lane{id.Sequence, generation(m.clock)})
+	m.lanes.set(hashmap.OfString(id.Name), lane{id.Sequence, generation(m.clock)})
 	m.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested}
 	m.writeRequest("", 0, id.Name)
 }
@@ -219,7 +219,7 @@ func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position 
 func (m *Machine) renewLane(name string) {
 	row, filed := m.recall("", 0, name)
 	if now := generation(m.clock); row != nil && filed != now {
-		m.lanes.set(fingerprint.OfString(name), lane{row.Sequence, now})
+		m.lanes.set(hashmap.OfString(name), lane{row.Sequence, now})
 		m.write(requestTable.key().request(now, "", 0, name), row)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // A site that is restored forgets the messages that it took after its backup. So a shard keeps its latest deliveries

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // withRuling adds to a commitment, as it is shown, the ruling on it that waits in the inbox.

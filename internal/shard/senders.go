@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/limits"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // Sender names a source of inbox items whose order is kept: a subject, a lane, a request with an id of its own, or a timer.

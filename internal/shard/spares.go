@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // spares is memory that one step after another is decoded into, checked in and written from.

@@ -1,6 +1,6 @@
 package shard
 
-import "github.com/tessel-freight/tessel/internal/chain"
+import "github.com/tessel-freight/tessel/internal/core/chain"
 
 // RowReader reads a sorted map of bytes.
 type RowReader interface {

@@ -2,10 +2,10 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/fingerprint"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/prefetch"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // windowCommands is how many commands are decoded and hashed before the first of them is applied.
@@ -33,7 +33,7 @@ type decoded struct {
 // preparedStep is a step with the print of its subject, its decoded entry, and its hash if it is hashable.
 type preparedStep struct {
 	*pb.Step
-	print       fingerprint.Print
+	print       hashmap.Print
 	hash        chain.Hash
 	entry       *tesselv1.Entry
 	undecodable error
@@ -93,7 +93,7 @@ func (m *Machine) decodeCommand(d *decoded, encoded []byte) {
 
 // prepare decodes a step's entry, and starts to fetch what its check will look up.
 func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder) {
-	s.Step, s.print = step, fingerprint.OfString(step.Subject)
+	s.Step, s.print = step, hashmap.OfString(step.Subject)
 	m.heads.cached.rows.Expect(s.print)
 	if s.entry, s.undecodable = decoder.decode(step.Entry); s.undecodable != nil {
 		return
@@ -103,7 +103,7 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 	case id.Sequence == 0:
 		m.out.Expect(m.lend(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name)))
 	default:
-		m.lanes.rows.Expect(fingerprint.OfString(id.Name))
+		m.lanes.rows.Expect(hashmap.OfString(id.Name))
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
 		m.out.Expect(m.lend(keyRoom().commitment(step.Subject, changes[0].Id)))

@@ -88,7 +88,7 @@ func TestImportsPointDownTheList(t *testing.T) {
 
 // The checker comes last in the list, so it cannot import the runtime. This is the other direction.
 func TestOnlyTheSimulatorImportsTheChecker(t *testing.T) {
-	simulator := []string{"cmd/tessel-sim", "cmd/tessel-sim-tractors", "internal/sim", "internal/check"}
+	simulator := []string{"cmd/tessel-sim", "cmd/tessel-sim-tractors", "internal/sim"}
 	for pkg, imports := range ownImports(t) {
 		for _, imported := range imports {
 			assert.False(t, within(imported, simulator...) && !within(pkg, simulator...), "%s imports %s", pkg, imported)
@@ -98,12 +98,12 @@ func TestOnlyTheSimulatorImportsTheChecker(t *testing.T) {
 
 // What a tractor links is in its memory. The simulator's tractors are there to measure that.
 func TestATractorLinksNoServer(t *testing.T) {
-	serverOnly := regexp.MustCompile(`/pebble/v2$|/raft/|/client_golang/|/cobra$|/aws/|` +
-		`/tessel/internal/(node|store|consensus|wal|replica|mesh|dispatch|control|backup|relay|metrics)$`)
+	serverOnly := regexp.MustCompile(`/pebble/v2$|etcd.io/raft/|/client_golang/|/cobra$|/aws/|` +
+		`/tessel/internal/(node|node/metrics|storage/(store|backup)|raft/.*|shard/replica|cluster/(transport|controller)|routing/dispatch|edge/relay)$`)
 	for _, program := range []string{"edge", "cmd/tessel-edge", "cmd/tessel-sim-tractors"} {
 		linked, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+"/"+program).Output()
 		require.NoError(t, err)
-		require.Contains(t, string(linked), "/tessel/internal/spool\n")
+		require.Contains(t, string(linked), "/tessel/internal/edge/spool\n")
 		for pkg := range strings.FieldsSeq(string(linked)) {
 			assert.NotRegexp(t, serverOnly, pkg, "%s links it", program)
 		}

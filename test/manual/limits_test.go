@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/apiwire"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // limitsPage gives the rows of the page's final codes, retryable codes and limits.
@@ -25,7 +25,7 @@ func limitsPage(t *testing.T) (final, retryable, limits [][]string) {
 func TestEveryCodeIsListedWithItsStatuses(t *testing.T) {
 	const handlersOwn = "A handler's own code"
 	codes := []string{handlersOwn}
-	for _, c := range newSource(t).constants("internal/refusal") {
+	for _, c := range newSource(t).constants("internal/core/refusal") {
 		if strings.HasSuffix(c.Type().String(), ".Code") {
 			codes = append(codes, constant.StringVal(c.Val()))
 		}
@@ -45,108 +45,108 @@ func TestEveryCodeIsListedWithItsStatuses(t *testing.T) {
 
 // limitSources names the constants behind each row of the page, in the row's order.
 var limitSources = map[string]string{
-	"Subject id":                   "limits.SubjectBytes",
-	"Name of a site, kind or host": "limits.LabelBytes",
-	"Request id, key, `by`; name of a command, event, action or timer": "limits.NameBytes",
-	"`reason`":                                 "limits.ReasonBytes",
-	"A request's or a message's data":          "limits.RequestBytes",
-	"`queue_seconds`":                          "limits.QueueTime",
-	"A request id is remembered for at least":  "limits.RequestMemory",
-	"HTTP body, or gRPC message":               "apiwire.RequestMessageBytes",
-	"A gRPC message from a server":             "apiwire.ReplyMessageBytes",
-	"`await_settlement_ms`":                    "limits.AwaitSettlement",
-	"Settlements in one receipt":               "limits.SettlementsBytes",
-	"Requests that wait for their settlements": "limits.AwaitingRequests",
-	"Receipts that wait for settlements":       "limits.AwaitingBytes limits.SmallReceiptBytes",
-	"JSON nesting":                             "apijson.MaxDepth",
-	"Requests in a batch":                      "apiwire.BatchItems",
-	"Wait for one `Send`":                      "gateway.sendTimeout",
-	"One hop of a request, ruling or cancellation, and the life of a decision's token": "limits.CommandAge limits.ShortestHop",
+	"Subject id":                   "core/limits.SubjectBytes",
+	"Name of a site, kind or host": "core/limits.LabelBytes",
+	"Request id, key, `by`; name of a command, event, action or timer": "core/limits.NameBytes",
+	"`reason`":                                 "core/limits.ReasonBytes",
+	"A request's or a message's data":          "core/limits.RequestBytes",
+	"`queue_seconds`":                          "core/limits.QueueTime",
+	"A request id is remembered for at least":  "core/limits.RequestMemory",
+	"HTTP body, or gRPC message":               "api/apiwire.RequestMessageBytes",
+	"A gRPC message from a server":             "api/apiwire.ReplyMessageBytes",
+	"`await_settlement_ms`":                    "core/limits.AwaitSettlement",
+	"Settlements in one receipt":               "core/limits.SettlementsBytes",
+	"Requests that wait for their settlements": "core/limits.AwaitingRequests",
+	"Receipts that wait for settlements":       "core/limits.AwaitingBytes core/limits.SmallReceiptBytes",
+	"JSON nesting":                             "api/apijson.MaxDepth",
+	"Requests in a batch":                      "api/apiwire.BatchItems",
+	"Wait for one `Send`":                      "api/gateway.sendTimeout",
+	"One hop of a request, ruling or cancellation, and the life of a decision's token": "core/limits.CommandAge core/limits.ShortestHop",
 	"A request's wait on its host":                                   "host.longestWait",
-	"Decisions about one server or subject whose fate is remembered": "pb.tokensRemembered",
+	"Decisions about one server or subject whose fate is remembered": "core/pb.tokensRemembered",
 	"A file of rulings":                                              "cli.maxRulingFileBytes",
-	"Wait for a read's shard":                                        "gateway.readTimeout",
-	"A page of entries or commitments":                               "limits.PageItems limits.PageBytes",
-	"A page of subjects":                                             "limits.PageSubjects",
-	"Kinds in a feed's filter":                                       "feed.maxKinds",
+	"Wait for a read's shard":                                        "api/gateway.readTimeout",
+	"A page of entries or commitments":                               "core/limits.PageItems core/limits.PageBytes",
+	"A page of subjects":                                             "core/limits.PageSubjects",
+	"Kinds in a feed's filter":                                       "api/feed.maxKinds",
 
-	"One step, as a journal entry":                                       "limits.EntryBytes",
-	"The names of a kind's events and actions, each counted about twice": "limits.DefinitionBytes",
-	"State, as a snapshot":                                               "limits.SnapshotBytes",
-	"Commitments that are open or in doubt":                              "limits.Unsettled limits.UnsettledBytes",
-	"Timers":                                                             "limits.Timers limits.TimerBytes",
-	"Requests and messages in its inbox":                                 "limits.InboxItems limits.InboxBytes",
-	"Of those, requests":                                                 "limits.QueuedItems limits.QueuedBytes",
-	"One caller's requests, in its inbox or parked":                      "limits.SenderItems limits.SenderBytes",
-	"Of those, from one subject or lane":                                 "limits.SenderItems limits.SenderBytes",
-	"What a sender adds behind a [parked](kinds.md#when-a-handler-fails) item of its own": "limits.BehindItems limits.BehindBytes",
-	"Its parked items, for a request that asks to be queued":                              "limits.ParkedItemsForQueued limits.ParkedBytesForQueued",
-	"Its parked items":        "limits.ParkedItems limits.ParkedBytes",
+	"One step, as a journal entry":                                       "core/limits.EntryBytes",
+	"The names of a kind's events and actions, each counted about twice": "core/limits.DefinitionBytes",
+	"State, as a snapshot":                                               "core/limits.SnapshotBytes",
+	"Commitments that are open or in doubt":                              "core/limits.Unsettled core/limits.UnsettledBytes",
+	"Timers":                                                             "core/limits.Timers core/limits.TimerBytes",
+	"Requests and messages in its inbox":                                 "core/limits.InboxItems core/limits.InboxBytes",
+	"Of those, requests":                                                 "core/limits.QueuedItems core/limits.QueuedBytes",
+	"One caller's requests, in its inbox or parked":                      "core/limits.SenderItems core/limits.SenderBytes",
+	"Of those, from one subject or lane":                                 "core/limits.SenderItems core/limits.SenderBytes",
+	"What a sender adds behind a [parked](kinds.md#when-a-handler-fails) item of its own": "core/limits.BehindItems core/limits.BehindBytes",
+	"Its parked items, for a request that asks to be queued":                              "core/limits.ParkedItemsForQueued core/limits.ParkedBytesForQueued",
+	"Its parked items":        "core/limits.ParkedItems core/limits.ParkedBytes",
 	"One call of its handler": "host.giveUpAfter",
-	"Processes that die in a row, once its handlers are suspected":   "limits.Trials",
-	"Messages that it has yet to deliver":                            "limits.OutboxItems limits.OutboxBytes",
-	"Messages on their way from its shard to one site":               "replica.maxTripBytes",
+	"Processes that die in a row, once its handlers are suspected":   "core/limits.Trials",
+	"Messages that it has yet to deliver":                            "core/limits.OutboxItems core/limits.OutboxBytes",
+	"Messages on their way from its shard to one site":               "shard/replica.maxTripBytes",
 	"Requests that wait for it on its host":                          "host.subjectQueueWeight",
 	"Its actions under way":                                          "host.subjectActions",
-	"A performer's answer":                                           "limits.RequestBytes",
-	"A [target's](log-kind.md#calls) reply":                          "builtin.replyBytes",
+	"A performer's answer":                                           "core/limits.RequestBytes",
+	"A [target's](log-kind.md#calls) reply":                          "host/builtin.replyBytes",
 	"Different takeovers of one epoch that the site makes by itself": "shard.maxTakeovers",
 	"One `Check`": "host.checkTimeout",
 
 	"Requests that wait on a host":                                          "host.hostQueueWeight",
-	"Subjects in memory":                                                    "launch.mostDefaultCache",
+	"Subjects in memory":                                                    "node/launch.mostDefaultCache",
 	"Handlers that are slow at once":                                        "host.maxHelpers",
 	"Actions under way, for each action of a kind":                          "host.actionSlots",
 	"Checks under way, for each action of a kind":                           "host.checkSlots",
-	"Timers that fire, and subjects that wake after a failover":             "replica.firstSlice replica.leastRate",
+	"Timers that fire, and subjects that wake after a failover":             "shard/replica.firstSlice shard/replica.leastRate",
 	"Calls of an action that catches up after an outage":                    "host.leastRate host.longestBacklog",
-	"Requests whose subject's host must be read from the disk":              "dispatch.maxLookups dispatch.workTime",
+	"Requests whose subject's host must be read from the disk":              "routing/dispatch.maxLookups routing/dispatch.workTime",
 	"A target's `Retry-After`":                                              "host.longestRetryAfter",
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
 	"Commands that a server follows for its standbys":                       "host.followRate host.followBurst",
 	"Time spent on following them":                                          "",
 	"Time spent on loading standbys, as after a restart":                    "",
 	"Processes that end in a row while they run a kind's code for standbys": "host.fatalFollows",
-	"A lease that is extended because saves are slow":                       "limits.MaxExtendedLease",
-	"Requests that a server works on":                                       "gateway.crowdRequests",
-	"Requests in flight on a stream":                                        "gateway.maxStreamRequests gateway.maxStreamRequestBytes",
-	"Requests in flight on a server":                                        "gateway.maxRequests gateway.maxRequestBytes",
-	"A stream's unread receipts":                                            "gateway.pauseReceiptBytes gateway.maxReceiptBytes",
-	"Calls and streams on a connection":                                     "gateway.maxCallsPerConnection",
-	"[Feeds](feed.md) on a server":                                          "gateway.maxFeeds",
-	"Calls and streams on a server":                                         "gateway.maxCalls",
-	"Connections":                                                           "gateway.maxConnections",
-	"Headers":                                                               "gateway.maxHeaderBytes gateway.headerTimeout",
-	"Time for a single request to arrive":                                   "gateway.transferTimeout",
-	"Requests that have partly arrived, and answers not yet read":           "gateway.maxHeldBytes",
-	"Further connections, which have made no allowed call but a probe":      "gateway.spareConnections",
-	"Probes under way":                                                      "gateway.maxProbes",
-	"One tractor's links":                                                   "relay.maxLinks",
-	"One tractor's calls, over all its links":                               "relay.maxHeldCalls relay.maxHeldBytes",
-	"All tractors' calls":                                                   "relay.maxFleetBytes",
-	"One tractor's reads at once":                                           "relay.maxReads relay.maxWaitingReads relay.maxLoads",
-	"Answers that one tractor has not read":                                 "relay.maxUnsentBytes",
-	"Its credential's `--send-to` patterns":                                 "trust.maxReachBytes",
-	"TLS handshakes a second on a port":                                     "trust.handshakesPerSecond trust.handshakeQueue",
+	"A lease that is extended because saves are slow":                       "core/limits.MaxExtendedLease",
+	"Requests that a server works on":                                       "api/gateway.crowdRequests",
+	"Requests in flight on a stream":                                        "api/gateway.maxStreamRequests api/gateway.maxStreamRequestBytes",
+	"Requests in flight on a server":                                        "api/gateway.maxRequests api/gateway.maxRequestBytes",
+	"A stream's unread receipts":                                            "api/gateway.pauseReceiptBytes api/gateway.maxReceiptBytes",
+	"Calls and streams on a connection":                                     "api/gateway.maxCallsPerConnection",
+	"[Feeds](feed.md) on a server":                                          "api/gateway.maxFeeds",
+	"Calls and streams on a server":                                         "api/gateway.maxCalls",
+	"Connections":                                                           "api/gateway.maxConnections",
+	"Headers":                                                               "api/gateway.maxHeaderBytes api/gateway.headerTimeout",
+	"Time for a single request to arrive":                                   "api/gateway.transferTimeout",
+	"Requests that have partly arrived, and answers not yet read":           "api/gateway.maxHeldBytes",
+	"Further connections, which have made no allowed call but a probe":      "api/gateway.spareConnections",
+	"Probes under way":                                                      "api/gateway.maxProbes",
+	"One tractor's links":                                                   "edge/relay.maxLinks",
+	"One tractor's calls, over all its links":                               "edge/relay.maxHeldCalls edge/relay.maxHeldBytes",
+	"All tractors' calls":                                                   "edge/relay.maxFleetBytes",
+	"One tractor's reads at once":                                           "edge/relay.maxReads edge/relay.maxWaitingReads edge/relay.maxLoads",
+	"Answers that one tractor has not read":                                 "edge/relay.maxUnsentBytes",
+	"Its credential's `--send-to` patterns":                                 "pki.maxReachBytes",
+	"TLS handshakes a second on a port":                                     "pki.handshakesPerSecond pki.handshakeQueue",
 
-	"Founding servers, at least": "config.minServers",
-	"Shards":                     "limits.Shards",
-	"Servers' names in its life": "placement.MaxServers",
+	"Founding servers, at least": "node/config.minServers",
+	"Shards":                     "core/limits.Shards",
+	"Servers' names in its life": "cluster/placement.MaxServers",
 
-	"Connections to a peer port":                                               "mesh.maxInbound",
-	"A frame to a peer":                                                        "mesh.MaxFrame",
-	"Frames that wait for one peer":                                            "mesh.MaxQueued",
-	"Raft frames that a server has yet to handle":                              "consensus.maxInboxBytes",
-	"Commands that wait for a shard's next batch":                              "replica.maxQueuedBytes",
-	"Committed entries that a follower has yet to apply, for each shard":       "consensus.maxBacklogBytes",
-	"Drains and removals that wait for the control group":                      "control.maxCommands",
-	"Reads of segments on other servers":                                       "history.mostReads store/segment.partTime",
-	"A repeated step, upload or request whose entry is in a segment elsewhere": "replica.excerptTime",
+	"Connections to a peer port":                                               "cluster/transport.maxInbound",
+	"A frame to a peer":                                                        "cluster/transport.MaxFrame",
+	"Frames that wait for one peer":                                            "cluster/transport.MaxQueued",
+	"Raft frames that a server has yet to handle":                              "raft/multiraft.maxInboxBytes",
+	"Commands that wait for a shard's next batch":                              "shard/replica.maxQueuedBytes",
+	"Committed entries that a follower has yet to apply, for each shard":       "raft/multiraft.maxBacklogBytes",
+	"Drains and removals that wait for the control group":                      "cluster/controller.maxCommands",
+	"Reads of segments on other servers":                                       "storage/history.mostReads storage/store/segment.partTime",
+	"A repeated step, upload or request whose entry is in a segment elsewhere": "shard/replica.excerptTime",
 
-	"Lease":                        "limits.MinTractorLease limits.MaxTractorLease limits.TractorLease",
-	"Steps that wait to be synced": "limits.SpoolBytes",
-	"Request ids in memory, with their replies":      "limits.TractorRequestBytes",
-	"Request ids on its disk":                        "limits.TractorRequestMarks",
+	"Lease":                        "core/limits.MinTractorLease core/limits.MaxTractorLease core/limits.TractorLease",
+	"Steps that wait to be synced": "core/limits.SpoolBytes",
+	"Request ids in memory, with their replies":      "core/limits.TractorRequestBytes",
+	"Request ids on its disk":                        "core/limits.TractorRequestMarks",
 	"Requests that it is forwarding or asking about": "edge.maxForwards",
 
 	"Requests in flight":      "client.defaultMaxInFlight client.maxBytesInFlight",
@@ -170,7 +170,7 @@ func quantities(t *testing.T, text string) (values []int64) {
 
 func TestEveryLimitIsListedWithItsValue(t *testing.T) {
 	code := newSource(t)
-	unlisted := code.constants("internal/limits")
+	unlisted := code.constants("internal/core/limits")
 	delete(unlisted, "MinSpoolBytes") // Below the least that the settings can say.
 	_, _, limits := limitsPage(t)
 	assert.Len(t, limits, len(limitSources))
@@ -178,7 +178,7 @@ func TestEveryLimitIsListedWithItsValue(t *testing.T) {
 		var values []int64
 		for reference := range strings.FieldsSeq(limitSources[row[0]]) {
 			dir, name, _ := strings.Cut(reference, ".")
-			if dir == "limits" {
+			if dir == "core/limits" {
 				delete(unlisted, name)
 			}
 			if dir != "client" {

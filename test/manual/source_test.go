@@ -24,7 +24,7 @@ func newSource(t *testing.T) source { return source{t, map[string]*types.Package
 
 // Import loads only what constants are made from. Whatever else that leaves undefined is of no interest.
 func (s source) Import(path string) (*types.Package, error) {
-	if path != "time" && path != module+"/internal/limits" {
+	if path != "time" && path != module+"/internal/core/limits" {
 		return nil, errors.ErrUnsupported
 	}
 	return s.load(path), nil

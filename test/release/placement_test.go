@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/refusal"
-	"github.com/tessel-freight/tessel/internal/show"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
@@ -102,7 +102,7 @@ func (s *memorySite) requireKeptAshore() {
 	time.Sleep(30 * time.Second)
 	require.Equal(s.t, epoch, s.describe("t1").Epoch, "it was not passed to and fro")
 	require.Regexp(s.t, `(?s)servers \(3\): s1, s2, s3\n  kind depot\n    event "noted": writes 2, reads up to 2\n.*`+
-		`tractors \(1\): t1\n  kind depot\n    event "noted": writes 1, reads up to 1\nt1 cannot run`, show.Code(s.status()))
+		`tractors \(1\): t1\n  kind depot\n    event "noted": writes 1, reads up to 1\nt1 cannot run`, render.Code(s.status()))
 
 	s.deploy("1", "t1")
 	s.awaitOnBoard("t1")

@@ -23,7 +23,7 @@ import (
 
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cli"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
@@ -69,17 +69,17 @@ func buildRelease(t *testing.T, commit string) release {
 // realSite is three servers and some tractors, each a process.
 type realSite struct {
 	yard
-	*local.Cluster
-	tractors map[string]*local.Tractor
+	*devcluster.Cluster
+	tractors map[string]*devcluster.Tractor
 	onBoard  map[string]*client.Client
 	// hosts has the servers and the tractors.
-	hosts map[string]*local.Process
+	hosts map[string]*devcluster.Process
 }
 
 func startSite(t *testing.T, build string) *realSite {
 	s := &realSite{
 		yard:     yard{t: t, crane: newCrane()},
-		tractors: map[string]*local.Tractor{}, onBoard: map[string]*client.Client{}, hosts: map[string]*local.Process{},
+		tractors: map[string]*devcluster.Tractor{}, onBoard: map[string]*client.Client{}, hosts: map[string]*devcluster.Process{},
 	}
 	crane := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, s.crane.ask(r.Context(), r.FormValue("verb"), r.FormValue("key"), r.FormValue("job")))
@@ -91,7 +91,7 @@ func startSite(t *testing.T, build string) *realSite {
 		install(t, dir, name, build)
 	}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), local.Options{Dir: dir})
+	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Dir: dir})
 	require.NoError(t, err)
 	for _, server := range s.Servers {
 		s.hosts[server.Name] = server.Process

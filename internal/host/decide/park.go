@@ -2,7 +2,7 @@ package decide
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // accepted decides a message, a timer or a queued request, and returns the refusal that uses it up, if there is one.

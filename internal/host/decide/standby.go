@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/chain"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // A standby's view has only a state, its place in the journal and the forms that the shard lists. It decides nothing.

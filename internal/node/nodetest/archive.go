@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // Unpack makes a disk of each folder at the top of a zip file, with everything flushed.

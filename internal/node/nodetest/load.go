@@ -11,8 +11,8 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Append is a request that appends one event of a type to a subject of the built-in kind.
@@ -45,7 +45,7 @@ type Load struct {
 
 	t      *testing.T
 	client *client.Client
-	tasks  *wait.Group
+	tasks  *syncx.Group
 
 	mu       sync.Mutex
 	saved    map[string]map[uint64]string
@@ -55,7 +55,7 @@ type Load struct {
 
 // StartLoad sends each of count subjects a request every so often, and retries it for minutes.
 func (s *Site) StartLoad(count int, every time.Duration) *Load {
-	l := &Load{t: s.T, client: s.Client(), tasks: wait.NewGroup(), saved: map[string]map[uint64]string{}}
+	l := &Load{t: s.T, client: s.Client(), tasks: syncx.NewGroup(), saved: map[string]map[uint64]string{}}
 	s.T.Cleanup(l.tasks.Stop)
 	for i := range count {
 		subject := fmt.Sprintf("%s/log/%d", s.Name, i)
@@ -63,7 +63,7 @@ func (s *Site) StartLoad(count int, every time.Duration) *Load {
 	}
 	for _, subject := range l.Subjects {
 		l.tasks.Go(func(ctx context.Context) {
-			for n := 0; n == 0 || wait.Sleep(ctx, every); n++ {
+			for n := 0; n == 0 || syncx.Sleep(ctx, every); n++ {
 				l.send(subject, fmt.Sprint("e", n))
 			}
 		})

@@ -15,13 +15,13 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/builtin"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/kind"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/trust/trusttest"
 )
 
 // Shards is few, to keep tests quick.
@@ -35,7 +35,7 @@ type Site struct {
 	// Adjust, if set, changes each server's config before it starts.
 	Adjust func(*node.Config)
 	// Authority, if set, turns TLS on. Each start gets a new credential, and clients are the operator "ops".
-	Authority *trusttest.Authority
+	Authority *pkitest.Authority
 	// Disks holds each server's disk, which a test may replace while the server is down.
 	Disks map[string]*vfs.MemFS
 
@@ -96,7 +96,7 @@ func (s *Site) config(name string) node.Config {
 		Log: slog.New(slog.NewTextHandler(s.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("server", name),
 	}
 	if s.Authority != nil {
-		cfg.TLS = s.Authority.Install(cfg.Env.FS, s.Authority.Issue(trust.Identity{Role: trust.Server, Name: name, Site: s.Name}))
+		cfg.TLS = s.Authority.Install(cfg.Env.FS, s.Authority.Issue(pki.Identity{Role: pki.Server, Name: name, Site: s.Name}))
 	}
 	if s.Adjust != nil {
 		s.Adjust(&cfg)
@@ -128,7 +128,7 @@ func (s *Site) Client(options ...client.Option) *client.Client {
 		addresses = append(addresses, name+":2")
 	}
 	if s.Authority != nil {
-		credential := trusttest.File(s.T, s.Authority.Issue(trust.Identity{Role: trust.Operate, Name: "ops"}))
+		credential := pkitest.File(s.T, s.Authority.Issue(pki.Identity{Role: pki.Operate, Name: "ops"}))
 		options = slices.Insert(options, 0, client.WithCredential(credential))
 	}
 	c, err := client.New(addresses, append(options, client.WithDialer(s.Net.Boot("client").Dial))...)

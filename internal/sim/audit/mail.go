@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const mailPoll = 500 * time.Millisecond
@@ -48,7 +48,7 @@ func (a *Auditor) awaitMail(ctx context.Context) error {
 	}
 	slices.Sort(involved)
 	involved = slices.Compact(involved)
-	for until := time.Now().Add(scenario.Settling); a.mailPending() && time.Now().Before(until) && wait.Sleep(ctx, mailPoll); {
+	for until := time.Now().Add(scenario.Settling); a.mailPending() && time.Now().Before(until) && syncx.Sleep(ctx, mailPoll); {
 		if err := a.copyJournals(ctx, involved); err != nil {
 			return err
 		}

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/archive"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
 
 // ArchiveFaults is how an archive misbehaves. The zero value is a sound one.
@@ -65,7 +65,7 @@ func (a *Archive) call(ctx context.Context, bytes int64, work func() error) erro
 	a.mu.Lock()
 	delay := a.faults.Delay
 	a.mu.Unlock()
-	if !wait.Sleep(ctx, delay) || ctx.Err() != nil {
+	if !syncx.Sleep(ctx, delay) || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	a.mu.Lock()

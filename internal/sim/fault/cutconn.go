@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // cutConn is a real connection that obeys Cuts. Until its first fault it

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // TCP soon repeats a packet that was lost. If the repeat is lost too it waits out a timeout, which doubles each time.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 const firstEphemeralPort = 32768

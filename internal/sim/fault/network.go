@@ -8,7 +8,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // A dialler starts with this byte, the length of its name, and its name. No

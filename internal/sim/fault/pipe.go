@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // pipeCapacity stands for the socket buffers of both ends.

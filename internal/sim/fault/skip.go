@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // Skipper lets time pass on some machines' clocks while nothing runs, as when they are all suspended.

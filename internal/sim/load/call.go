@@ -7,11 +7,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // A queued request is looked up after firstPoll, and then ever less often.
@@ -56,7 +56,7 @@ func (k *call) after(delay time.Duration, next func()) {
 		return
 	}
 	k.group.Go(func(ctx context.Context) {
-		if wait.Sleep(ctx, delay) {
+		if syncx.Sleep(ctx, delay) {
 			next()
 		}
 	})
@@ -131,7 +131,7 @@ func (k *call) poll(ctx context.Context) {
 // AwaitOutcome looks a queued request up until it is saved or refused for good. It returns nil if ctx ends first.
 func AwaitOutcome(ctx context.Context, request *tesselv1.SendRequest, get func(*tesselv1.GetOutcomeRequest) (*tesselv1.Receipt, error)) *tesselv1.Receipt {
 	lookUp := &tesselv1.GetOutcomeRequest{Subject: request.Subject, RequestId: request.RequestId, Sequence: request.Sequence}
-	for pause := firstPoll; wait.Sleep(ctx, pause); pause = min(2*pause, slowPoll) {
+	for pause := firstPoll; syncx.Sleep(ctx, pause); pause = min(2*pause, slowPoll) {
 		receipt, err := get(lookUp)
 		if status := record.AnswerOf(record.StepID{}, 0, receipt).Status; err == nil && (status == record.Saved || status == record.Refused) {
 			return receipt

@@ -9,18 +9,18 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 func TestAPatientCopyEndsWithAnEarlyRefusal(t *testing.T) {
 	part, err := record.Memory().Create("callers", record.Live)
 	require.NoError(t, err)
-	c := &callers{site: &reach.Site{Env: env.Real()}, part: part, group: wait.NewGroup()}
+	c := &callers{site: &reach.Site{Env: env.Real()}, part: part, group: syncx.NewGroup()}
 	defer c.group.Stop()
 	request, _ := Request("site1/sim/tractor1", new(scenario.Step), 1, 1)
 	c.counts.Waiting.Add(1)
@@ -36,7 +36,7 @@ func TestARequestThatHasNoIDYetIsNotCopied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		part, err := record.Memory().Create("callers", record.Live)
 		require.NoError(t, err)
-		c := &callers{site: &reach.Site{Env: env.Real()}, part: part, group: wait.NewGroup()}
+		c := &callers{site: &reach.Site{Env: env.Real()}, part: part, group: syncx.NewGroup()}
 		defer c.group.Stop()
 		request, _ := Request("site1/sim/subject1", new(scenario.Step), 1, 1)
 		request.RequestId = ""

@@ -8,11 +8,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -31,7 +31,7 @@ type callers struct {
 	client  *client.Client
 	lines   *lines
 	part    *record.Writer
-	group   *wait.Group
+	group   *syncx.Group
 
 	counts Counts
 
@@ -40,7 +40,7 @@ type callers struct {
 	setbacks map[*tesselv1.SendRequest]record.Status
 }
 
-func newCallers(cfg Config, site int, group *wait.Group) (*callers, error) {
+func newCallers(cfg Config, site int, group *syncx.Group) (*callers, error) {
 	plan := cfg.Cluster.Plan
 	c := &callers{cluster: cfg.Cluster, site: cfg.Cluster.Sites[site], group: group, setbacks: map[*tesselv1.SendRequest]record.Status{}}
 	var err error

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // LateAfter is how long after its time a step may be sent before the generator counts as behind.
@@ -75,7 +75,7 @@ func (p Progress) Warning() string {
 
 // Traffic is running callers and readers.
 type Traffic struct {
-	group   *wait.Group
+	group   *syncx.Group
 	callers []*callers
 	readers []*readers
 	closers []func() error
@@ -84,7 +84,7 @@ type Traffic struct {
 }
 
 // None is no traffic.
-func None() *Traffic { return &Traffic{group: wait.NewGroup()} }
+func None() *Traffic { return &Traffic{group: syncx.NewGroup()} }
 
 // Prepare connects and works out the first steps, so that none is late for it. The caller closes the traffic.
 func Prepare(cfg Config) (*Traffic, error) {
@@ -135,7 +135,7 @@ func (t *Traffic) Progress() (p Progress) {
 // Await waits until every step has been sent, and every request has ended.
 func (t *Traffic) Await(ctx context.Context) error {
 	for t.busy.Load() > 0 || t.Progress().Waiting > 0 {
-		if !wait.Sleep(ctx, 20*time.Millisecond) {
+		if !syncx.Sleep(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%d requests have not ended", t.Progress().Waiting)
 		}
 	}

@@ -8,11 +8,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -107,7 +107,7 @@ func (r *reader) stay(ctx context.Context) {
 		defer leave()
 		pause := max(glanceEvery, glanceSpacing*time.Duration(len(r.cluster.Plan.Readers)))
 		for r.glance(ctx, server) {
-			wait.Sleep(ctx, pause)
+			syncx.Sleep(ctx, pause)
 		}
 	})
 	r.follow(ctx, server)

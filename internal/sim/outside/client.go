@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel"
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 )
 

@@ -13,9 +13,9 @@ import (
 	"net/rpc"
 	"sync"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/record"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const service = "Outside"
@@ -31,7 +31,7 @@ type Request struct {
 // System is a running outside system.
 type System struct {
 	listener net.Listener
-	group    *wait.Group
+	group    *syncx.Group
 	part     *record.Writer
 }
 
@@ -45,7 +45,7 @@ func Start(machine env.Env, address string, evidence *record.Record) (*System, e
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	s := &System{listener: listener, group: wait.NewGroup(), part: part}
+	s := &System{listener: listener, group: syncx.NewGroup(), part: part}
 	server := rpc.NewServer()
 	if err := server.RegisterName(service, &desk{ctx: s.group.Context(), clock: machine.Clock, part: part, ran: map[string]bool{}}); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -100,7 +100,7 @@ func (d *desk) Do(request Request, ran *bool) error {
 		At: record.TimeOf(d.clock.Now()), Step: order.Step,
 		Key: request.Key, Commitment: request.Commitment, Epoch: request.Epoch, TurnedAway: !*ran,
 	})
-	if *ran && order.Takes > 0 && !wait.Sleep(d.ctx, order.Takes) {
+	if *ran && order.Takes > 0 && !syncx.Sleep(d.ctx, order.Takes) {
 		return d.ctx.Err()
 	}
 	return nil

@@ -13,13 +13,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/collector"
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/gctune"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
-	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 // ChildCommand is the first argument of a child process. The second is its folder.
@@ -59,8 +59,8 @@ type setup struct {
 // steering is all that a child is told. Each message on its standard input replaces the last.
 type steering struct {
 	// Conditions is by the name of a server or tractor.
-	Conditions map[string]timeline.Conditions
-	Cuts       []timeline.Link
+	Conditions map[string]nemesis.Conditions
+	Cuts       []nemesis.Link
 	// Leave tells a server to hand its work over.
 	Leave bool
 	// The rest is for a crew: how often it has been started before, time 0 once known, and whether to finish.
@@ -76,7 +76,7 @@ type child struct {
 	plan     *scenario.Plan
 	log      *slog.Logger
 	messages *json.Decoder
-	wiring   timeline.Wiring
+	wiring   nemesis.Wiring
 	hosts    map[string]*steered
 }
 
@@ -89,7 +89,7 @@ type Berth struct {
 	DataDir, APIListen, OutsideAddress string
 	Env                                env.Env
 	Log                                *slog.Logger
-	TLS                                trust.Files
+	TLS                                pki.Files
 }
 
 // Server is a running server.
@@ -105,7 +105,7 @@ type StartServer func(Berth) (Server, error)
 func Serve(ctx context.Context, dir string, start StartServer) error {
 	c := &child{
 		dir: dir, log: slog.New(slog.NewTextHandler(os.Stderr, nil)), messages: json.NewDecoder(os.Stdin),
-		wiring: timeline.Wiring{Cuts: new(fault.Cuts)}, hosts: map[string]*steered{},
+		wiring: nemesis.Wiring{Cuts: new(fault.Cuts)}, hosts: map[string]*steered{},
 	}
 	text, err := os.ReadFile(filepath.Join(dir, setupFile))
 	if err == nil {
@@ -116,7 +116,7 @@ func Serve(ctx context.Context, dir string, start StartServer) error {
 	}
 	runtime.GOMAXPROCS(c.Threads)
 	if len(c.Tractors) == 1 { // Its memory is measured, so it collects as edge.Run does.
-		collector.KeepSmall()
+		gctune.KeepSmall()
 	}
 	if c.plan, err = scenario.Parse(c.Scenario); err != nil {
 		return err
@@ -138,8 +138,8 @@ func Serve(ctx context.Context, dir string, start StartServer) error {
 }
 
 func (c *child) serveServer(ctx context.Context, machine env.Env, start StartServer) error {
-	go collector.Tune(ctx)
-	timeline.SetDistances(c.plan, c.wiring.Cuts)
+	go gctune.Tune(ctx)
+	nemesis.SetDistances(c.plan, c.wiring.Cuts)
 	name := c.plan.ServerName(c.Number)
 	berth := Berth{
 		Plan: c.plan, Number: c.Number, Peers: c.Peers, DataDir: filepath.Join(c.dir, dataDir), APIListen: c.APIs[c.Number],
@@ -191,7 +191,7 @@ func (c *child) keepObeying(ctx context.Context, last steering, failed <-chan er
 func (s *setup) network(plan *scenario.Plan, name string, cuts *fault.Cuts) *fault.Network {
 	network := fault.NewNetwork(env.Real().Net, name, cuts)
 	network.Plain = s.Plain
-	network.NameAddress(s.OutsideAddress, timeline.Outside)
+	network.NameAddress(s.OutsideAddress, nemesis.Outside)
 	for _, addresses := range [][]string{s.Peers, s.APIs} {
 		for server, address := range addresses {
 			network.NameAddress(address, plan.ServerName(uint32(server)))

@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tessel-freight/tessel/internal/sim/crew"
 	"github.com/tessel-freight/tessel/internal/sim/load"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
+	"github.com/tessel-freight/tessel/internal/sim/tractorhost"
 )
 
 const (
@@ -74,7 +74,7 @@ func crewThreads(plan *scenario.Plan, tractors []uint32) int {
 }
 
 func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, share load.Share, fixed setup, logs string) error {
-	fleet.Tractors = map[uint32]timeline.Machine{}
+	fleet.Tractors = map[uint32]nemesis.Machine{}
 	for _, tractors := range t.crews(plan, share.Only(plan.Groups["tractors"].Tractors)) {
 		name := plan.TractorName(tractors[0])
 		if len(tractors) > 1 {
@@ -95,25 +95,25 @@ func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, 
 }
 
 // down is the standing of a crew that has not reported.
-var down = crew.Standing{Busy: "a process of tractors is down, or has not reported"}
+var down = tractorhost.Standing{Busy: "a process of tractors is down, or has not reported"}
 
 // crewProcess is a runner.Crew.
 type crewProcess struct {
 	*machine
 	// standings has the last report of each life that made one. The machine's mutex guards it.
-	standings map[int]crew.Standing
+	standings map[int]tractorhost.Standing
 }
 
 func (c *crewProcess) hear(life int, reports *os.File) {
 	defer reports.Close()
 	for messages := json.NewDecoder(reports); ; {
-		var standing crew.Standing
+		var standing tractorhost.Standing
 		if messages.Decode(&standing) != nil {
 			return // Failure tells of an end that no fault made.
 		}
 		c.mu.Lock()
 		if c.standings == nil {
-			c.standings = map[int]crew.Standing{}
+			c.standings = map[int]tractorhost.Standing{}
 		}
 		c.standings[life] = standing
 		c.mu.Unlock()
@@ -126,7 +126,7 @@ func (c *crewProcess) Begin(start record.Time) error {
 
 func (c *crewProcess) Finish() error { return c.change(func(s *steering) { s.Finish = true }) }
 
-func (c *crewProcess) Standing() crew.Standing {
+func (c *crewProcess) Standing() tractorhost.Standing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	present, reported := c.standings[c.lives-1]

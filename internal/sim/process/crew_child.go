@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tessel-freight/tessel/internal/collector"
-	"github.com/tessel-freight/tessel/internal/env"
-	"github.com/tessel-freight/tessel/internal/sim/crew"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/gctune"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/record"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/sim/tractorhost"
 )
 
 const (
@@ -31,18 +31,18 @@ const (
 func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 	lone := len(c.Tractors) == 1
 	if !lone {
-		go collector.TuneWithin(ctx, crewSpacing, float64(len(c.Tractors))*tractorRoom)
+		go gctune.TuneWithin(ctx, crewSpacing, float64(len(c.Tractors))*tractorRoom)
 	}
-	cfg := crew.Config{
+	cfg := tractorhost.Config{
 		Plan: c.plan, Record: record.Dir(c.Record), Mortal: c.plan.Strikes(c.Tractors[0], kills),
 		APIs: c.APIs, OutsideAddress: c.OutsideAddress, Lease: c.plan.TractorLease, Log: c.log,
 	}
 	for _, number := range c.Tractors {
 		name := c.plan.TractorName(number)
-		cfg.Seats = append(cfg.Seats, crew.Seat{Number: number, Env: c.addHost(machine, name), DataDir: filepath.Join(c.dir, dataDir, name), TLS: c.files(name)})
+		cfg.Seats = append(cfg.Seats, tractorhost.Seat{Number: number, Env: c.addHost(machine, name), DataDir: filepath.Join(c.dir, dataDir, name), TLS: c.files(name)})
 	}
 	var err error
-	if cfg.Operator, err = trust.Load(env.Real(), c.files(operatorName)); err != nil {
+	if cfg.Operator, err = pki.Load(env.Real(), c.files(operatorName)); err != nil {
 		return err
 	}
 	first, err := c.obey()
@@ -50,7 +50,7 @@ func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 		return err
 	}
 	cfg.Life = first.Life
-	running, err := crew.Start(cfg)
+	running, err := tractorhost.Start(cfg)
 	if err != nil {
 		return err
 	}
@@ -67,13 +67,13 @@ func (c *child) serveCrew(ctx context.Context, machine env.Env) error {
 }
 
 // report tells the parent of each change in how the crew stands, and the record of a lone tractor's memory.
-func report(ctx context.Context, running *crew.Crew, lone bool) {
+func report(ctx context.Context, running *tractorhost.Crew, lone bool) {
 	reports, every := json.NewEncoder(os.NewFile(reportsFD, "reports")), reportEvery
 	if lone {
 		every = loneReportEvery
 	}
 	var noted uint64
-	for last := down; wait.Sleep(ctx, every); {
+	for last := down; syncx.Sleep(ctx, every); {
 		if lone {
 			if peak := peakMemory(); peak > noted {
 				running.NoteMemory(peak)

@@ -14,13 +14,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/load"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
 // NewFleet prepares a job's machines, without starting them. The servers' disks go
@@ -54,10 +54,10 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS boo
 		machine.Net = fixed.network(plan, name, network.here.Cuts)
 		return machine
 	}
-	fleet := runner.Fleet{APIs: fixed.APIs, Network: network, Outside: endpoint(timeline.Outside), OutsideAddress: fixed.OutsideAddress}
+	fleet := runner.Fleet{APIs: fixed.APIs, Network: network, Outside: endpoint(nemesis.Outside), OutsideAddress: fixed.OutsideAddress}
 	fleet.Credential = fixed.files(operatorName).Credential
 	for _, site := range plan.Sites {
-		fleet.Callers = append(fleet.Callers, endpoint(timeline.CallersOf(site.Name)))
+		fleet.Callers = append(fleet.Callers, endpoint(nemesis.CallersOf(site.Name)))
 	}
 	for number := range uint32(plan.Servers) {
 		name := plan.ServerName(number)
@@ -79,14 +79,14 @@ func threads(cores, servers int) int { return min(cores, max(4, 2*cores/servers)
 
 // network tells both ends of each cut.
 type network struct {
-	here timeline.Wiring
+	here nemesis.Wiring
 	// machines has the process of each server and tractor, and cut those that were last told of any cut.
 	machines map[string]*machine
-	cut      map[*machine][]timeline.Link
+	cut      map[*machine][]nemesis.Link
 }
 
 func newNetwork() *network {
-	return &network{here: timeline.Wiring{Cuts: new(fault.Cuts)}, machines: map[string]*machine{}}
+	return &network{here: nemesis.Wiring{Cuts: new(fault.Cuts)}, machines: map[string]*machine{}}
 }
 
 func (n *network) connect(m *machine, name string) host {
@@ -94,9 +94,9 @@ func (n *network) connect(m *machine, name string) host {
 	return host{m, name}
 }
 
-func (n *network) SetCuts(links []timeline.Link) error {
-	slices.SortFunc(links, func(a, b timeline.Link) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) })
-	cut := map[*machine][]timeline.Link{}
+func (n *network) SetCuts(links []nemesis.Link) error {
+	slices.SortFunc(links, func(a, b nemesis.Link) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) })
+	cut := map[*machine][]nemesis.Link{}
 	for _, link := range links {
 		for _, name := range link {
 			if m := n.machines[name]; m != nil {

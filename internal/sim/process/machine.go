@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -34,14 +34,14 @@ const (
 
 // machine is a child process that faults can strike: a server, or a crew of tractors.
 type machine struct {
-	process *local.Process
+	process *devcluster.Process
 	dir     string
 	// program is empty for the running executable.
 	program string
 	// listen, if set, is given the pipe on which each life reports, and closes it.
 	listen func(life int, reports *os.File)
 	// throttling runs while the process is short of CPU.
-	throttling *wait.Group
+	throttling *syncx.Group
 
 	mu sync.Mutex
 	// pipe is nil while the process is meant to be down.
@@ -52,8 +52,8 @@ type machine struct {
 }
 
 func newMachine(name, dir, logs string, fixed setup) (*machine, error) {
-	s := &machine{dir: dir, steering: steering{Conditions: map[string]timeline.Conditions{}}}
-	s.process = &local.Process{Name: name, Args: []string{ChildCommand, dir}, LogPath: filepath.Join(logs, name+".log")}
+	s := &machine{dir: dir, steering: steering{Conditions: map[string]nemesis.Conditions{}}}
+	s.process = &devcluster.Process{Name: name, Args: []string{ChildCommand, dir}, LogPath: filepath.Join(logs, name+".log")}
 	text, err := json.Marshal(fixed)
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
@@ -150,7 +150,7 @@ func (s *machine) change(edit func(*steering)) error {
 }
 
 // setCuts passes on the cuts, which are sorted, if they have changed.
-func (s *machine) setCuts(links []timeline.Link) error {
+func (s *machine) setCuts(links []nemesis.Link) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.Equal(links, s.steering.Cuts) {
@@ -183,13 +183,13 @@ func (s *machine) Failure() error {
 	return s.process.Obituary()
 }
 
-// host is a timeline.Machine: one server or tractor of a process.
+// host is a nemesis.Machine: one server or tractor of a process.
 type host struct {
 	*machine
 	name string
 }
 
-func (h host) SetConditions(conditions timeline.Conditions) error {
+func (h host) SetConditions(conditions nemesis.Conditions) error {
 	return h.change(func(s *steering) { s.Conditions[h.name] = conditions })
 }
 
@@ -201,7 +201,7 @@ type server struct {
 }
 
 // SetConditions can throttle, since a server has its process to itself.
-func (s *server) SetConditions(conditions timeline.Conditions) error {
+func (s *server) SetConditions(conditions nemesis.Conditions) error {
 	s.throttle(conditions.Frozen)
 	return s.host.SetConditions(conditions)
 }
@@ -219,7 +219,7 @@ func (s *server) Leave(ctx context.Context) {
 		return // Failure tells of a process that does not listen.
 	}
 	for leaving() && ctx.Err() == nil {
-		wait.Sleep(ctx, leavePoll)
+		syncx.Sleep(ctx, leavePoll)
 	}
 }
 

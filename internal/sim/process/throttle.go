@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // throttlePeriod is that of Linux's CPU quotas.
@@ -20,11 +20,11 @@ func (s *machine) throttle(frozen float64) {
 		return
 	}
 	pause := time.Duration(frozen * float64(throttlePeriod))
-	s.throttling = wait.NewGroup()
+	s.throttling = syncx.NewGroup()
 	s.throttling.Go(func(ctx context.Context) {
-		for wait.Sleep(ctx, throttlePeriod-pause) {
+		for syncx.Sleep(ctx, throttlePeriod-pause) {
 			s.signalIfAwake(s.process.Freeze)
-			wait.Sleep(ctx, pause)
+			syncx.Sleep(ctx, pause)
 			s.signalIfAwake(s.process.Thaw)
 		}
 	})

@@ -3,9 +3,9 @@ package process
 import (
 	"path/filepath"
 
-	"github.com/tessel-freight/tessel/internal/issuer"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/ca"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/trust"
 )
 
 // operatorName is that of the credential with which callers, readers and operators work.
@@ -13,22 +13,22 @@ const operatorName = "operator"
 
 // secure makes an authority in a new folder, and a credential for everyone in a plan.
 func (s *setup) secure(plan *scenario.Plan, dir string) error {
-	folder, err := issuer.Create(dir, "sim")
+	folder, err := ca.Create(dir, "sim")
 	if err != nil {
 		return err
 	}
 	s.Trust = dir
-	everyone := []trust.Identity{{Role: trust.Operate, Name: operatorName}}
+	everyone := []pki.Identity{{Role: pki.Operate, Name: operatorName}}
 	for _, site := range plan.Sites {
 		for _, number := range site.Servers {
-			everyone = append(everyone, trust.Identity{Role: trust.Server, Name: plan.ServerName(number), Site: site.Name})
+			everyone = append(everyone, pki.Identity{Role: pki.Server, Name: plan.ServerName(number), Site: site.Name})
 		}
 		for _, number := range site.Tractors {
-			everyone = append(everyone, trust.Identity{Role: trust.Tractor, Name: plan.TractorName(number), Subject: plan.SubjectID(number), SendTo: trust.Everywhere})
+			everyone = append(everyone, pki.Identity{Role: pki.Tractor, Name: plan.TractorName(number), Subject: plan.SubjectID(number), SendTo: pki.Everywhere})
 		}
 	}
 	for _, id := range everyone {
-		if _, err := folder.Issue(s.files(id.Name).Credential, id, nil, issuer.DefaultLife); err != nil {
+		if _, err := folder.Issue(s.files(id.Name).Credential, id, nil, ca.DefaultLife); err != nil {
 			return err
 		}
 	}
@@ -36,9 +36,9 @@ func (s *setup) secure(plan *scenario.Plan, dir string) error {
 }
 
 // files is zero in a run without TLS.
-func (s *setup) files(name string) trust.Files {
+func (s *setup) files(name string) pki.Files {
 	if s.Trust == "" {
-		return trust.Files{}
+		return pki.Files{}
 	}
-	return trust.Files{Credential: filepath.Join(s.Trust, name+".pem"), Revocations: filepath.Join(s.Trust, issuer.RevocationsFile)}
+	return pki.Files{Credential: filepath.Join(s.Trust, name+".pem"), Revocations: filepath.Join(s.Trust, ca.RevocationsFile)}
 }

@@ -13,11 +13,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/trust"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // Site is one site, as its callers see it.
@@ -30,7 +30,7 @@ type Site struct {
 	// Client fails over between them.
 	Client *client.Client
 	// Keys is nil without TLS. credential is the same as a path, for clients.
-	Keys       *trust.Keys
+	Keys       *pki.Keys
 	credential string
 	// Intercept, if set, sees every call of the site's operators.
 	Intercept grpc.UnaryClientInterceptor
@@ -54,7 +54,7 @@ type Cluster struct {
 
 // Connect takes the callers' machine at each of the plan's sites, and the API address of each of its servers.
 func Connect(plan *scenario.Plan, machines []env.Env, addresses []string, credential string) (*Cluster, error) {
-	keys, err := trust.Load(env.Real(), trust.Files{Credential: credential})
+	keys, err := pki.Load(env.Real(), pki.Files{Credential: credential})
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (c *Cluster) Now() record.Time { return c.Sites[0].Now() }
 // SleepUntil reports false if ctx ended before that time.
 func (c *Cluster) SleepUntil(ctx context.Context, at record.Time) bool {
 	for left := at - c.Now(); left > 0; left = at - c.Now() {
-		if !wait.Sleep(ctx, time.Duration(left)) {
+		if !syncx.Sleep(ctx, time.Duration(left)) {
 			return false
 		}
 	}
@@ -113,7 +113,7 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 			return err
 		}
 		before = doubts
-		wait.Sleep(ctx, lateReports)
+		syncx.Sleep(ctx, lateReports)
 	}
 }
 
@@ -130,7 +130,7 @@ func (c *Cluster) awaitNone(ctx context.Context, unsettled ...tesselv1.Commitmen
 			if err == nil {
 				break
 			}
-			if !wait.Sleep(ctx, pause) {
+			if !syncx.Sleep(ctx, pause) {
 				return fmt.Errorf("%s: %w", site.Name, err)
 			}
 		}

@@ -1,6 +1,6 @@
 // Package record is the evidence of a run: what callers, readers and the
 // stand-in outside system sent and got, the faults, and a final audit. The
-// package check judges a run from this alone.
+// package checker judges a run from this alone.
 //
 // A Record is a Manifest and any number of parts, in a folder (Dir) or in
 // memory (Memory). Each process creates one or more parts with names of its

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 )
 
 // The plot's size, in the units of page.html's viewBox.
@@ -40,7 +40,7 @@ type band struct {
 }
 
 // charts draws waits and throughput over the timeline.
-func charts(r *check.Result) []chart {
+func charts(r *checker.Result) []chart {
 	if len(r.Timeline) == 0 {
 		return nil
 	}
@@ -51,12 +51,12 @@ func charts(r *check.Result) []chart {
 	return all
 }
 
-func x(r *check.Result, at check.Span) float64 {
+func x(r *checker.Result, at checker.Span) float64 {
 	return math.Round(10*plotWidth*min(max(float64(at)/float64(r.Duration), 0), 1)) / 10
 }
 
 // plot joins the intervals' heights, from 0 to 1, and leaves a gap where height gives none.
-func plot(r *check.Result, name string, height func(check.Interval) (float64, bool)) line {
+func plot(r *checker.Result, name string, height func(checker.Interval) (float64, bool)) line {
 	var path strings.Builder
 	joined := false
 	for _, in := range r.Timeline {
@@ -74,13 +74,13 @@ func plot(r *check.Result, name string, height func(check.Interval) (float64, bo
 }
 
 // waitChart has a logarithmic scale. Steps that were never saved are drawn a decade above the rest.
-func waitChart(r *check.Result) chart {
+func waitChart(r *checker.Result) chart {
 	const floor = 100 * time.Microsecond
-	decade := func(s check.Span) float64 { return math.Log10(max(float64(s)/float64(floor), 1)) }
+	decade := func(s checker.Span) float64 { return math.Log10(max(float64(s)/float64(floor), 1)) }
 	top, forever := 2.0, false
 	for _, in := range r.Timeline {
-		for _, wait := range []check.Span{in.Waits.P50, in.Waits.P99, in.Waits.Max} {
-			if wait == check.Forever {
+		for _, wait := range []checker.Span{in.Waits.P50, in.Waits.P99, in.Waits.Max} {
+			if wait == checker.Forever {
 				forever = true
 			} else {
 				top = max(top, math.Ceil(decade(wait)))
@@ -93,20 +93,20 @@ func waitChart(r *check.Result) chart {
 		c.YTicks = append(c.YTicks, tick{0, "never saved"})
 	}
 	for d := 0.0; d <= decades; d++ {
-		c.YTicks = append(c.YTicks, tick{plotHeight * (1 - d/top), check.Span(float64(floor) * math.Pow(10, d)).String()})
+		c.YTicks = append(c.YTicks, tick{plotHeight * (1 - d/top), checker.Span(float64(floor) * math.Pow(10, d)).String()})
 	}
-	add := func(name string, pick func(check.Spread) check.Span) {
-		c.Lines = append(c.Lines, plot(r, name, func(in check.Interval) (float64, bool) {
+	add := func(name string, pick func(checker.Spread) checker.Span) {
+		c.Lines = append(c.Lines, plot(r, name, func(in checker.Interval) (float64, bool) {
 			return min(decade(pick(in.Waits))/top, 1), in.Waits.Count > 0
 		}))
 	}
-	add("max", func(s check.Spread) check.Span { return s.Max })
-	add("p99", func(s check.Spread) check.Span { return s.P99 })
-	add("p50", func(s check.Spread) check.Span { return s.P50 })
+	add("max", func(s checker.Spread) checker.Span { return s.Max })
+	add("p99", func(s checker.Spread) checker.Span { return s.P99 })
+	add("p50", func(s checker.Spread) checker.Span { return s.P50 })
 	return c
 }
 
-func throughputChart(r *check.Result) chart {
+func throughputChart(r *checker.Result) chart {
 	most := 1.0
 	for _, in := range r.Timeline {
 		most = max(most, in.Offered, in.Saved)
@@ -114,8 +114,8 @@ func throughputChart(r *check.Result) chart {
 	step := roundStep(most / 4)
 	top := step * math.Ceil(most/step)
 	c := chart{Title: "Events a second", Lines: []line{
-		plot(r, "offered", func(in check.Interval) (float64, bool) { return in.Offered / top, true }),
-		plot(r, "saved", func(in check.Interval) (float64, bool) { return in.Saved / top, true }),
+		plot(r, "offered", func(in checker.Interval) (float64, bool) { return in.Offered / top, true }),
+		plot(r, "saved", func(in checker.Interval) (float64, bool) { return in.Saved / top, true }),
 	}}
 	for v := 0.0; v <= top; v += step {
 		c.YTicks = append(c.YTicks, tick{plotHeight * (1 - v/top), grouped(v)})
@@ -134,15 +134,15 @@ func roundStep(least float64) float64 {
 	}
 }
 
-func timeTicks(r *check.Result) (ticks []tick) {
+func timeTicks(r *checker.Result) (ticks []tick) {
 	seconds := time.Duration(r.Duration).Seconds()
 	for at := 0.0; at <= seconds; at += roundStep(seconds / 12) {
-		ticks = append(ticks, tick{x(r, check.Span(at*float64(time.Second))), grouped(at) + "s"})
+		ticks = append(ticks, tick{x(r, checker.Span(at*float64(time.Second))), grouped(at) + "s"})
 	}
 	return ticks
 }
 
-func bands(r *check.Result) (all []band) {
+func bands(r *checker.Result) (all []band) {
 	free := 0.0
 	for _, f := range r.Faults {
 		b := band{X: x(r, f.At), Width: max(x(r, f.Until)-x(r, f.At), 1), Tip: fmt.Sprintf("%s %s, %v to %v", f.Verb, targets(f.Targets), f.At, f.Until)}

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 )
 
 //go:embed page.html
@@ -20,14 +20,14 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 	"rate":      grouped,
 	"mebibytes": func(bytes uint64) string { return grouped(float64(bytes)/(1<<20)) + " MiB" },
 	"targets":   targets,
-	"clock":     func(at check.Span) string { return fmt.Sprintf("%.6fs", time.Duration(at).Seconds()) },
+	"clock":     func(at checker.Span) string { return fmt.Sprintf("%.6fs", time.Duration(at).Seconds()) },
 }).Parse(pageSource))
 
 // WriteHTML writes the report as one page, which has no scripts and loads nothing.
-func WriteHTML(w io.Writer, r *check.Result) error {
+func WriteHTML(w io.Writer, r *checker.Result) error {
 	word, rest, _ := strings.Cut(Verdict(r), ": ")
 	return page.Execute(w, struct {
-		*check.Result
+		*checker.Result
 		Word, Verdict string
 		Charts        []chart
 	}{r, word, rest, charts(r)})

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 )
 
 // The exit codes of a run.
@@ -26,10 +26,10 @@ const (
 const version = 1
 
 // behind is the p99 of generator lag from which a verdict mentions it.
-const behind = check.Span(10 * time.Millisecond)
+const behind = checker.Span(10 * time.Millisecond)
 
 // ExitCode gives the worst that a result shows. A breach stands even in an incomplete record.
-func ExitCode(r *check.Result) int {
+func ExitCode(r *checker.Result) int {
 	switch {
 	case len(r.Broken()) > 0:
 		return ExitBroken
@@ -42,7 +42,7 @@ func ExitCode(r *check.Result) int {
 }
 
 // Verdict sums a result up in one line, which starts with PASSED, MISSED, BROKEN or INCOMPLETE.
-func Verdict(r *check.Result) string {
+func Verdict(r *checker.Result) string {
 	line := outcome(r)
 	if empty := r.Unmeasured(); len(empty) > 0 {
 		line += fmt.Sprintf("; %d of the expectations had NOTHING TO MEASURE, first line %d: %s of %s", len(empty), empty[0].Line, empty[0].Figure, empty[0].Of)
@@ -56,7 +56,7 @@ func Verdict(r *check.Result) string {
 	return strings.Join(strings.Fields(line), " ")
 }
 
-func outcome(r *check.Result) string {
+func outcome(r *checker.Result) string {
 	switch ExitCode(r) {
 	case ExitBroken:
 		var names []string
@@ -81,13 +81,13 @@ func outcome(r *check.Result) string {
 }
 
 // WriteJSON writes the full report.
-func WriteJSON(w io.Writer, r *check.Result) error {
+func WriteJSON(w io.Writer, r *checker.Result) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(struct {
 		Version  int    `json:"version"`
 		Verdict  string `json:"verdict"`
 		ExitCode int    `json:"exit_code"`
-		*check.Result
+		*checker.Result
 	}{version, Verdict(r), ExitCode(r), r})
 }

@@ -8,36 +8,36 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 	"github.com/tessel-freight/tessel/internal/sim/report"
 )
 
 const (
-	ms  = check.Span(time.Millisecond)
-	sec = check.Span(time.Second)
+	ms  = checker.Span(time.Millisecond)
+	sec = checker.Span(time.Second)
 )
 
-func passed() *check.Result {
-	r := &check.Result{
+func passed() *checker.Result {
+	r := &checker.Result{
 		Name: "<b>yard</b>.yaml", Duration: 60 * sec,
-		Promises:     []check.Verdict{{Promise: check.SavedOnce, Statement: "Saved once."}},
-		Expectations: []check.Expectation{{Line: 9, Figure: "p99", Of: "lane", Limit: "20ms", Measured: "31ms", Met: true}},
-		Figures:      check.Figures{Steps: 3_000_000, SavedSteps: 3_000_000, EventsPerSecond: 50_000, Waits: check.Spread{Count: 9, P99: 4 * ms, Max: check.Forever}},
-		Faults:       []check.FaultCost{{Verb: "kill", Targets: []string{"server2"}, At: 20 * sec, Until: 30 * sec, Away: new(600 * ms)}},
+		Promises:     []checker.Verdict{{Promise: checker.SavedOnce, Statement: "Saved once."}},
+		Expectations: []checker.Expectation{{Line: 9, Figure: "p99", Of: "lane", Limit: "20ms", Measured: "31ms", Met: true}},
+		Figures:      checker.Figures{Steps: 3_000_000, SavedSteps: 3_000_000, EventsPerSecond: 50_000, Waits: checker.Spread{Count: 9, P99: 4 * ms, Max: checker.Forever}},
+		Faults:       []checker.FaultCost{{Verb: "kill", Targets: []string{"server2"}, At: 20 * sec, Until: 30 * sec, Away: new(600 * ms)}},
 	}
-	for i := range check.Span(60) {
-		in := check.Interval{From: i * sec, To: (i + 1) * sec, Offered: 50_000, Saved: 50_000, Waits: check.Spread{Count: 5, P50: ms, P99: (3 + i%3) * ms, Max: 9 * ms}}
+	for i := range checker.Span(60) {
+		in := checker.Interval{From: i * sec, To: (i + 1) * sec, Offered: 50_000, Saved: 50_000, Waits: checker.Spread{Count: 5, P50: ms, P99: (3 + i%3) * ms, Max: 9 * ms}}
 		if i == 20 {
-			in.Saved, in.Waits.P99, in.Waits.Max = 31_000, 600*ms, check.Forever
+			in.Saved, in.Waits.P99, in.Waits.Max = 31_000, 600*ms, checker.Forever
 		}
 		r.Timeline = append(r.Timeline, in)
 	}
 	return r
 }
 
-func breach(r *check.Result) {
+func breach(r *checker.Result) {
 	r.Promises[0].Breaches = 2
-	r.Promises[0].Shortest = &check.Breach{Subject: "site1/sim/subject1", Summary: "a step\nis lost", History: []check.Fact{
+	r.Promises[0].Shortest = &checker.Breach{Subject: "site1/sim/subject1", Summary: "a step\nis lost", History: []checker.Fact{
 		{At: new(20*sec - ms), Text: "the caller is told: <script>saved"}, {Text: "the journal ends at position 1"},
 	}}
 }
@@ -62,7 +62,7 @@ func TestTheWorstFindingDecides(t *testing.T) {
 
 func TestAGeneratorThatFellBehindSaysSo(t *testing.T) {
 	r := passed()
-	r.Figures.GeneratorLag = check.Spread{P99: 80 * ms, Max: 1234567 * ms / 1000}
+	r.Figures.GeneratorLag = checker.Spread{P99: 80 * ms, Max: 1234567 * ms / 1000}
 	require.Contains(t, report.Verdict(r), "the load generator fell behind (p99 80ms, at most 1.235s)")
 }
 
@@ -96,5 +96,5 @@ func TestHTML(t *testing.T) {
 	for _, unwanted := range []string{"<script", "://", "NaN", "ZgotmplZ"} {
 		require.NotContains(t, out.String(), unwanted)
 	}
-	require.NoError(t, report.WriteHTML(&out, &check.Result{}))
+	require.NoError(t, report.WriteHTML(&out, &checker.Result{}))
 }

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/sim/crew"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/sim/tractorhost"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	crewPoll = 100 * time.Millisecond
 )
 
-// Crew is a crew.Crew, through all the lives of its process.
+// Crew is a tractorhost.Crew, through all the lives of its process.
 type Crew interface {
 	Start(scenario.Disk) error
 	Kill()
@@ -27,7 +27,7 @@ type Crew interface {
 	Begin(start record.Time) error
 	Finish() error
 	// Standing is that of its present life, with the counts of all. One that is down is busy.
-	Standing() crew.Standing
+	Standing() tractorhost.Standing
 }
 
 // Crews is the tractors that are run from here.
@@ -38,8 +38,8 @@ func (cs Crews) each(ctx context.Context, do func(Crew) error) error {
 }
 
 // standing adds the crews up.
-func (cs Crews) standing() crew.Standing {
-	all := crew.Standing{Begun: true, Finished: true}
+func (cs Crews) standing() tractorhost.Standing {
+	all := tractorhost.Standing{Begun: true, Finished: true}
 	for _, c := range cs {
 		s := c.Standing()
 		all.Add(s.Progress)
@@ -53,7 +53,7 @@ func (cs Crews) standing() crew.Standing {
 }
 
 // await fails if ctx ends, or if no step of history is saved for readyPatience.
-func (cs Crews) await(ctx context.Context, ready func(crew.Standing) bool) error {
+func (cs Crews) await(ctx context.Context, ready func(tractorhost.Standing) bool) error {
 	var history int64
 	for since := time.Now(); ; {
 		s := cs.standing()
@@ -63,25 +63,25 @@ func (cs Crews) await(ctx context.Context, ready func(crew.Standing) bool) error
 		switch {
 		case ready(s):
 			return nil
-		case time.Since(since) > readyPatience, !wait.Sleep(ctx, crewPoll):
+		case time.Since(since) > readyPatience, !syncx.Sleep(ctx, crewPoll):
 			return fmt.Errorf("the tractors are not done: %s", s.Busy)
 		}
 	}
 }
 
 func (cs Crews) awaitIdle(ctx context.Context) error {
-	return cs.await(ctx, func(s crew.Standing) bool { return s.Busy == "" })
+	return cs.await(ctx, func(s tractorhost.Standing) bool { return s.Busy == "" })
 }
 
 func (cs Crews) awaitSettled(ctx context.Context) error {
-	return cs.await(ctx, func(s crew.Standing) bool { return s.Begun && s.Busy == "" })
+	return cs.await(ctx, func(s tractorhost.Standing) bool { return s.Begun && s.Busy == "" })
 }
 
 func (cs Crews) finish(ctx context.Context) error {
 	if err := cs.each(ctx, Crew.Finish); err != nil {
 		return err
 	}
-	return cs.await(ctx, func(s crew.Standing) bool { return s.Finished })
+	return cs.await(ctx, func(s tractorhost.Standing) bool { return s.Finished })
 }
 
 // progress is that of the callers and the tractors together.

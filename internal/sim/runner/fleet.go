@@ -7,22 +7,22 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tessel-freight/tessel/internal/env"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
-// Fleet is what a scenario is run on. Names on its network are as package timeline gives them.
+// Fleet is what a scenario is run on. Names on its network are as package nemesis gives them.
 type Fleet struct {
 	// Servers, by number, are down. APIs has their API addresses.
-	Servers []timeline.Server
+	Servers []nemesis.Server
 	APIs    []string
 	// Tractors, by number, are run by the Crews, which are down. One that is
 	// killed or paused has a crew of its own.
-	Tractors map[uint32]timeline.Machine
+	Tractors map[uint32]nemesis.Machine
 	Crews    Crews
-	Network  timeline.Network
+	Network  nemesis.Network
 	// Callers has, for each site, the machine of its callers.
 	Callers []env.Env
 	// Credential is the path of theirs, or empty without TLS.
@@ -58,7 +58,7 @@ func (f Fleet) failure() (err error) {
 }
 
 func (f Fleet) awaitFailure(ctx context.Context) error {
-	for wait.Sleep(ctx, 100*time.Millisecond) {
+	for syncx.Sleep(ctx, 100*time.Millisecond) {
 		if err := f.failure(); err != nil {
 			return err
 		}

@@ -10,23 +10,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/check"
-	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/report"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
-const outsideAddress = timeline.Outside + ":1"
+const outsideAddress = nemesis.Outside + ":1"
 
 // memoryServer is a Machine that can only be killed and cut off.
 type memoryServer struct {
-	timeline.Machine
+	nemesis.Machine
 	cfg     node.Config
 	plan    *scenario.Plan
 	network *fault.MemNetwork
@@ -58,8 +58,8 @@ func memoryFleet(plan *scenario.Plan) runner.Fleet {
 		return env.Env{Machine: name, FS: vfs.NewMem(), Net: network.Boot(name), Clock: fault.NewFakeClock()}
 	}
 	fleet := runner.Fleet{
-		Network: &timeline.Wiring{Cuts: &network.Cuts}, Callers: []env.Env{machine(timeline.CallersOf("site1"))},
-		Outside: machine(timeline.Outside), OutsideAddress: outsideAddress,
+		Network: &nemesis.Wiring{Cuts: &network.Cuts}, Callers: []env.Env{machine(nemesis.CallersOf("site1"))},
+		Outside: machine(nemesis.Outside), OutsideAddress: outsideAddress,
 	}
 	for number := range uint32(plan.Servers) {
 		cfg := serving.Config(plan, number, []string{"server1:1", "server2:1", "server3:1"})
@@ -71,7 +71,7 @@ func memoryFleet(plan *scenario.Plan) runner.Fleet {
 }
 
 // runInMemory runs a scenario that must pass, on fake time, with warnings that match these patterns.
-func runInMemory(t *testing.T, text string, warnings ...string) *check.Result {
+func runInMemory(t *testing.T, text string, warnings ...string) *checker.Result {
 	t.Helper()
 	job, err := runner.NewJob("memory", []byte("seed: 1\nfleet: {sites: 1, servers: 3, subjects: 30}\n"+text), record.Memory())
 	require.NoError(t, err)
@@ -83,7 +83,7 @@ func runInMemory(t *testing.T, text string, warnings ...string) *check.Result {
 			require.Regexp(t, pattern, outcome.Warnings[i])
 		}
 	})
-	result, err := check.Check(job.Record)
+	result, err := checker.Check(job.Record)
 	require.NoError(t, err)
 	require.Equal(t, report.ExitPassed, report.ExitCode(result), report.Verdict(result))
 	return result
@@ -98,7 +98,7 @@ faults: [{at: 1s, kill: one, for: 2s}, {at: 5s, cut: servers, for: 3s}]
 expect: [{saved: 100%, in_doubt: 0%}]
 `)
 	require.Len(t, result.Faults, 2)
-	require.Greater(t, result.Figures.Waits.Max, check.Span(2800*time.Millisecond), "the cut shows in full")
+	require.Greater(t, result.Figures.Waits.Max, checker.Span(2800*time.Millisecond), "the cut shows in full")
 }
 
 // The survivor takes longer to say "unknown" than a caller waits before it tries again.
@@ -108,7 +108,7 @@ groups: {two: {servers: 2}}
 load: [{to: subjects, rate: 200, during: 500ms..1500ms}]
 faults: [{at: 1s, kill: two}]
 `)
-	require.Equal(t, check.Forever, result.Figures.Waits.Max)
+	require.Equal(t, checker.Forever, result.Figures.Waits.Max)
 }
 
 // Actions end just as settling does, so journals and lists change while they are read.

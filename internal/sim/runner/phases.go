@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/audit"
 	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -34,9 +34,9 @@ func awaitReady(ctx context.Context, cluster *reach.Cluster) error {
 
 // report says a line now and then, until stop is called.
 func (j *Job) report(line func() string) (stop func()) {
-	reporting := wait.NewGroup()
+	reporting := syncx.NewGroup()
 	reporting.Go(func(ctx context.Context) {
-		for wait.Sleep(ctx, progressEvery) {
+		for syncx.Sleep(ctx, progressEvery) {
 			j.say("%s", line())
 		}
 	})

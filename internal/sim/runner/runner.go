@@ -1,5 +1,5 @@
 // Package runner takes a scenario through its phases: set-up, the timeline,
-// settling and the audit. It leaves a record for package check. The fleet may
+// settling and the audit. It leaves a record for package checker. The fleet may
 // be processes, or machines in memory inside a testing/synctest bubble.
 package runner
 
@@ -12,13 +12,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/load"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // Outcome is what a run shows beside its record.
@@ -57,12 +57,12 @@ func (r *run) supervise(ctx context.Context, work func(context.Context) error) e
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	fleet := r.fleet
-	r.faults = timeline.New(timeline.Config{
+	r.faults = nemesis.New(nemesis.Config{
 		Cluster: r.cluster, Servers: fleet.Servers, Tractors: fleet.Tractors, Share: r.share, Network: fleet.Network, Say: r.say, Warn: r.warn,
 	})
 	defer r.faults.Close()
 	defer fleet.kill()
-	watch := wait.NewGroup()
+	watch := syncx.NewGroup()
 	defer watch.Stop()
 	watch.Go(func(ctx context.Context) { abort(fleet.awaitFailure(ctx)) })
 	err := work(ctx)
@@ -74,7 +74,7 @@ type run struct {
 	fleet   Fleet
 	share   load.Share
 	cluster *reach.Cluster
-	faults  *timeline.Timeline
+	faults  *nemesis.Timeline
 
 	start  record.Time
 	usage  []record.Usage
@@ -100,7 +100,7 @@ func (r *run) phases(ctx context.Context) error {
 		return err
 	}
 	r.faults.Write(part, hosts)
-	timeline.WritePlacements(part, r.Plan, r.start, hosts)
+	nemesis.WritePlacements(part, r.Plan, r.start, hosts)
 	for _, used := range r.usage {
 		part.Write(&used)
 	}
@@ -142,10 +142,10 @@ func (r *run) play(ctx context.Context) error {
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	beside := wait.NewGroup()
+	beside := syncx.NewGroup()
 	defer beside.Stop()
 	beside.Go(func(ctx context.Context) {
-		for wait.Sleep(ctx, time.Second) {
+		for syncx.Sleep(ctx, time.Second) {
 			r.faults.CountFencedWrites(ctx)
 		}
 	})

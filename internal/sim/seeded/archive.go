@@ -8,14 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-freight/tessel/internal/archive"
-	"github.com/tessel-freight/tessel/internal/archiver"
-	"github.com/tessel-freight/tessel/internal/backup"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/store/segment"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // drawArchive has the archive misbehave. Objects are lost only on days when the servers keep their copies.
@@ -86,7 +86,7 @@ func (m *meddler) demandBackups(ctx context.Context, endings []*ending) error {
 	ctx, cancel := context.WithTimeout(ctx, backup.MostLoss)
 	defer cancel()
 	for _, e := range endings {
-		if err := wait.Insist(ctx, 3*time.Second, func() error { return m.checkBackup(ctx, e) }); err != nil {
+		if err := syncx.Insist(ctx, 3*time.Second, func() error { return m.checkBackup(ctx, e) }); err != nil {
 			return fmt.Errorf("the continuous backup of %s: %w", e.name, err)
 		}
 	}

@@ -1,6 +1,6 @@
 // Package seeded runs a whole small cluster in one process, on the fake time of
 // testing/synctest. A seed draws its fleet, its load and a bad day of faults.
-// Package check judges the promises, and this package demands progress once the
+// Package checker judges the promises, and this package demands progress once the
 // faults have been lifted.
 package seeded
 

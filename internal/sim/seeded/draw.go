@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 

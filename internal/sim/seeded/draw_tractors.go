@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/limits"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 

@@ -7,17 +7,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
 )
 
 const (
-	outsideAddress = timeline.Outside + ":1"
+	outsideAddress = nemesis.Outside + ":1"
 	dataDir        = "/data"
 )
 
@@ -42,7 +42,7 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 	for topic := range f.spoke {
 		f.spoke[topic] = make(chan *machine)
 	}
-	timeline.SetDistances(plan, &f.network.Cuts)
+	nemesis.SetDistances(plan, &f.network.Cuts)
 	var peers []string
 	for number := range uint32(plan.Servers) {
 		peers = append(peers, plan.ServerName(number)+":1")
@@ -90,9 +90,9 @@ func (f *fleet) forRunner() runner.Fleet {
 	sturdy := func(name string) env.Env {
 		return env.Env{Machine: name, FS: vfs.NewMem(), Net: f.network.Boot(name), Clock: fault.NewFakeClock()}
 	}
-	whole := runner.Fleet{Network: &timeline.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(timeline.Outside), OutsideAddress: outsideAddress}
+	whole := runner.Fleet{Network: &nemesis.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(nemesis.Outside), OutsideAddress: outsideAddress}
 	for _, s := range f.sites {
-		whole.Callers = append(whole.Callers, sturdy(timeline.CallersOf(s.name)))
+		whole.Callers = append(whole.Callers, sturdy(nemesis.CallersOf(s.name)))
 	}
 	for _, m := range f.machines {
 		whole.Servers, whole.APIs = append(whole.Servers, m), append(whole.APIs, m.cfg.APIListen)

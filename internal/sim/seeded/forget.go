@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/placement"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // probes is how many subjects are probed, which is enough to reach every shard on most days.
@@ -148,7 +148,7 @@ func (f *forgetting) loseDisks(ctx context.Context, status *tesselv1.SiteStatus)
 func (f *forgetting) acceptLoss(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, scenario.Settling)
 	defer cancel()
-	for heard := time.Now().Add(5 * time.Second); wait.Sleep(ctx, time.Second); {
+	for heard := time.Now().Add(5 * time.Second); syncx.Sleep(ctx, time.Second); {
 		if _, err := healthOf(ctx, f.at); err == nil {
 			return
 		}
@@ -168,7 +168,7 @@ func (f *forgetting) awaitRepair(ctx context.Context, gone string) *tesselv1.Sit
 	}
 	// The history that waits is on the disk of the server that is gone.
 	fetching := func(host *tesselv1.HostStatus) bool { return host.Repair.GetBytes() > host.Repair.GetWaitingBytes() }
-	for wait.Sleep(ctx, time.Second) {
+	for syncx.Sleep(ctx, time.Second) {
 		status, err := f.at.Client.Admin().GetSite(ctx, new(tesselv1.GetSiteRequest))
 		if err == nil && !slices.ContainsFunc(append(status.Shards, status.Control), unrepaired) && !slices.ContainsFunc(status.Hosts, fetching) {
 			return status

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/pb"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/store"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 // catchUp is how long a healthy follower gets to apply what its leader has.
@@ -33,7 +33,7 @@ func (f *fleet) inspect(ctx context.Context, cluster *reach.Cluster) (endings []
 	defer cancel()
 	for i, s := range f.sites {
 		e := &ending{site: s}
-		if err := wait.Insist(ctx, lookEvery, func() error { return e.look(ctx, cluster, i) }); err != nil {
+		if err := syncx.Insist(ctx, lookEvery, func() error { return e.look(ctx, cluster, i) }); err != nil {
 			return nil, fmt.Errorf("%s did not recover: %w", s.name, err)
 		}
 		endings = append(endings, e)
@@ -50,7 +50,7 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 	if e.status, err = healthOf(ctx, at); err != nil {
 		return err
 	}
-	wait.Sleep(ctx, rebalancing)
+	syncx.Sleep(ctx, rebalancing)
 	e.subjects = nil
 	for _, subject := range cluster.Plan.Sites[number].AllSubjects() {
 		found, err := at.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: cluster.IDs[subject]})
@@ -65,7 +65,7 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 			e.subjects = append(e.subjects, found)
 		}
 	}
-	wait.Sleep(ctx, catchUp)
+	syncx.Sleep(ctx, catchUp)
 	later, err := healthOf(ctx, at)
 	if err == nil && !slices.EqualFunc(e.status.Shards, later.Shards, func(a, b *tesselv1.ShardStatus) bool { return slices.Equal(a.Replicas, b.Replicas) }) {
 		return errors.New("its replicas keep being moved")

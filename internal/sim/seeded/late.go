@@ -12,11 +12,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/refusal"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const (
@@ -42,7 +42,7 @@ func (m *meddler) isolate(day context.Context, victim *machine, lasts time.Durat
 	each(m.network.CutBoth)
 	var healing sync.WaitGroup
 	healing.Go(func() {
-		wait.Sleep(day, lasts)
+		syncx.Sleep(day, lasts)
 		each(m.network.HealBoth)
 	})
 	addresses := []string{victim.cfg.APIListen}
@@ -153,7 +153,7 @@ func (m *meddler) callLate(day context.Context, d dice, victim *machine, lasts t
 	insisting, cancel := context.WithTimeout(context.WithoutCancel(day), m.plan.Duration+insistence)
 	defer cancel()
 	insist := func(o order) {
-		_ = wait.Insist(insisting, lookEvery, func() error { // The ledger has every answer.
+		_ = syncx.Insist(insisting, lookEvery, func() error { // The ledger has every answer.
 			if err := o(insisting, m.decisions.watch(others)); !refusal.Is(err, refusal.WrongState) && !refusal.Is(err, refusal.NotFound) {
 				return err
 			}
@@ -167,7 +167,7 @@ func (m *meddler) callLate(day context.Context, d dice, victim *machine, lasts t
 	insist(orders[1])
 	awaitHealing()
 	for _, last := range orders[2:] {
-		wait.Sleep(day, d.upTo(time.Second))
+		syncx.Sleep(day, d.upTo(time.Second))
 		insist(last)
 	}
 }

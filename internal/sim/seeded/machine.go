@@ -10,17 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tessel-freight/tessel/internal/env"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
-	"github.com/tessel-freight/tessel/internal/sim/crew"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
+	"github.com/tessel-freight/tessel/internal/sim/tractorhost"
 )
 
-// machine is a timeline.Machine in memory. None of its methods waits with its mutex held, because
+// machine is a nemesis.Machine in memory. None of its methods waits with its mutex held, because
 // fake time stands still while any goroutine waits for a mutex.
 type machine struct {
 	*fleet
@@ -43,7 +43,7 @@ type machine struct {
 	starts []time.Time
 	// It runs while it is installed in its site, and no fault has killed it.
 	installed, powered, paused bool
-	conditions                 timeline.Conditions
+	conditions                 nemesis.Conditions
 	taken                      uint64
 	damages                    int
 	life                       *life
@@ -64,7 +64,7 @@ type life struct {
 	end     context.CancelFunc
 	// server, or a tractor's crew, is nil until it has started. The machine's mutex guards them.
 	server *serving.Server
-	crew   *crew.Crew
+	crew   *tractorhost.Crew
 }
 
 func (m *machine) locked(change func()) error {
@@ -140,7 +140,7 @@ func (m *machine) SetPaused(paused bool) error {
 	})
 }
 
-func (m *machine) SetConditions(now timeline.Conditions) error {
+func (m *machine) SetConditions(now nemesis.Conditions) error {
 	return m.locked(func() {
 		if m.life != nil {
 			m.life.clock.Jump(now.Skew - m.conditions.Skew)

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 // MischiefKind names a fault that a scenario file cannot express.
@@ -156,7 +156,7 @@ func (m *meddler) pin(day context.Context, d dice, via *reach.Site, host *machin
 	}
 	m.log.Info(string(Move), "subject", m.cluster.IDs[subject], "to", to, "for", lasts)
 	m.move(ctx, via, subject, to)
-	wait.Sleep(day, lasts)
+	syncx.Sleep(day, lasts)
 	if d.oneIn(2) {
 		m.move(day, via, subject, "")
 	}
@@ -169,7 +169,7 @@ func (m *meddler) cutOneWay(ctx context.Context, d dice, victim, other *machine,
 	}
 	m.log.Info(string(OneWayCut), "from", from, "to", to, "for", lasts)
 	m.network.Cut(from, to)
-	wait.Sleep(ctx, lasts)
+	syncx.Sleep(ctx, lasts)
 	m.network.Heal(from, to)
 }
 

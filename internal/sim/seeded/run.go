@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"strings"
 
-	"github.com/tessel-freight/tessel/internal/check"
+	"github.com/tessel-freight/tessel/internal/sim/checker"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/report"
@@ -48,14 +48,14 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	for _, e := range endings {
 		unrecovered = errors.Join(unrecovered, e.compareReplicas())
 	}
-	result, err := check.Check(job.Record)
+	result, err := checker.Check(job.Record)
 	if err != nil {
 		return "", err
 	}
 	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job, m.machines), unrecovered)
 }
 
-func failureIn(result *check.Result) error {
+func failureIn(result *checker.Result) error {
 	if report.ExitCode(result) == report.ExitPassed {
 		return nil
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
-	"github.com/tessel-freight/tessel/internal/wait"
 )
 
 const lookEvery = 250 * time.Millisecond
@@ -38,7 +38,7 @@ func (s *site) watchRepairs(ctx context.Context, at *reach.Site) {
 	for {
 		// The wait lets every report from before the loss grow stale.
 		lost := s.lost.Load()
-		if !wait.Sleep(ctx, time.Second) {
+		if !syncx.Sleep(ctx, time.Second) {
 			return
 		}
 		if lost == nil || lost.of.scarred.Load() {
@@ -72,7 +72,7 @@ func (m *machine) request() *tesselv1.ServerRequest {
 
 // remove asks for a server's removal until ctx ends, and stops it for good once the site says that it may.
 func (m *machine) remove(ctx context.Context, admin tesselv1.AdminClient) {
-	for wait.Sleep(ctx, lookEvery) {
+	for syncx.Sleep(ctx, lookEvery) {
 		// A site that cannot spare it refuses.
 		if status, _ := admin.RemoveServer(ctx, m.request()); slices.Contains(hostsThatAre(status, tesselv1.ServerState_REMOVED), m.cfg.Name) {
 			m.log.Info("removed", "server", m.cfg.Name)

@@ -10,13 +10,13 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/sim/crew"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
-	"github.com/tessel-freight/tessel/internal/sim/timeline"
-	"github.com/tessel-freight/tessel/internal/wait"
+	"github.com/tessel-freight/tessel/internal/sim/tractorhost"
 )
 
 // tractor is a machine whose process is a crew of one. It is a runner.Crew.
@@ -24,19 +24,19 @@ type tractor struct {
 	*machine
 	number uint32
 	// told rings when start or finish is set.
-	told wait.Bell
+	told syncx.Bell
 
 	// The machine's mutex guards the rest.
-	crewConfig crew.Config
+	crewConfig tractorhost.Config
 	start      record.Time
 	finish     bool
 }
 
 // addTractors gives a fleet the day's tractors, which write to a record.
 func (f *fleet) addTractors(whole *runner.Fleet, evidence *record.Record) {
-	whole.Tractors = map[uint32]timeline.Machine{}
+	whole.Tractors = map[uint32]nemesis.Machine{}
 	for number := range uint32(f.plan.Tractors) {
-		t := &tractor{number: number, told: wait.NewBell(), crewConfig: crew.Config{
+		t := &tractor{number: number, told: syncx.NewBell(), crewConfig: tractorhost.Config{
 			Plan: f.plan, Record: evidence, Mortal: true, APIs: whole.APIs, OutsideAddress: outsideAddress, Lease: f.day.Lease,
 		}}
 		t.machine = &machine{
@@ -53,9 +53,9 @@ func (t *tractor) prepare(l *life, machine node.Config) func() error {
 	cfg := t.crewConfig
 	t.crewConfig.Life++
 	// An ambush must not hear it: the record would not show a disk that it lost.
-	cfg.Seats, cfg.Log = []crew.Seat{{Number: t.number, Env: machine.Env, DataDir: dataDir}}, t.log.With("life", cfg.Life+1)
+	cfg.Seats, cfg.Log = []tractorhost.Seat{{Number: t.number, Env: machine.Env, DataDir: dataDir}}, t.log.With("life", cfg.Life+1)
 	return func() error {
-		running, err := crew.Start(cfg)
+		running, err := tractorhost.Start(cfg)
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (t *tractor) prepare(l *life, machine node.Config) func() error {
 }
 
 // obey begins the crew's load once time 0 is known, and reports whether the crew should finish.
-func (t *tractor) obey(l *life, running *crew.Crew) (finish bool) {
+func (t *tractor) obey(l *life, running *tractorhost.Crew) (finish bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.life != l {
@@ -99,11 +99,11 @@ func (t *tractor) Finish() error {
 	return t.locked(func() { t.finish = true })
 }
 
-func (t *tractor) Standing() crew.Standing {
+func (t *tractor) Standing() tractorhost.Standing {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.life == nil || t.life.crew == nil {
-		return crew.Standing{Busy: t.cfg.Name + " is down"}
+		return tractorhost.Standing{Busy: t.cfg.Name + " is down"}
 	}
 	return t.life.crew.Standing()
 }

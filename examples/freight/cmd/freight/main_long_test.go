@@ -19,12 +19,12 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/examples/freight"
-	"github.com/tessel-freight/tessel/internal/local"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 const craneVariable = "FREIGHT_TEST_CRANE"
 
-// TestMain lets the test binary play this command, for the arguments that package local gives its children.
+// TestMain lets the test binary play this command, for the arguments that package devcluster gives its children.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-") {
 		m.Run()
@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 	role, config := "server", os.Args[3]
 	if os.Args[1] == "edge" {
 		name, _, _ := strings.Cut(filepath.Base(config), ".")
-		role, _ = "tractor", os.Setenv("TESSEL_SUBJECT", freight.Tractors.Subject(local.Site, name))
+		role, _ = "tractor", os.Setenv("TESSEL_SUBJECT", freight.Tractors.Subject(devcluster.Site, name))
 	}
 	os.Args = []string{"freight", role, config, os.Getenv(craneVariable)}
 	main()
@@ -84,7 +84,7 @@ func (c *crane) lookUp(w http.ResponseWriter, r *http.Request) {
 
 // terminal has three servers, with default settings.
 type terminal struct {
-	*local.Cluster
+	*devcluster.Cluster
 	crane  *crane
 	client *client.Client
 }
@@ -97,7 +97,7 @@ func startTerminal(t *testing.T) *terminal {
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	t.Setenv(craneVariable, server.URL)
-	cluster, err := local.Start(t.Context(), local.Options{})
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	caller, err := client.New(cluster.Addresses())
@@ -106,40 +106,40 @@ func startTerminal(t *testing.T) *terminal {
 	return &terminal{cluster, c, caller}
 }
 
-func (y *terminal) tractor(t *testing.T, name string) *local.Tractor {
+func (y *terminal) tractor(t *testing.T, name string) *devcluster.Tractor {
 	tractor, err := y.AddTractor(name, 0, nil)
 	require.NoError(t, err)
-	tractor.Subject = freight.Tractors.Subject(local.Site, name)
+	tractor.Subject = freight.Tractors.Subject(devcluster.Site, name)
 	require.NoError(t, tractor.AwaitHolding(t.Context()))
 	return tractor
 }
 
 type mishap struct {
 	// play is the first tractor's hand-off. It returns the crane's answer.
-	play func(first *local.Tractor, by time.Time, lift func() int) int
+	play func(first *devcluster.Tractor, by time.Time, lift func() int) int
 	// spareLifts says that the spare does the move, and the first tractor does not.
 	spareLifts bool
 }
 
 var mishaps = map[string]mishap{
-	"dies before the lift": {spareLifts: true, play: func(first *local.Tractor, _ time.Time, _ func() int) int {
+	"dies before the lift": {spareLifts: true, play: func(first *devcluster.Tractor, _ time.Time, _ func() int) int {
 		first.Kill()
 		return http.StatusRequestTimeout
 	}},
-	"dies after the lift": {play: func(first *local.Tractor, _ time.Time, lift func() int) int {
+	"dies after the lift": {play: func(first *devcluster.Tractor, _ time.Time, lift func() int) int {
 		defer first.Kill()
 		return lift()
 	}},
-	"is held up in a lane": {spareLifts: true, play: func(first *local.Tractor, by time.Time, lift func() int) int {
+	"is held up in a lane": {spareLifts: true, play: func(first *devcluster.Tractor, by time.Time, lift func() int) int {
 		first.SetWiFi(false)
 		time.Sleep(time.Until(by) + 3*time.Second)
 		return lift()
 	}},
-	"finishes in a lane": {play: func(first *local.Tractor, _ time.Time, lift func() int) int {
+	"finishes in a lane": {play: func(first *devcluster.Tractor, _ time.Time, lift func() int) int {
 		first.SetWiFi(false)
 		return lift()
 	}},
-	"dies just before the deadline": {spareLifts: true, play: func(first *local.Tractor, by time.Time, _ func() int) int {
+	"dies just before the deadline": {spareLifts: true, play: func(first *devcluster.Tractor, by time.Time, _ func() int) int {
 		time.Sleep(time.Until(by))
 		first.Kill()
 		return http.StatusRequestTimeout
@@ -158,8 +158,8 @@ func TestAJobIsFinishedOnceAndSoonWhateverBecomesOfItsTractor(t *testing.T) {
 	}
 }
 
-func (y *terminal) run(t *testing.T, m mishap, first, spare *local.Tractor) {
-	job, by, played := freight.Jobs.Subject(local.Site, first.Name), time.Now().Add(8*time.Second), make(chan struct{})
+func (y *terminal) run(t *testing.T, m mishap, first, spare *devcluster.Tractor) {
+	job, by, played := freight.Jobs.Subject(devcluster.Site, first.Name), time.Now().Add(8*time.Second), make(chan struct{})
 	y.crane.mu.Lock()
 	y.crane.scripts[first.Name] = func(lift func() int) int {
 		defer close(played)

@@ -1,0 +1,80 @@
+// Package gather is a shard's end of a feed: it collects the entries after a place.
+package gather
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// A part is small, since it shares a link with the answers that writers wait for.
+const (
+	// PartBytes ends a part, once it holds one entry.
+	PartBytes = 256 << 10
+	// passedBytes ends a part that has found little of the kinds that are wanted.
+	passedBytes = 4 * PartBytes
+)
+
+// Shard is one replica's entries, as a store keeps them.
+type Shard interface {
+	Count() uint64
+	Feed(after uint64, visit func(subject []byte, link shard.Link) bool) (count uint64, err error)
+}
+
+// Read returns the next part. It refuses a place that is not in the shard's history.
+func Read(from Shard, read *pb.ReadFeed) (*pb.FeedPart, error) {
+	after := read.After
+	if after == nil {
+		after = &pb.FeedPlace{Number: from.Count()}
+	}
+	g := gatherer{read: read, part: &pb.FeedPart{Through: after.CloneVT()}}
+	// The read starts one entry early, to see that it is the one that the reader had.
+	unchecked := after.Number > 0
+	count, err := from.Feed(max(after.Number, 1)-1, func(subject []byte, link shard.Link) bool {
+		if !unchecked {
+			return read.Limit > 0 && g.add(subject, link)
+		}
+		g.part.Through.Check = checkOf(link)
+		unchecked = read.After != nil && after.Check != checkOf(link)
+		return !unchecked && read.Limit > 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	if unchecked {
+		return nil, refusal.New(refusal.WrongCursor, "the cursor is past entries that this site does not have: "+
+			"it is from another cluster, or the site has since been restored from a backup or has abandoned a server")
+	}
+	g.part.Count = count
+	return g.part, nil
+}
+
+func checkOf(link shard.Link) uint64 { return binary.BigEndian.Uint64(link.Hash[:]) }
+
+type gatherer struct {
+	read         *pb.ReadFeed
+	part         *pb.FeedPart
+	kept, passed int
+}
+
+// add passes one entry, and reports whether there is room for more.
+func (g *gatherer) add(subject []byte, link shard.Link) bool {
+	size := len(subject) + len(link.Hash) + len(link.Entry)
+	g.part.Through.Number, g.part.Through.Check, g.passed = g.part.Through.Number+1, checkOf(link), g.passed+size
+	if g.wants(subject) {
+		own := slices.Concat(link.Hash[:], link.Entry)
+		g.part.Items = append(g.part.Items, &pb.FeedItem{Subject: string(subject), Hash: own[:len(link.Hash)], Raw: own[len(link.Hash):]})
+		g.kept += size
+	}
+	return len(g.part.Items) < int(g.read.Limit) && g.kept < PartBytes && g.passed < passedBytes
+}
+
+func (g *gatherer) wants(subject []byte) bool {
+	_, rest, _ := bytes.Cut(subject, []byte("/"))
+	kind, _, _ := bytes.Cut(rest, []byte("/"))
+	return len(g.read.Kinds) == 0 || slices.ContainsFunc(g.read.Kinds, func(wanted string) bool { return wanted == string(kind) })
+}

@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// batch is a stretch of one caller's requests that go to one site together. It holds what it takes to answer them.
+type batch struct {
+	service *service
+	from    *caller
+	to      *Site
+	crowd   *tally
+	began   time.Time
+	// tags and sizes have one for each request, and ids too if the gateway had to give any of them its id.
+	tags  []uint64
+	sizes []int32
+	ids   []lane.ID
+	// holds is nil, or has what takes the receipt of each request that awaits settlements.
+	holds []func(*tesselv1.Receipt)
+}
+
+// submit checks requests, counts them against their caller and the server, and starts them.
+func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
+	sizes, began, outlived := make([]int32, len(sent.Requests)), s.monitor.begin(), s.ageCheck(sent.HeardMs)
+	// The requests from first on were admitted for one site, and have not started.
+	var site *Site
+	var holds []func(*tesselv1.Receipt)
+	first := 0
+	cut := func(end int) *batch {
+		b := &batch{service: s, from: from, to: site, began: began, tags: sent.Tags[first:end], sizes: sizes[first:end]}
+		if holds != nil {
+			b.holds = holds[first:end]
+		}
+		b.crowd, first = s.crowd.join(end-first), end
+		return b
+	}
+	startUpTo := func(end int) {
+		if requests := sent.Requests[first:end]; len(requests) > 0 {
+			cut(end).start(requests)
+		}
+	}
+	for i, req := range sent.Requests {
+		sizes[i], req.Caller = int32(req.SizeVT()), from.digest
+		to, refused := s.admit(req, outlived(req), int64(sizes[i]), &from.inFlight)
+		if refused == nil && req.AwaitSettlementMs > 0 {
+			if holds == nil {
+				holds = make([]func(*tesselv1.Receipt), len(sent.Requests))
+			}
+			holds[i], refused = s.hold(to, req, int64(sizes[i]), from, sent.Tags[i])
+		}
+		if refused != nil {
+			startUpTo(i)
+			first++
+			refusals := []reply.Reply{{Index: i, Receipt: refusal.Receipt(refused)}}
+			s.monitor.end(began, refusals)
+			from.answer(sent.Tags, refusals)
+			continue
+		}
+		forgotten := checkEra(to, req.RequestId, req.FirstSentUnixMs)
+		if to != site || forgotten != nil {
+			startUpTo(i)
+			site = to
+		}
+		if forgotten != nil {
+			done := reply.To(cut(i+1), 0)
+			s.running.Go(func() { sendIfKnown(to, req, forgotten, done) })
+		}
+	}
+	startUpTo(len(sent.Requests))
+}
+
+func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, size int64, stream *load) (*Site, *tesselv1.Refusal) {
+	to, refused := s.siteOf(req.Subject)
+	if refused = cmp.Or(outlived, refused, checkSend(req)); refused != nil {
+		return nil, refused
+	}
+	if !stream.add(size, maxStreamRequests, maxStreamRequestBytes) {
+		return nil, refusal.New(refusal.Overloaded, "this stream has too many requests in flight")
+	}
+	if !s.load.add(size, maxRequests, maxRequestBytes) {
+		stream.remove(size)
+		return nil, refusal.New(refusal.Overloaded, "this server has too many requests in flight")
+	}
+	return to, nil
+}
+
+// hold finds room for an admitted request to await its settlements, or else counts it out again.
+func (s *service) hold(to *Site, req *tesselv1.SendRequest, size int64, from *caller, tag uint64) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
+	hold, refused := s.settlements.Hold(to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, receipt) })
+	if refused != nil {
+		s.load.remove(size)
+		from.inFlight.remove(size)
+	}
+	return hold, refused
+}
+
+// start gives an id to each request that has none, and sends them.
+func (b *batch) start(requests []*tesselv1.SendRequest) {
+	for i, req := range requests {
+		if req.RequestId != "" {
+			continue
+		}
+		if b.ids == nil {
+			b.ids = make([]lane.ID, len(requests))
+		}
+		if era := b.to.Backend.Routes().GetEra(); req.QueueSeconds > 0 {
+			b.ids[i].Name = lane.NewNameIn(era) // Plain text is easier to look up by hand.
+		} else {
+			b.ids[i] = b.service.lanes.TakeIn(era, subject.HashOf(req.Subject))
+		}
+		req.RequestId, req.Sequence = b.ids[i].Name, b.ids[i].Sequence
+	}
+	b.to.Backend.Send(requests, b)
+}
+
+// Receive implements reply.Receiver.
+func (b *batch) Receive(replies []reply.Reply) {
+	var bytes int64
+	for i, r := range replies {
+		bytes += int64(b.sizes[r.Index])
+		if b.ids != nil {
+			replies[i].Receipt = b.service.tellID(b.ids[r.Index], r.Receipt)
+		}
+	}
+	count := int64(len(replies))
+	b.crowd.ended.Add(count)
+	b.service.load.removeMany(count, bytes)
+	b.from.inFlight.removeMany(count, bytes)
+	b.service.monitor.end(b.began, replies)
+	if b.holds != nil {
+		replies = b.passToHolds(replies)
+	}
+	if len(replies) > 0 {
+		b.from.answer(b.tags, replies)
+	}
+}
+
+// passToHolds returns the replies that await no settlements.
+func (b *batch) passToHolds(replies []reply.Reply) []reply.Reply {
+	rest := replies[:0]
+	for _, r := range replies {
+		if hold := b.holds[r.Index]; hold != nil {
+			hold(r.Receipt)
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	return rest
+}
+
+// tellID adds to a receipt the id that the gateway gave its request, if it gave one and the caller may need it.
+func (s *service) tellID(id lane.ID, receipt *tesselv1.Receipt) *tesselv1.Receipt {
+	if id.Name == "" {
+		return receipt
+	}
+	if freed := id.Sequence != 0 && s.lanes.Finish(id, receipt); freed {
+		return receipt
+	}
+	return lane.Stamp(receipt, id.Name, id.Sequence)
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	rules "github.com/tessel-freight/tessel/internal/shard"
+)
+
+// GetCommitment reads one commitment.
+func (s *service) GetCommitment(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, error) {
+	c, _, err := s.lookAt(ctx, req)
+	return c, err
+}
+
+// lookAt also returns the validity for a decision about the commitment as it is now.
+func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, *pb.Validity, error) {
+	at, err := s.shardOf(req.Subject, checkName("id", req.Id))
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true})
+	return answer.GetCommitment(), answer.GetValidity(), err
+}
+
+// CancelCommitment cancels a commitment unless its action has started.
+func (s *service) CancelCommitment(ctx context.Context, req *tesselv1.CancelCommitmentRequest) (*tesselv1.Decided, error) {
+	if refused := checkWish(req); refused != nil {
+		return nil, refused
+	}
+	wish := &tesselv1.CancelWish{Commitment: req.Id, By: req.By, Reason: req.Reason}
+	return s.decide(ctx, decision{
+		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
+		item:  &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: wish}},
+		applied: func(c *tesselv1.Commitment) (bool, error) {
+			if c.State == tesselv1.CommitmentState_FULFILLED {
+				return false, wrongState(c, "it is too late to cancel it")
+			}
+			return c.State == tesselv1.CommitmentState_CANCELLED || c.CancelRequested, nil
+		},
+	})
+}
+
+// ResolveCommitment settles a commitment in doubt by an operator's ruling.
+func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCommitmentRequest) (*tesselv1.Decided, error) {
+	if refused := checkRuling(req); refused != nil {
+		return nil, refused
+	}
+	ruling := &tesselv1.Ruling{
+		Commitment: req.Id, IdempotencyKey: req.IdempotencyKey,
+		Settlement: &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason},
+	}
+	return s.decide(ctx, decision{
+		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
+		item:  &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}},
+		applied: func(c *tesselv1.Commitment) (bool, error) {
+			if second := rules.CheckFirstRuling(c, ruling.Settlement); second != nil {
+				return false, second
+			}
+			if c.PendingRuling == nil && c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {
+				return false, wrongState(c, "only a commitment in doubt takes a ruling")
+			}
+			return c.State == req.State, nil
+		},
+	})
+}
+
+func wrongState(c *tesselv1.Commitment, why string) error {
+	return refusal.New(refusal.WrongState, "commitment %s is %v: %s", c.Id, c.State, why)
+}
+
+// decision is something about a commitment that only its subject's holder can apply.
+type decision struct {
+	about *tesselv1.GetCommitmentRequest
+	item  *tesselv1.InboxItem
+	// applied reports whether the commitment is as decided, or fails if it cannot become so.
+	applied func(*tesselv1.Commitment) (bool, error)
+}
+
+// decide posts a decision unless it is applied already, which makes a retry safe.
+func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, error) {
+	c, validity, err := s.lookAt(ctx, d.about)
+	if err != nil {
+		return nil, err
+	}
+	if decided, err := d.judge(c); err != nil || !decided.Pending {
+		return decided, err
+	}
+	// If the commitment changed since the first look, perhaps by an earlier attempt, its new state gives the answer.
+	post := &pb.Post{Subject: d.about.Subject, Item: d.item, Validity: validity}
+	posted := s.command(ctx, post.Subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
+	if posted != nil && !refusal.Is(posted, refusal.WrongState) {
+		return nil, posted
+	}
+	decided, err := s.await(ctx, d, c)
+	if posted != nil && decided.GetPending() {
+		return nil, posted
+	}
+	return decided, err
+}
+
+func (d decision) judge(c *tesselv1.Commitment) (*tesselv1.Decided, error) {
+	applied, err := d.applied(c)
+	if err != nil {
+		return nil, err
+	}
+	return &tesselv1.Decided{Commitment: c, Pending: !applied}, nil
+}
+
+// command sends a decision to a subject's shard.
+func (s *service) command(ctx context.Context, subject string, c *pb.Command) error {
+	at, err := s.shardOf(subject)
+	if err != nil {
+		return err
+	}
+	_, err = at.command(ctx, c)
+	return err
+}
+
+// await watches the commitment for a short while. c is how it was last seen.
+func (s *service) await(ctx context.Context, d decision, c *tesselv1.Commitment) (*tesselv1.Decided, error) {
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		if decided, err := d.judge(c); err != nil || !decided.Pending || !syncx.Sleep(ctx, pause) {
+			return decided, err
+		}
+		if latest, err := s.GetCommitment(ctx, d.about); err == nil {
+			c = latest
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apijson"
+	"github.com/tessel-freight/tessel/internal/api/cloudevents"
+	"github.com/tessel-freight/tessel/internal/api/feed"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+const (
+	// maxFeeds counts a server's feeds, over both protocols.
+	maxFeeds        = 64
+	feedBufferBytes = 64 << 10
+)
+
+// FollowFeed gives all that a site saves.
+func (s *service) FollowFeed(req *tesselv1.FollowFeedRequest, stream tesselv1.Subjects_FollowFeedServer) error {
+	return s.feed(stream.Context(), req, stream.Send)
+}
+
+func (s *service) feed(ctx context.Context, req *tesselv1.FollowFeedRequest, send func(*tesselv1.FeedPage) error) error {
+	at, refused := s.site(cmp.Or(req.Site, s.home.Name))
+	if refused != nil {
+		return refused
+	}
+	if !s.feeds.add(0, maxFeeds, 0) {
+		return refusal.New(refusal.Overloaded, "the server has %d feeds open, which is its limit", maxFeeds)
+	}
+	defer s.feeds.remove(0)
+	query := func(ctx context.Context, id uint32, q *pb.Query) (*pb.Answer, error) {
+		return shard{at.Backend, id}.query(ctx, q)
+	}
+	return feed.Site{Cluster: at.Backend.Routes().GetCluster(), Name: at.Name, Shards: at.Shards, Query: query}.Follow(ctx, req, send)
+}
+
+// pageEncoder puts a page on one line. What can fail for the page's own sake does so before it is written.
+type pageEncoder func(*tesselv1.FeedPage) (io.WriterTo, error)
+
+func feedFormat(name string) (pageEncoder, error) {
+	switch name {
+	case "", "pages":
+		return func(page *tesselv1.FeedPage) (io.WriterTo, error) {
+			line, err := apijson.Marshal(page)
+			return bytes.NewReader(line), err
+		}, nil
+	case "cloudevents":
+		return func(page *tesselv1.FeedPage) (io.WriterTo, error) { return cloudevents.Batch(page.Entries), nil }, nil
+	}
+	return nil, refusal.New(refusal.Invalid, "format must be pages or cloudevents, not %.100q", name)
+}
+
+// serveFeed makes each page one server-sent event, so a reader gets its entries and its cursor together or not at all.
+func (s *service) serveFeed(w http.ResponseWriter, r *http.Request, _ map[string]string) {
+	req, resumed := new(tesselv1.FollowFeedRequest), r.Header.Get("Last-Event-ID")
+	encode, err := feedFormat(r.URL.Query().Get("format"))
+	if err = cmp.Or(err, readQuery(r, req, "format")); err != nil {
+		writeError(w, err)
+		return
+	}
+	// A browser reconnects to the address that it started with, whose cursor is the older.
+	req.Cursor = cmp.Or(resumed, req.Cursor)
+	startStream(w, "text/event-stream")
+	out, started, torn := bufio.NewWriterSize(w, feedBufferBytes), false, false
+	err = s.feed(r.Context(), req, func(page *tesselv1.FeedPage) error {
+		data, err := encode(page)
+		if err != nil {
+			return err
+		}
+		started, torn = true, true
+		fmt.Fprintf(out, "id: %s\ndata: ", page.Cursor)
+		if _, err := data.WriteTo(out); err != nil {
+			return err
+		}
+		fmt.Fprint(out, "\n\n")
+		torn = false
+		return cmp.Or(out.Flush(), http.NewResponseController(w).Flush())
+	})
+	// A reader drops an event that never ends, with its cursor. A refusal would end it.
+	if err == nil || torn {
+		return
+	}
+	// A browser never reconnects after a status other than 200.
+	if refused := refusal.From(err); started || resumed != "" && refused.Retryable() {
+		_, _ = io.WriteString(w, "event: refusal\ndata: ")
+		writeJSON(w, bodyOf(refused))
+		_, _ = io.WriteString(w, "\n")
+	} else {
+		writeError(w, refused)
+	}
+}

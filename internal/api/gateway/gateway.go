@@ -1,0 +1,155 @@
+// Package gateway serves the public API, as gRPC and as HTTP/JSON on one listener.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// Backend is one site's cluster.
+type Backend interface {
+	// Send takes a batch of valid requests of this site that have ids. It never blocks, and may reply before it returns.
+	Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver)
+	// Query keeps trying until ctx ends. A refusal in the answer comes back as the error.
+	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
+	// Command returns an error if the outcome is unknown.
+	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
+	// Routes returns the same pointer until the routes change.
+	Routes() *tesselv1.Routes
+}
+
+// Rerouter is a Backend whose routes change.
+type Rerouter interface {
+	// Rerouted returns a channel that closes when Routes may have changed.
+	Rerouted() <-chan struct{}
+}
+
+// Operator is what only the operator's calls need of a site.
+type Operator interface {
+	// Status waits for a version of the site map, for as long as ctx allows.
+	Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus
+	// Abandon forces the shards that wait for lost servers, or without yes only says what that would cost.
+	Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error)
+	// Choose picks a host for a subject other than except, or returns "".
+	Choose(subject, except string) string
+	// CanHost reports whether a host could take a subject now.
+	CanHost(host, subject string) bool
+}
+
+// Site is where the calls for one site go.
+type Site struct {
+	Name     string
+	Shards   int
+	Backend  Backend
+	Operator Operator
+}
+
+// Config describes a gateway.
+type Config struct {
+	Site     string
+	Shards   int
+	Backend  Backend
+	Operator Operator
+	// Visit finds another site, or returns nil for one that is not known. It may be nil.
+	Visit func(site string) *Site
+	// Uplink serves a tractor's link, and returns why it ended. It may be nil.
+	Uplink func(context.Context, *uplink.Wire) error
+	// Backup writes a backup of the site. It is nil on a tractor.
+	Backup TakeBackup
+	// OnBoard is the subject of the tractor that this gateway is on, if it is on one.
+	OnBoard string
+	// Monitor may be nil.
+	Monitor *Monitor
+	// Listener is closed by Close.
+	Listener net.Listener
+	// Connections lowers the limit of callers' connections, unless it is zero.
+	Connections int
+	// Addresses are the process's own, and Hosts those that a proxy or an alias gives it.
+	// Over HTTP it answers to their names, its credential's, localhost and IP addresses.
+	Addresses, Hosts []string
+	// With Keys, callers must use TLS and have the role for each call.
+	Keys *pki.Keys
+	Env  env.Env
+	Log  *slog.Logger
+}
+
+// Gateway is a running API server.
+type Gateway struct {
+	stop     context.CancelFunc
+	splitter *splitter
+	grpc     *grpc.Server
+	http     *http.Server
+	calls    gate
+	running  sync.WaitGroup
+	// awaiting reads the settlements that callers wait for.
+	awaiting *syncx.Group
+}
+
+// Start serves until Close.
+func Start(config Config) (*Gateway, error) {
+	if err := subject.CheckLabel("site", config.Site); err != nil {
+		return nil, err
+	}
+	if config.Shards < 1 || config.Backend == nil || config.Listener == nil {
+		return nil, errors.New("a gateway needs shards, a backend and a listener")
+	}
+	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
+	g.awaiting = syncx.NewGroup()
+	subjects := &service{
+		settlements: settle.NewWaits(g.awaiting),
+		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys, onBoard: config.OnBoard,
+	}
+	routes, err := newRoutes(subjects)
+	if err != nil {
+		return nil, err
+	}
+	var ctx context.Context
+	ctx, g.stop = context.WithCancel(context.Background())
+	g.grpc = newGRPCServer(subjects, &g.calls)
+	g.http = newHTTPServer(ctx, routes, origins{config.Addresses, config.Hosts, config.Keys}, &g.calls, log)
+	g.running.Go(func() { g.splitter.run(ctx) })
+	// Both serve until Close, since their listeners have no other way to fail.
+	g.running.Go(func() { _ = g.grpc.Serve(g.splitter.grpc) })
+	g.running.Go(func() { _ = g.http.Serve(g.splitter.http) })
+	return g, nil
+}
+
+// Finish takes no more calls, and gives those under way until ctx ends. Streams
+// end only with Close, after which their clients go on at another server.
+func (g *Gateway) Finish(ctx context.Context) {
+	_ = g.splitter.listener.Close()
+	g.running.Go(g.grpc.GracefulStop)
+	_ = g.http.Shutdown(ctx)
+	<-ctx.Done()
+}
+
+// Close ends every call and connection. Requests in flight may still run.
+func (g *Gateway) Close() error {
+	g.stop()
+	err := g.splitter.close()
+	_ = g.http.Close() // Its listener and connections are the splitter's, and closed already.
+	g.grpc.Stop()
+	g.calls.close()
+	g.awaiting.Stop()
+	g.running.Wait()
+	return err
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// newHTTPServer puts the checks that every route needs in front of routes.
+// There is no http.ServeMux on the way, since it would tidy subjects' names.
+func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, calls *gate, log *slog.Logger) *http.Server {
+	serve := func(w http.ResponseWriter, r *http.Request) error {
+		from := connOf(r.Context())
+		if refused := from.proof.allowHTTP(r); refused != nil {
+			return refused
+		}
+		if refused := pages.check(r); refused != nil {
+			return refused
+		}
+		if !isProbe(r) {
+			if refused := from.welcome(); refused != nil {
+				return refused
+			}
+		}
+		body := &heldBody{from: from}
+		defer body.release()
+		if err := body.read(w, r); err != nil {
+			return err
+		}
+		routes.ServeHTTP(timedWriter{w, from}, r.WithContext(context.WithValue(from.proof.introduce(r.Context()), requestKey{}, r)))
+		return nil
+	}
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			w.Header().Set("Cache-Control", "no-store")
+			from := connOf(r.Context())
+			if err := calls.pass(from, isProbe(r), func() error { return serve(w, r) }); err != nil {
+				// Otherwise the refusal would wait for the rest of the body.
+				if r.ContentLength != 0 {
+					w.Header().Set("Connection", "close")
+					_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(lingerTimeout))
+				}
+				writeError(timedWriter{w, from}, err)
+			}
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+}
+
+// requestKey finds the *http.Request in a call's context.
+type requestKey struct{}
+
+// heldBody counts a request's body against its connection, from its first byte until it is answered.
+type heldBody struct {
+	io.ReadCloser
+	from *conn
+	size int
+}
+
+func (b *heldBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.size += n
+	b.from.hold(n)
+	return n, err
+}
+
+func (b *heldBody) release() { b.from.hold(-b.size) }
+
+// read takes in the whole body, within the limits of size and time.
+func (b *heldBody) read(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	if r.ContentLength > apiwire.RequestMessageBytes {
+		return bodyTooLarge()
+	}
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(transferTimeout))
+	b.ReadCloser = http.MaxBytesReader(w, r.Body, apiwire.RequestMessageBytes)
+	body, err := io.ReadAll(b)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return bodyTooLarge()
+	}
+	if err != nil {
+		return refusal.New(refusal.Invalid, "cannot read the body: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return nil
+}
+
+func bodyTooLarge() error {
+	return refusal.New(refusal.TooLarge, "the body is over the limit of %d bytes", apiwire.RequestMessageBytes)
+}
+
+// timedWriter drops a client that stops reading.
+type timedWriter struct {
+	http.ResponseWriter
+	to *conn
+}
+
+func (w timedWriter) Write(p []byte) (int, error) {
+	w.to.hold(len(p))
+	defer w.to.hold(-len(p))
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
+	return w.ResponseWriter.Write(p)
+}
+
+func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

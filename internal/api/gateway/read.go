@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// GetOutcome says how an earlier request stands. A refused one is an answer, not an error.
+func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*tesselv1.Receipt, error) {
+	site, refused := s.siteOf(req.Subject)
+	if refused = cmp.Or(refused, checkName("request_id", req.RequestId)); refused != nil {
+		return nil, refused
+	}
+	answer, err := site.shardOf(req.Subject).settledOutcome(ctx, req)
+	switch outcome := answer.GetOutcome(); {
+	case err != nil:
+		return nil, err
+	case outcome.GetSuperseded():
+		return nil, refusal.New(refusal.Superseded, "lane %q has gone on past request %d, whose outcome is forgotten", req.RequestId, req.Sequence)
+	case outcome.GetRefusable():
+		return nil, refusal.New(refusal.Unavailable, "request %q is on its way to a tractor, whose answer is not known yet", req.RequestId)
+	case outcome.GetContested():
+		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
+			req.RequestId, outcome.Receipt.GetPosition())
+	case outcome.GetReceipt() == nil:
+		return nil, cmp.Or(checkEra(site, req.RequestId, 0), refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId))
+	default:
+		return outcome.Receipt, nil
+	}
+}
+
+// settledOutcome waits briefly for a request that is refusable to be decided or kept.
+func (s shard) settledOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*pb.Answer, error) {
+	for pause := 2 * time.Millisecond; ; pause *= 2 {
+		answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
+		if !answer.GetOutcome().GetRefusable() || pause > time.Second || !syncx.Sleep(ctx, pause) {
+			return answer, err
+		}
+	}
+}
+
+// Describe says who a subject is, what it did and what it owes.
+func (s *service) Describe(ctx context.Context, req *tesselv1.DescribeRequest) (*tesselv1.Description, error) {
+	at, err := s.shardOf(req.Subject)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: req}})
+	return answer.GetDescription(), err
+}
+
+// ListRejected lists the steps that a tractor recorded and the shard rejected.
+func (s *service) ListRejected(ctx context.Context, req *tesselv1.ListRejectedRequest) (*tesselv1.RejectedPage, error) {
+	at, err := s.shardOf(req.Subject)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Rejected{Rejected: req}})
+	return answer.GetRejected(), err
+}
+
+// ReadJournal reads one page.
+func (s *service) ReadJournal(ctx context.Context, req *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+	at, err := s.shardOf(req.Subject, checkCursor(req))
+	if err != nil {
+		return nil, err
+	}
+	return at.journal(ctx, req, 0)
+}
+
+func (s shard) journal(ctx context.Context, req *tesselv1.ReadJournalRequest, wait time.Duration) (*tesselv1.JournalPage, error) {
+	answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, WaitMs: uint32(wait.Milliseconds())})
+	return answer.GetJournal(), err
+}
+
+// FollowJournal reads on for ever.
+func (s *service) FollowJournal(req *tesselv1.ReadJournalRequest, stream tesselv1.Subjects_FollowJournalServer) error {
+	return s.follow(stream.Context(), req, stream.Send)
+}
+
+// follow sends the first page at once. After that it rides out any outage, and
+// sends nothing meanwhile, so that a client can tell and try another server.
+func (s *service) follow(ctx context.Context, req *tesselv1.ReadJournalRequest, send func(*tesselv1.JournalPage) error) error {
+	at, err := s.shardOf(req.Subject, checkCursor(req))
+	if err != nil {
+		return err
+	}
+	page, err := at.journal(ctx, req, 0)
+	for err == nil {
+		if req, err = apiwire.Advance(req, page); err != nil {
+			return err
+		}
+		if err = send(page); err != nil {
+			return err
+		}
+		page, err = at.nextPage(ctx, req)
+	}
+	return err
+}
+
+func (s shard) nextPage(ctx context.Context, req *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+	const pause = 50 * time.Millisecond
+	for {
+		page, err := s.journal(ctx, req, apiwire.FollowHeartbeat)
+		if err == nil || !refusal.From(err).Retryable() || !syncx.Sleep(ctx, pause) {
+			return page, err
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pagetoken"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// shardsAtOnce bounds the queries that one listing has under way.
+const shardsAtOnce = 32
+
+// ListSubjects asks every shard for its share of a page, and merges them.
+func (s *service) ListSubjects(ctx context.Context, req *tesselv1.ListSubjectsRequest) (*tesselv1.SubjectPage, error) {
+	at, refused := s.site(cmp.Or(req.Site, s.home.Name))
+	if refused = cmp.Or(refused, checkSearch(req)); refused != nil {
+		return nil, refused
+	}
+	// Subjects are spread by hash, so a shard seldom has much more than an even share. If one has, the page is short.
+	limit, share := pagetoken.Limit(req), req.CloneVT()
+	share.Limit = uint32(min(limit, 3*limit/(2*at.Shards)+8))
+	parts := make([]*tesselv1.SubjectPage, at.Shards)
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(shardsAtOnce)
+	for i := range parts {
+		asking.Go(func() error {
+			answer, err := shard{at.Backend, uint32(i)}.query(ctx, &pb.Query{Query: &pb.Query_Subjects{Subjects: share}})
+			parts[i] = answer.GetSubjects()
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return pagetoken.Merge(parts, limit), nil
+}
+
+func checkSearch(req *tesselv1.ListSubjectsRequest) *tesselv1.Refusal {
+	if err := cmp.Or(subject.CheckLabel("kind", cmp.Or(req.Kind, "any")), subject.CheckLabel("host", cmp.Or(req.Host, "any"))); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	if _, valid := pagetoken.After(req.PageToken); !valid {
+		return refusal.New(refusal.Invalid, "page_token did not come from this listing")
+	}
+	return cmp.Or(checkFilterText("name_prefix", req.NamePrefix), checkFilterText("name_contains", req.NameContains))
+}
+
+func checkFilters(req *tesselv1.ListCommitmentsRequest) *tesselv1.Refusal {
+	if req.DueBefore != nil && !req.DueBefore.IsValid() {
+		return refusal.New(refusal.Invalid, "due_before is not a valid time")
+	}
+	if req.OpenedBefore != nil && !req.OpenedBefore.IsValid() {
+		return refusal.New(refusal.Invalid, "opened_before is not a valid time")
+	}
+	if err := subject.CheckLabel("kind", cmp.Or(req.Kind, "any")); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return cmp.Or(checkFilterText("key", req.Key), checkFilterText("action", req.Action), checkFilterText("name_prefix", req.NamePrefix))
+}
+
+// checkFilterText allows as much as a subject's id may have, which is more than a key in full.
+func checkFilterText(field, text string) *tesselv1.Refusal {
+	if len(text) > limits.SubjectBytes {
+		return refusal.New(refusal.Invalid, "%s has %d bytes; the limit is %d", field, len(text), limits.SubjectBytes)
+	}
+	if err := subject.CheckText(field, text); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	return nil
+}
+
+// spellOut puts a listing's filters as a shard takes them: a key in full, and overdue as a time.
+func (s *service) spellOut(req *tesselv1.ListCommitmentsRequest, site string) *tesselv1.ListCommitmentsRequest {
+	req = req.CloneVT()
+	if req.Key != "" {
+		req.Key = subject.FullKey(site, req.Key)
+	}
+	if req.Overdue {
+		if now := s.clock.Now(); req.DueBefore == nil || now.Before(req.DueBefore.AsTime()) {
+			req.DueBefore = timestamppb.New(now)
+		}
+	}
+	return req
+}

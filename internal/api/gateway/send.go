@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+)
+
+// Send runs one request.
+func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	deadline, _ := ctx.Deadline()
+	req.AwaitSettlementMs = settle.Within(req, deadline)
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout+settle.Bound(req))
+	defer cancel()
+	named := req.RequestId != ""
+	answer := make(chan *tesselv1.Receipt, 1)
+	from := &caller{digest: connOf(ctx).caller(), answer: func(_ []uint64, replies []reply.Reply) { answer <- replies[0].Receipt }}
+	s.submit(from, &tesselv1.SendBatch{Requests: []*tesselv1.SendRequest{req}, Tags: []uint64{0}})
+	var receipt *tesselv1.Receipt
+	select {
+	case receipt = <-answer:
+	case <-ctx.Done():
+		receipt = refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run"))
+		if !named {
+			receipt = lane.Stamp(receipt, req.RequestId, req.Sequence)
+		}
+	}
+	if receipt.Status == tesselv1.Status_REFUSED || receipt.Status == tesselv1.Status_UNKNOWN {
+		return nil, apiwire.Failure{Receipt: receipt}
+	}
+	return receipt, nil
+}
+
+// caller is a stream, or a call with one request.
+type caller struct {
+	digest   uint64
+	inFlight load
+	// answer takes receipts, with the tags of their whole batch. It must not block.
+	answer func(tags []uint64, replies []reply.Reply)
+}
+
+func (c *caller) answerOne(tag uint64, receipt *tesselv1.Receipt) {
+	c.answer([]uint64{tag}, []reply.Reply{{Receipt: receipt}})
+}

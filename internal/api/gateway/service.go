@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+// service is the API behind both protocols. Its errors are refusals.
+type service struct {
+	tesselv1.UnimplementedSubjectsServer
+	home    *Site
+	visit   func(site string) *Site
+	clock   env.Clock
+	lanes   lane.Pool
+	load    load
+	feeds   load
+	crowd   *crowd
+	monitor *Monitor
+	backup  TakeBackup
+	keys    *pki.Keys
+	onBoard string
+	running *sync.WaitGroup
+
+	settlements *settle.Waits
+}
+
+// shard is where the calls for one subject go.
+type shard struct {
+	backend Backend
+	id      uint32
+}
+
+// site is the one place that decides where a call goes.
+func (s *service) site(name string) (*Site, *tesselv1.Refusal) {
+	if name == s.home.Name {
+		return s.home, nil
+	}
+	if s.visit != nil {
+		if other := s.visit(name); other != nil {
+			return other, nil
+		}
+	}
+	return nil, refusal.New(refusal.UnknownSite, "this server belongs to site %q, and knows no site %.100q", s.home.Name, name)
+}
+
+// siteOf checks a subject's id and finds its site.
+func (s *service) siteOf(id string) (*Site, *tesselv1.Refusal) {
+	parsed, err := subject.Parse(id)
+	if err != nil {
+		return nil, refusal.New(refusal.Invalid, "%v", err)
+	}
+	return s.site(parsed.Site)
+}
+
+// shardOf finds a subject's shard, if none of the call's checks failed.
+func (s *service) shardOf(id string, checks ...*tesselv1.Refusal) (shard, error) {
+	at, refused := s.siteOf(id)
+	if refused = cmp.Or(refused, cmp.Or(checks...)); refused != nil {
+		return shard{}, refused
+	}
+	return at.shardOf(id), nil
+}
+
+func (at *Site) shardOf(id string) shard { return shard{at.Backend, subject.Shard(id, at.Shards)} }
+
+// query gives up if the shard does not answer soon.
+func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(q.WaitMs)*time.Millisecond)
+	defer cancel()
+	answer, err := s.backend.Query(ctx, s.id, q)
+	if err == nil {
+		return answer, nil
+	}
+	if refused, ok := errors.AsType[*tesselv1.Refusal](err); ok {
+		return nil, refused
+	}
+	return nil, refusal.New(refusal.Unavailable, "shard %d did not answer: %v", s.id, err)
+}
+
+// command fails unless the shard accepts it soon.
+func (s shard) command(ctx context.Context, c *pb.Command) (*pb.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	result, err := s.backend.Command(ctx, s.id, c)
+	switch {
+	case refusal.Is(err, refusal.Unavailable), refusal.Is(err, refusal.Overloaded), refusal.Is(err, refusal.Offline):
+		return nil, err
+	case err != nil:
+		return nil, refusal.New(refusal.Unknown, "the decision may or may not be saved, and is safe to repeat: %v", err)
+	case result.GetVerdict() == pb.Verdict_ACCEPTED:
+		return result, nil
+	case result.Refusal != nil:
+		return nil, result.Refusal
+	}
+	return nil, refusal.New(refusal.Internal, "shard %d answered %v", s.id, result.Verdict)
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// SendStream runs many requests on two goroutines: one reads, and this one writes.
+func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
+	out := newOutbox(connOf(stream.Context()))
+	defer out.fail(context.Canceled)
+	s.running.Go(func() {
+		if err := s.readRequests(stream, out); !errors.Is(err, io.EOF) {
+			out.fail(err)
+		}
+		out.finish()
+	})
+	if err := s.writeReceipts(stream, out); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
+	from := &caller{digest: connOf(stream.Context()).caller(), answer: out.put}
+	forbidden := allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if n := len(batch.Requests); n != len(batch.Tags) || n > apiwire.BatchItems {
+			return refusal.New(refusal.Invalid, "a batch has %d requests and %d tags; it needs one tag for each of at most %d requests",
+				n, len(batch.Tags), apiwire.BatchItems)
+		}
+		if err := out.expect(len(batch.Requests)); err != nil {
+			return err
+		}
+		if forbidden == nil {
+			s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
+			s.submit(from, batch)
+			continue
+		}
+		for _, tag := range batch.Tags {
+			from.answerOne(tag, refusal.Receipt(forbidden))
+		}
+	}
+}
+
+// writeReceipts sends whatever has gathered while it was last sending, so batching adds no wait.
+func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
+	heartbeat := time.NewTicker(apiwire.Heartbeat * 4 / 5)
+	defer heartbeat.Stop()
+	var told *tesselv1.Routes
+	var toldRevoked []byte
+	var rerouted <-chan struct{}
+	rerouter, reroutes := s.home.Backend.(Rerouter)
+	for beat := true; ; {
+		if reroutes && rerouted == nil {
+			rerouted = rerouter.Rerouted()
+		}
+		batch, err := out.take()
+		if err != nil {
+			return err
+		}
+		if routes := s.home.Backend.Routes(); routes != told {
+			batch.Routes, told = routes, routes
+		}
+		if list := s.keys.Revocations(); beat && !bytes.Equal(list, toldRevoked) {
+			batch.Revocations, toldRevoked = list, list
+		}
+		if beat {
+			batch.UptimeMs = limits.Reading(s.clock.Uptime())
+		}
+		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {
+			if err := stream.Send(batch); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-out.ready:
+			beat = false
+		case <-rerouted:
+			beat, rerouted = false, nil
+		case <-heartbeat.C:
+			beat = true
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}

@@ -1,0 +1,241 @@
+// Package settle holds a receipt back until the commitments that its step opened are settled.
+//
+// The wait begins once the step is answered, in the process that the caller spoke to. So it
+// outlasts any failover or move, and no layer below takes it for a slow request.
+package settle
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	// longPoll is how long a leader may hold one query.
+	longPoll = time.Second
+	// grace is how long past the bound a leader's last answer is waited for.
+	grace = 50 * time.Millisecond
+	// wayBack is the most of a call's time that is kept for its receipt.
+	wayBack = 500 * time.Millisecond
+	// pause follows a query that failed.
+	pause = 20 * time.Millisecond
+)
+
+// Site is where settlements are read.
+type Site interface {
+	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
+}
+
+// Notifier is a Site that also runs subjects, and tells of their settlements with no read.
+type Notifier interface {
+	// OnSettled returns false if it will not tell. Otherwise it calls tell once, within
+	// seconds, with the saved settlement or with nil if that must be read. tell must not block.
+	OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool
+}
+
+// Waits is one process's requests that wait for settlements.
+type Waits struct {
+	tasks *syncx.Group
+	open  atomic.Int64
+	// bytes is the size of the receipts that wait and are not small.
+	bytes atomic.Int64
+}
+
+// NewWaits returns a Waits that reads in tasks. When those stop, each wait that is reading ends.
+func NewWaits(tasks *syncx.Group) *Waits { return &Waits{tasks: tasks} }
+
+// Hold takes a request that has AwaitSettlementMs, before it is sent. It returns the function that
+// must be given the request's receipt, and that passes it on to done. Neither may block.
+func (w *Waits) Hold(site Site, shards int, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
+	if w.open.Add(1) > limits.AwaitingRequests {
+		w.open.Add(-1)
+		return nil, refusal.New(refusal.Overloaded, "%d requests wait here for their settlements already", limits.AwaitingRequests)
+	}
+	h := &held{waits: w, site: site, shards: shards, subject: req.Subject, until: time.Now().Add(Bound(req)), done: done}
+	return h.answered, nil
+}
+
+// Bound is how long a request asks to wait.
+func Bound(req *tesselv1.SendRequest) time.Duration {
+	return time.Duration(req.GetAwaitSettlementMs()) * time.Millisecond
+}
+
+// Within is the wait that a request asks for, cut to end well before its caller's deadline, which may be zero.
+// A slow action then does not hide a saved step. A wait that is too long stays so, and is refused.
+func Within(req *tesselv1.SendRequest, deadline time.Time) uint32 {
+	asked := Bound(req)
+	if deadline.IsZero() || asked == 0 || asked > limits.AwaitSettlement {
+		return req.GetAwaitSettlementMs()
+	}
+	left := time.Until(deadline)
+	return Milliseconds(max(min(asked, left-min(left/4, wayBack)), time.Millisecond))
+}
+
+// Milliseconds rounds a wait up, as a request gives it.
+func Milliseconds(span time.Duration) uint32 {
+	return uint32((span + time.Millisecond - 1).Milliseconds())
+}
+
+// held is one receipt. It waits for its commitments one after another, so it has one owner at a time.
+type held struct {
+	waits   *Waits
+	site    Site
+	shards  int
+	subject string
+	until   time.Time
+	done    func(*tesselv1.Receipt)
+
+	receipt tesselv1.Receipt
+	// plain is its size without settlements, bytes is theirs, and charged is its share of Waits.bytes.
+	plain, bytes, charged int
+}
+
+func (h *held) answered(r *tesselv1.Receipt) {
+	if len(r.Commitments) == 0 {
+		h.finish(r)
+		return
+	}
+	// Repeats of a request share its receipt.
+	h.receipt = tesselv1.Receipt{
+		Status: r.Status, Position: r.Position, Epoch: r.Epoch, Data: r.Data, Refusal: r.Refusal, Commitments: r.Commitments,
+		RequestId: r.RequestId, Sequence: r.Sequence, ProvisionalRun: r.ProvisionalRun,
+	}
+	h.plain = r.SizeVT()
+	h.charge()
+	h.next()
+}
+
+// charge counts what the receipt has grown by, and ends its wait if there is no room for that.
+func (h *held) charge() {
+	size := h.plain + h.bytes
+	if size <= limits.SmallReceiptBytes {
+		return
+	}
+	if total := h.waits.bytes.Add(int64(size - h.charged)); total > limits.AwaitingBytes {
+		h.until = time.Now()
+	}
+	h.charged = size
+}
+
+func (h *held) finish(receipt *tesselv1.Receipt) {
+	h.waits.open.Add(-1)
+	h.waits.bytes.Add(-int64(h.charged))
+	h.done(receipt)
+}
+
+// next waits for the first commitment that has no settlement yet.
+func (h *held) next() {
+	if len(h.receipt.Settlements) == len(h.receipt.Commitments) {
+		h.finish(&h.receipt)
+	} else if !h.listen() {
+		h.read()
+	}
+}
+
+func (h *held) awaited() string { return h.receipt.Commitments[len(h.receipt.Settlements)] }
+
+// listen reports whether this process's own host will tell.
+func (h *held) listen() bool {
+	notifier, notifies := h.site.(Notifier)
+	if !notifies {
+		return false
+	}
+	id := h.awaited()
+	// Whoever stops the timer goes on with the wait.
+	timer := time.AfterFunc(time.Until(h.until), h.read)
+	told := notifier.OnSettled(h.subject, id, func(s *tesselv1.Settlement) {
+		switch {
+		case !timer.Stop():
+		case s == nil:
+			h.read()
+		default:
+			h.add(s)
+			h.next()
+		}
+	})
+	return told || !timer.Stop()
+}
+
+// read asks the shard for all that is left.
+func (h *held) read() {
+	poll := func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, max(time.Until(h.until), 0)+grace)
+		defer cancel()
+		for len(h.receipt.Settlements) < len(h.receipt.Commitments) {
+			h.add(h.poll(ctx))
+		}
+		h.finish(&h.receipt)
+	}
+	if !h.waits.tasks.Go(poll) {
+		poll(h.waits.tasks.Context())
+	}
+}
+
+// poll returns the awaited commitment's settlement or, once the time is up, how it last stood.
+func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
+	var last *tesselv1.Commitment
+	ask := &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
+	for ctx.Err() == nil {
+		// A settlement is final, so a leader that has it need not ask a quorum.
+		left := max(time.Until(h.until), 0)
+		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: Milliseconds(min(left, longPoll))}
+		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
+		c := answer.GetCommitment()
+		if h.receipt.Status == tesselv1.Status_PROVISIONAL && shard.OfRejectedStep(c) {
+			// Only a lookup can give the request's verdict, since it may have been saved through the site as well.
+			return &tesselv1.Settlement{Reason: c.Settlement.Reason}
+		}
+		if c != nil {
+			last = c
+			h.noteSaved()
+		}
+		if c.GetState().Settled() || !time.Now().Before(h.until) {
+			break
+		}
+		if c == nil {
+			syncx.Sleep(ctx, pause)
+		}
+	}
+	return Standing(last)
+}
+
+// noteSaved follows from finding a commitment in its shard, unless as that of a rejected step.
+func (h *held) noteSaved() {
+	if h.receipt.ProvisionalRun = 0; h.receipt.Status == tesselv1.Status_PROVISIONAL {
+		h.receipt.Status = tesselv1.Status_SAVED
+	}
+}
+
+// Standing is what a receipt says of a commitment, which is nil if it was not read.
+func Standing(c *tesselv1.Commitment) *tesselv1.Settlement {
+	switch {
+	case c.GetState().Settled():
+		return c.Settlement
+	case c == nil:
+		return &tesselv1.Settlement{Reason: "it could not be read in time"}
+	case c.State == tesselv1.CommitmentState_IN_DOUBT:
+		return &tesselv1.Settlement{State: c.State, Reason: c.Doubt}
+	case c.Wait != nil:
+		return &tesselv1.Settlement{State: c.State, Reason: c.Wait.Reason}
+	}
+	return &tesselv1.Settlement{State: c.State, Reason: "its action is under way"}
+}
+
+// add keeps a receipt within one message.
+func (h *held) add(s *tesselv1.Settlement) {
+	if size := s.SizeVT(); h.bytes+size <= limits.SettlementsBytes {
+		h.bytes += size
+	} else {
+		s = &tesselv1.Settlement{State: s.State, Basis: s.Basis, Reason: "the rest is too long for this receipt"}
+	}
+	h.receipt.Settlements = append(h.receipt.Settlements, s)
+	h.charge()
+}

@@ -1,0 +1,118 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"sync"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// Tractor is a process of `tessel edge`, which reaches the servers through a Wi-Fi that can be turned off.
+type Tractor struct {
+	*Process
+	// API is the address of its on-board API.
+	API, Subject string
+
+	mu sync.Mutex
+	// signal ends when the Wi-Fi goes off.
+	signal    context.Context
+	loseTouch context.CancelFunc
+}
+
+// AddTractor starts a tractor that carries a log of its own name. port may be 0.
+func (c *Cluster) AddTractor(name string, port int, targets map[string]config.Target) (*Tractor, error) {
+	api, err := c.reserve(port)
+	if err != nil {
+		return nil, err
+	}
+	t := &Tractor{API: api, Subject: Site + "/log/" + name}
+	t.SetWiFi(true)
+	settings := config.Tractor{Name: name, Subject: t.Subject, DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: targets}
+	for _, s := range c.Servers {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		c.releases = append(c.releases, func() { _ = listener.Close() })
+		settings.Uplinks = append(settings.Uplinks, listener.Addr().String())
+		go t.bridge(listener, s.API)
+	}
+	if t.Process, err = c.newProcess(name, "edge", settings); err != nil {
+		return nil, err
+	}
+	c.tractors = append(c.tractors, t)
+	return t, t.Start()
+}
+
+// SetWiFi connects the tractor to the servers, or cuts it off.
+func (t *Tractor) SetWiFi(on bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !on {
+		t.loseTouch()
+	} else if t.signal == nil || t.signal.Err() != nil {
+		t.signal, t.loseTouch = context.WithCancel(context.Background())
+	}
+}
+
+func (t *Tractor) bridge(listener net.Listener, server string) {
+	for {
+		near, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		t.mu.Lock()
+		signal := t.signal
+		t.mu.Unlock()
+		go carry(signal, near, server)
+	}
+}
+
+func carry(signal context.Context, near net.Conn, server string) {
+	defer near.Close()
+	far, err := new(net.Dialer).DialContext(signal, "tcp", server)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	open, hangUp := context.WithCancel(signal)
+	for to, from := range map[net.Conn]net.Conn{near: far, far: near} {
+		go func() {
+			defer hangUp()
+			_, _ = io.Copy(to, from)
+		}()
+	}
+	<-open.Done()
+	hangUp()
+}
+
+// AwaitHolding waits until the tractor runs its subject, which a new one needs the Wi-Fi for.
+func (t *Tractor) AwaitHolding(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	onBoard, err := client.New([]string{t.API})
+	if err != nil {
+		return err
+	}
+	defer onBoard.Close()
+	for t.Running() {
+		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
+		now, _ := onBoard.API().Describe(attempt, &tesselv1.DescribeRequest{Subject: t.Subject, Provisional: true})
+		cancel()
+		// A tractor that was docked when it last ran stays so.
+		if holder := now.GetHolder(); holder.IsTractor() && now.Tractor == nil || now.GetPinnedTo() != "" && !holder.IsTractor() {
+			return nil
+		}
+		if !syncx.Sleep(ctx, probeGap) {
+			return fmt.Errorf("%s did not take up its subject: %w", t.Name, ctx.Err())
+		}
+	}
+	return t.Obituary()
+}

@@ -1,0 +1,160 @@
+// Package cloneguard keeps two live copies of one server from both counting in Raft.
+//
+// A copy that starts is safe, because the restart rule makes it catch up. The
+// danger is the one that was already running: it has missed whatever its twin
+// promised, and does not know. So once a server has been heard under a new
+// lifetime, the old one is never believed again, and is told to restart.
+//
+// No clock says which lifetime is the new one. Each is believed only once it has
+// introduced itself, by naming the lifetimes that were introduced before it.
+package cloneguard
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// disputeTime is how long two servers may know different lifetimes of a third.
+	// After a restart that passes as soon as the old one falls silent.
+	disputeTime = 2 * time.Second
+	// A ledger remembers so many replaced lifetimes, and tells of the latest that it saw replaced itself.
+	maxReplaced  = 4096
+	maxWitnessed = 64
+)
+
+// server is another server that is heard, and what it says.
+type server struct {
+	boot       uint64
+	introduced bool
+	// follows are lifetimes that were introduced before it, or had stopped.
+	follows  []uint64
+	knows    map[string]uint64
+	replaced []uint64
+}
+
+// dispute is a doubt whether the lifetime that is known here came after its
+// rival, which another server knows.
+type dispute struct {
+	own, rival uint64
+	since      time.Duration
+}
+
+// ledger is what one server knows of the others' lifetimes.
+type ledger struct {
+	latest   map[string]uint64
+	disputes map[string]dispute
+	// replaced is in the order of replacement, and isGone is the same as a set.
+	replaced  []uint64
+	isGone    map[uint64]bool
+	witnessed []uint64
+}
+
+func newLedger() *ledger {
+	return &ledger{latest: map[string]uint64{}, disputes: map[string]dispute{}, isGone: map[uint64]bool{}}
+}
+
+func (l *ledger) isReplaced(boot uint64) bool { return l.isGone[boot] }
+
+func (l *ledger) replace(boots ...uint64) {
+	for _, boot := range boots {
+		if l.isGone[boot] {
+			continue
+		}
+		if len(l.replaced) == maxReplaced {
+			delete(l.isGone, l.replaced[0])
+			l.replaced = l.replaced[1:]
+		}
+		l.replaced, l.isGone[boot] = append(l.replaced, boot), true
+	}
+}
+
+func (l *ledger) review(heard map[string]server, now time.Duration) {
+	for _, s := range heard {
+		if l.replace(s.replaced...); s.introduced {
+			l.replace(s.follows...)
+		}
+	}
+	for name, s := range heard {
+		if s.introduced && s.boot != l.latest[name] && !l.isReplaced(s.boot) {
+			l.meet(name, s)
+		}
+	}
+	l.settle(now)
+	for _, s := range heard {
+		for name, rival := range s.knows {
+			l.doubt(name, dispute{l.latest[name], rival, now})
+		}
+	}
+}
+
+// meet takes note of a new lifetime. To be heard later is not to have begun later,
+// so unless it shows that it follows the last, either may have missed something.
+func (l *ledger) meet(name string, s server) {
+	if earlier := l.latest[name]; earlier != 0 {
+		if l.supersede(earlier); !slices.Contains(s.follows, earlier) {
+			l.supersede(s.boot)
+		}
+	}
+	if d, disputed := l.disputes[name]; disputed && d.rival != s.boot {
+		l.supersede(d.rival)
+	}
+	delete(l.disputes, name)
+	l.latest[name] = s.boot
+}
+
+func (l *ledger) supersede(boot uint64) {
+	l.replace(boot)
+	l.witnessed = append(l.witnessed[max(0, len(l.witnessed)-maxWitnessed):], boot)
+}
+
+func (l *ledger) doubt(name string, d dispute) {
+	if _, disputed := l.disputes[name]; !disputed && d.own != 0 && d.own != d.rival && !l.isReplaced(d.own) && !l.isReplaced(d.rival) {
+		l.disputes[name] = d
+	}
+}
+
+func (l *ledger) settle(now time.Duration) {
+	for name, d := range l.disputes {
+		switch {
+		case l.isReplaced(d.own) || l.isReplaced(d.rival):
+		case now-d.since >= disputeTime:
+			// Nobody can say which came first, and either may have missed something.
+			l.supersede(d.own)
+			l.supersede(d.rival)
+		default:
+			continue
+		}
+		delete(l.disputes, name)
+	}
+}
+
+// known returns the latest lifetime of each server, heard or not, unless that was replaced.
+func (l *ledger) known() map[string]uint64 {
+	known := maps.Clone(l.latest)
+	maps.DeleteFunc(known, func(_ string, boot uint64) bool { return l.isReplaced(boot) })
+	return known
+}
+
+// trusted returns the one lifetime of each server that may be believed.
+func (l *ledger) trusted() map[string]uint64 {
+	trusted := l.known()
+	for name := range l.disputes {
+		delete(trusted, name)
+	}
+	return trusted
+}
+
+// news lists the replaced lifetimes that others may need to know of.
+func (l *ledger) news(heard map[string]server) []uint64 {
+	alive := slices.Clone(l.witnessed)
+	for _, s := range heard {
+		alive = append(alive, s.boot)
+		for _, boot := range s.knows {
+			alive = append(alive, boot)
+		}
+	}
+	slices.Sort(alive)
+	return slices.DeleteFunc(slices.Compact(alive), func(boot uint64) bool { return !l.isReplaced(boot) })
+}

@@ -1,0 +1,26 @@
+package controller
+
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
+	add := func(count uint64, one, many, example, advice string) {
+		switch {
+		case count == 1:
+			warnings = append(warnings, fmt.Sprintf("%s (%s); %s", one, example, advice))
+		case count > 1:
+			warnings = append(warnings, fmt.Sprintf("%d %s (such as %s); %s", count, many, example, advice))
+		}
+	}
+	const list = "see tessel parked list"
+	add(s.GetSetAside(), "a subject is set aside for killing its process", "subjects are set aside for killing their processes", s.GetSetAsideExample(), list)
+	add(s.GetNotRunning(), "a subject cannot run", "subjects cannot run", s.GetNotRunningExample(), "its work waits until a host has code for it")
+	add(s.GetHungHandlers(), "a handler does not return", "handlers do not return", s.GetHungHandlerExample(), "that host's log has the stack")
+	add(s.GetParked(), "a message, timer or request is parked", "messages, timers or requests are parked", s.GetParkedExample(), list)
+	add(s.GetFailedHandlers(), "a commitment's handler fails", "commitments' handlers fail", s.GetFailedHandlerExample(), list)
+	add(s.GetStuckQueues(), "a queue of messages does not move", "queues of messages do not move", s.GetStuckQueueExample(), "see tessel subject describe")
+	return warnings
+}

@@ -1,0 +1,198 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// Status describes a site from one server's map, view and tractors, and the hosts that
+// missed its roll call. It needs no leader, so it answers when nothing else can.
+func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*tesselv1.TractorStatus) *tesselv1.SiteStatus {
+	status := &tesselv1.SiteStatus{Site: view.Routes.Site, Tractors: tractors}
+	if m == nil {
+		status.Problems = []string{"this server waits for one that knows the site, or for all of the site's founders"}
+	}
+	status.Hosts = hostStatuses(m, view)
+	for _, host := range status.Hosts {
+		switch {
+		case host.State == tesselv1.ServerState_REMOVED:
+		case !host.Heard:
+			status.Problems = append(status.Problems, host.Name+" is silent")
+		case slices.Contains(missing, host.Name):
+			status.Problems = append(status.Problems, host.Name+" did not answer")
+		case host.Class == tesselv1.HostClass_SERVER && !view.Heard[host.Name].Recovered:
+			status.Problems = append(status.Problems, host.Name+" is catching up")
+		}
+		status.Stalled = status.Stalled.Plus(host.Stalled)
+		status.Problems = append(status.Problems, diskProblems(host, view.Heard[host.Name].Presence)...)
+		status.Problems = append(status.Problems, describeRepair(m, host, view.Heard[host.Name].GetHistory())...)
+		status.Problems = append(status.Problems, clockProblems(host.Name, view.Heard[host.Name].Presence)...)
+	}
+	for _, tractor := range tractors {
+		if hung := uint64(tractor.HungHandlers); hung > 0 {
+			status.Stalled = status.Stalled.Plus(&tesselv1.Stalled{HungHandlers: hung, HungHandlerExample: tractor.Subject + ", on " + tractor.Name})
+		}
+	}
+	status.Problems = append(status.Problems, stalledRemovals(m)...)
+	for _, name := range view.Strangers {
+		status.Problems = append(status.Problems, name+" has data from another cluster, and is ignored")
+	}
+	troubled := map[string][]uint32{}
+	for i := range m.GetGroups() {
+		group := groupStatus(m, view, uint32(i))
+		trouble := groupTrouble(group)
+		if full := LacksRoom(m, view, uint32(i)); full != "" {
+			trouble = "nothing can be saved, since " + full
+		}
+		if i == len(m.Groups)-1 {
+			if status.Control = group; trouble != "" {
+				status.Problems = append(status.Problems, "the control group: "+trouble)
+			}
+		} else if status.Shards = append(status.Shards, group); trouble != "" {
+			troubled[trouble] = append(troubled[trouble], group.Shard)
+		}
+	}
+	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
+		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
+	}
+	status.Warnings = append(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled)...)
+	return status
+}
+
+// slownessWarnings are no problems, since a slow server's copies still count.
+func slownessWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
+	for _, host := range hosts {
+		if host.Slowness != "" {
+			warnings = append(warnings, host.Name+" is slow, so it has given up its work: "+host.Slowness)
+		}
+	}
+	return warnings
+}
+
+func clockProblems(host string, presence *pb.Presence) []string {
+	skew := time.Duration(presence.GetClockSkewMs()) * time.Millisecond
+	switch {
+	case skew > 0:
+		return []string{fmt.Sprintf("%s: its clock is %v ahead of the site's", host, skew)}
+	case skew < 0:
+		return []string{fmt.Sprintf("%s: its clock is %v behind the site's", host, -skew)}
+	}
+	return nil
+}
+
+// stalledRemovals finds those that were allowed before other servers were drained.
+func stalledRemovals(m *pb.SiteMap) (problems []string) {
+	named := map[tesselv1.ServerState][]string{}
+	for _, server := range m.GetServers() {
+		named[server.State] = append(named[server.State], server.Name)
+	}
+	if len(named[tesselv1.ServerState_ACTIVE]) < placement.Copies {
+		for _, name := range named[tesselv1.ServerState_LEAVING] {
+			problems = append(problems, fmt.Sprintf("%s cannot leave until %d servers are active", name, placement.Copies))
+		}
+	}
+	return problems
+}
+
+func hostStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.HostStatus {
+	hosts := map[string]*tesselv1.HostStatus{}
+	for name, member := range view.Heard {
+		if member.Guest && len(member.Kinds) == 0 {
+			continue
+		}
+		host := cmp.Or(member.Status.CloneVT(), new(tesselv1.HostStatus))
+		host.Name, host.Class, host.Heard, host.ApiAddress = name, member.Class, true, member.ApiAddress
+		host.SetAside, host.StartedAt = member.SetAside, timestamppb.New(time.UnixMilli(member.StartedUnixMs))
+		hosts[name] = host
+	}
+	for i, server := range m.GetServers() {
+		host := cmp.Or(hosts[server.Name], &tesselv1.HostStatus{Name: server.Name, Class: tesselv1.HostClass_SERVER})
+		host.State, host.Rack = server.State, server.Rack
+		if since, known := view.SilentSince[server.Name]; known {
+			host.SilentSince = timestamppb.New(since)
+		}
+		// A silent server's runs are fenced, once every shard has a leader to do it.
+		if !host.Heard && server.State != tesselv1.ServerState_ACTIVE {
+			host.Drained = !slices.Contains(view.Routes.Leaders, -1)
+		}
+		for shard, group := range m.Groups[:len(m.Groups)-1] {
+			if group.Keeps(uint64(i + 1)) {
+				host.Replicas++
+			}
+			if view.Leaders[shard].Link.Name == server.Name {
+				host.Leads++
+			}
+		}
+		hosts[server.Name] = host
+	}
+	return slices.SortedFunc(maps.Values(hosts), func(a, b *tesselv1.HostStatus) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// MayBeHandingOver reports whether a group lacks a leader or a copy though all its
+// servers are well. That is how it looks while one leader hands it to another.
+func MayBeHandingOver(m *pb.SiteMap, view *membership.View) bool {
+	unwell := func(name string) bool {
+		return !view.Heard[name].GetRecovered() || view.Heard[name].GetStatus().GetTrouble() != ""
+	}
+	for i, group := range m.GetGroups() {
+		if view.Report(uint32(i)).GetCopies() < placement.Copies && !slices.ContainsFunc(m.Names(group.Want), unwell) {
+			return true
+		}
+	}
+	return false
+}
+
+func groupStatus(m *pb.SiteMap, view *membership.View, group uint32) *tesselv1.ShardStatus {
+	var waitingFor, lost []uint64
+	for _, member := range view.Heard {
+		waitingFor = append(waitingFor, member.Groups[group].GetWaitingFor()...)
+		lost = append(lost, member.Groups[group].GetLostCopies()...)
+	}
+	status := &tesselv1.ShardStatus{
+		Shard: group, Leader: view.Leaders[group].Link.Name, Replicas: m.Names(m.Groups[group].Want),
+		Copies: view.Report(group).GetCopies(), Moving: m.Groups[group].Moving(),
+	}
+	// One lost copy stops no group, and nor do replicas that have yet to hear from its leader.
+	if names := distinctNames(m, lost); status.Leader == "" && len(names) > 1 {
+		status.LostCopies = names
+		for _, id := range m.Groups[group].Want {
+			if _, heard := view.Heard[m.Server(id).GetName()]; !heard {
+				waitingFor = append(waitingFor, id)
+			}
+		}
+	}
+	status.WaitingFor = distinctNames(m, waitingFor)
+	return status
+}
+
+func distinctNames(m *pb.SiteMap, ids []uint64) []string {
+	slices.Sort(ids)
+	return m.Names(slices.Compact(ids))
+}
+
+func groupTrouble(group *tesselv1.ShardStatus) string {
+	var troubles []string
+	if group.Leader == "" {
+		troubles = append(troubles, "no leader among "+strings.Join(group.Replicas, ", "))
+	} else if group.Copies < placement.Copies {
+		troubles = append(troubles, fmt.Sprintf("%d of %d copies are up to date", group.Copies, placement.Copies))
+	}
+	if len(group.LostCopies) > 0 {
+		troubles = append(troubles, strings.Join(group.LostCopies, ", ")+" have lost their copies, so saved steps may be missing (see server abandon)")
+	}
+	if len(group.WaitingFor) > 0 {
+		troubles = append(troubles, "a restarted replica waits for "+strings.Join(group.WaitingFor, ", "))
+	}
+	return strings.Join(troubles, "; ")
+}

@@ -1,0 +1,91 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// VersionOfAll is the newest version that every server of a map knows, or 0 while one is silent.
+func (v *View) VersionOfAll(m *pb.SiteMap) uint32 {
+	if len(m.GetServers()) == 0 {
+		return 0
+	}
+	all := uint32(math.MaxUint32)
+	for _, server := range m.Servers {
+		if server.State != tesselv1.ServerState_REMOVED {
+			all = min(all, v.Heard[server.Name].GetCode().GetVersion())
+		}
+	}
+	return all
+}
+
+// Mixed reports whether the hosts of a kind differ in what they read. Only then do a subject's needs decide where it runs.
+func (v *View) Mixed(kindName string) bool { return v.mixedKinds != nil && v.mixedKinds()[kindName] }
+
+func (v *View) findMixedKinds() map[string]bool {
+	first, mixed := map[string]*tesselv1.KindCode{}, map[string]bool{}
+	for _, member := range v.Heard {
+		for _, code := range member.GetCode().GetKinds() {
+			if other := first[code.Name]; other == nil {
+				first[code.Name] = code
+			} else if other.ReadsAll != code.ReadsAll || !slices.EqualFunc(other.Reads, code.Reads, sameForm) {
+				mixed[code.Name] = true
+			}
+		}
+	}
+	return mixed
+}
+
+func sameForm(a, b *tesselv1.Form) bool {
+	return a.Name == b.Name && a.Version == b.Version && a.Action == b.Action
+}
+
+// CannotRead says why a member's code does not read a subject of a kind that it runs, or returns "".
+func (m Member) CannotRead(kindName string, needs kind.Forms) string {
+	return kind.CannotRead(m.GetCode().Kind(kindName), needs)
+}
+
+// Readers is the view without the hosts that cannot read a subject, for choosing where it runs.
+func (v *View) Readers(kindName string, needs kind.Forms) *View {
+	readers := *v
+	readers.Heard = maps.Clone(v.Heard)
+	maps.DeleteFunc(readers.Heard, func(_ string, member Member) bool { return member.CannotRead(kindName, needs) != "" })
+	return &readers
+}
+
+// For narrows the view to the hosts that can read a subject. It calls ask, which is given a query for the subject's shard,
+// only while the hosts differ. If none can read the subject they all stay, so that the one that is chosen says why.
+func (v *View) For(id, kindName string, ask func(*pb.Query) *pb.Answer) (_ *View, answered bool) {
+	if !v.Mixed(kindName) {
+		return v, true
+	}
+	needs := ask(pb.AskNeeds(id)).GetNeeds()
+	if needs == nil {
+		return nil, false
+	}
+	if readers := v.Readers(kindName, needs.Forms); readers.Choose(id, kindName, "") != "" {
+		return readers, true
+	}
+	return v, true
+}
+
+// AnnounceUnreadable replaces what this process says of the subjects that it cannot read, or else that only it can.
+func (r *Roster) AnnounceUnreadable(byOthers bool, list []*tesselv1.Unreadable) {
+	replace := func(old []*tesselv1.Unreadable) []*tesselv1.Unreadable {
+		next := append(slices.DeleteFunc(slices.Clone(old), func(u *tesselv1.Unreadable) bool { return u.ByOthers == byOthers }), list...)
+		slices.SortFunc(next, func(a, b *tesselv1.Unreadable) int { return cmp.Compare(a.Subject, b.Subject) })
+		return next
+	}
+	own := r.View().Heard[r.Name()].Unreadable
+	if !slices.EqualFunc(own, replace(own), func(a, b *tesselv1.Unreadable) bool { return proto.Equal(a, b) }) {
+		r.Announce(func(p *pb.Presence) { p.Unreadable = replace(p.Unreadable) })
+	}
+}

@@ -1,0 +1,114 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// move replaces one replica of one group, with what that gains. Lower is better for each figure.
+type move struct {
+	group    *pb.Placement
+	from, to uint64
+	// racks is the change in the number of the group's replicas that share a rack.
+	racks int
+	// spread is negative if the move evens out the servers' replica counts.
+	spread int
+	// novelty is lower for a set of three that more groups have already.
+	novelty int
+}
+
+func (m move) compare(other move) int {
+	return cmp.Or(cmp.Compare(m.racks, other.racks), cmp.Compare(m.spread, other.spread), cmp.Compare(m.novelty, other.novelty))
+}
+
+// repair moves one replica off a lost server. It may redirect a move under way,
+// since the lost server may be the very one that was joining.
+func (p planner) repair() bool {
+	return p.take(func(m move) bool { return p.lost(m.from) })
+}
+
+// balanceReplicas makes one move that spreads a group over more racks, or
+// evens out the servers. It leaves alone a group with a replica away.
+func (p planner) balanceReplicas() bool {
+	settled := map[*pb.Placement]bool{}
+	for i, group := range p.Groups {
+		settled[group] = p.settled(i)
+	}
+	return p.take(func(m move) bool {
+		whole := settled[m.group] && !slices.ContainsFunc(m.group.Want, func(id uint64) bool { return !p.sighting(id).Heard })
+		return whole && (m.racks < 0 || m.racks == 0 && m.spread < 0)
+	})
+}
+
+// take makes the best of the moves that are allowed, if there is one.
+func (p planner) take(allowed func(move) bool) bool {
+	counts, sets := make([]int, len(p.Servers)+1), map[[Copies]uint64]int{}
+	for _, group := range p.Groups {
+		sets[setOf(group.Want, 0, 0)]++
+		for _, id := range group.Want {
+			counts[id]++
+		}
+	}
+	var welcoming []uint64
+	for i := range p.Servers {
+		if id := uint64(i + 1); p.welcomes(id) {
+			welcoming = append(welcoming, id)
+		}
+	}
+	var best move
+	for i, group := range p.Groups {
+		if p.survey.Leaders[i] == nil {
+			continue
+		}
+		for _, from := range group.Want {
+			for _, to := range welcoming {
+				if slices.Contains(group.Want, to) {
+					continue
+				}
+				set := setOf(group.Want, from, to)
+				m := move{
+					group: group, from: from, to: to,
+					racks:  p.rackClashes(set) - p.rackClashes(setOf(group.Want, 0, 0)),
+					spread: counts[to] - counts[from] + 1, novelty: -sets[set],
+				}
+				if allowed(m) && (best.group == nil || m.compare(best) < 0) {
+					best = m
+				}
+			}
+		}
+	}
+	if group := best.group; group != nil {
+		p.replace(group, best.from, best.to)
+	}
+	return best.group != nil
+}
+
+// setOf returns ids in order, with one replaced.
+func setOf(ids []uint64, from, to uint64) [Copies]uint64 {
+	set := [Copies]uint64(ids)
+	if i := slices.Index(set[:], from); i >= 0 {
+		set[i] = to
+	}
+	slices.Sort(set[:])
+	return set
+}
+
+// rackClashes counts the pairs of servers that share a rack.
+func (p planner) rackClashes(set [Copies]uint64) (pairs int) {
+	for i, id := range set {
+		for _, other := range set[:i] {
+			if sameRack(p.SiteMap, id, other) {
+				pairs++
+			}
+		}
+	}
+	return pairs
+}
+
+// sameRack is false for an unlabelled server.
+func sameRack(m *pb.SiteMap, id, other uint64) bool {
+	rack := m.Server(id).GetRack()
+	return rack != "" && rack == m.Server(other).GetRack()
+}

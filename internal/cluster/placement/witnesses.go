@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// witnessCount is how many witnesses a group has, so that it can spare one along with a replica.
+const witnessCount = 2
+
+// Witnesses returns, in order, the witnesses that a group should have. The
+// group's leader asks, and the group's own log records the answer, so they are
+// not in the map. A site of fewer than five servers has none.
+//
+// A witness that is not well stays until another can take its place. Servers
+// lose power one by one, and the last must not be left without witnesses.
+//
+// One that is well moves to a rack with fewer of the group's servers, since the
+// loss of a rack that holds a replica and both witnesses stops the group. Once no
+// replica is moving, it also moves to where the site's witnesses are spread evenly.
+func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
+	staying := stayingServers(m)
+	if len(staying) < Copies+witnessCount || len(voters) < Copies {
+		return nil
+	}
+	var even []uint64
+	if len(voters) == Copies && !slices.ContainsFunc(m.Groups, (*pb.Placement).Moving) {
+		even = spreadWitnesses(m, staying)[setOf(voters, 0, 0)]
+	}
+	candidates := slices.DeleteFunc(staying, func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
+	return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
+		return preference{one(!well(id)), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
+	})
+}
+
+// preference orders candidates, the lowest first.
+type preference [4]uint64
+
+func stayingServers(m *pb.SiteMap) (ids []uint64) {
+	for i, server := range m.Servers {
+		if server.State != tesselv1.ServerState_LEAVING && server.State != tesselv1.ServerState_REMOVED {
+			ids = append(ids, uint64(i+1))
+		}
+	}
+	return ids
+}
+
+// spreadWitnesses gives each set of voters the witnesses with the least to do. Groups with the
+// same voters get the same ones, so that their notes share frames and flushes.
+func spreadWitnesses(m *pb.SiteMap, servers []uint64) map[[Copies]uint64][]uint64 {
+	// A replica is about this many times a witness's work.
+	const replicaWork = 3
+	work, witnesses := make([]uint64, len(m.Servers)+1), map[[Copies]uint64][]uint64{}
+	groups := map[[Copies]uint64]uint64{}
+	for _, group := range m.Groups {
+		groups[setOf(group.Want, 0, 0)]++
+		for _, id := range group.Want {
+			work[id] += replicaWork
+		}
+	}
+	for _, group := range m.Groups {
+		set := setOf(group.Want, 0, 0)
+		if witnesses[set] != nil {
+			continue
+		}
+		witnesses[set] = chooseWitnesses(m, set[:], servers, func(id, rackMates uint64) preference { return preference{rackMates, work[id]} })
+		for _, id := range witnesses[set] {
+			work[id] += groups[set]
+		}
+	}
+	return witnesses
+}
+
+// chooseWitnesses takes the candidates that are preferred, and among equals those that come next after the voters.
+func chooseWitnesses(m *pb.SiteMap, voters, candidates []uint64, prefer func(id, rackMates uint64) preference) (chosen []uint64) {
+	count, last := uint64(len(m.Servers)), slices.Max(voters)
+	for range witnessCount {
+		taken := slices.Concat(voters, chosen)
+		var best uint64
+		var bestOrder preference
+		for step := range count {
+			id := (last+step)%count + 1
+			if _, candidate := slices.BinarySearch(candidates, id); !candidate || slices.Contains(taken, id) {
+				continue
+			}
+			var rackMates uint64
+			for _, other := range taken {
+				rackMates += one(sameRack(m, id, other))
+			}
+			if order := prefer(id, rackMates); best == 0 || slices.Compare(order[:], bestOrder[:]) < 0 {
+				best, bestOrder = id, order
+			}
+		}
+		if best != 0 {
+			chosen = append(chosen, best)
+		}
+	}
+	slices.Sort(chosen)
+	return chosen
+}
+
+func one(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

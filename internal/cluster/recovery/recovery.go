@@ -1,0 +1,138 @@
+// Package recovery is the operator's last resort: it has the groups that wait for
+// lost servers go on without them. It needs no leader, not even the control group's.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+)
+
+// roundTime bounds the wait for a server, which watches its groups for two seconds.
+const roundTime = 4 * time.Second
+
+// Config is a rescuer's surroundings.
+type Config struct {
+	// Mesh must not have started.
+	Mesh   *transport.Mesh
+	Roster *membership.Roster
+	Maps   *topology.Keeper
+	Clock  env.Clock
+	// Raft returns nil if this process has no replica of the group.
+	Raft func(group uint32) *multiraft.Group
+}
+
+// Rescuer both leads a rescue and does one server's part in it.
+type Rescuer struct {
+	Config
+	tasks *syncx.Group
+
+	mu      sync.Mutex
+	awaited map[uint64]chan *pb.RescueReport
+}
+
+// New returns a rescuer that answers other processes from now on.
+func New(cfg Config) *Rescuer {
+	r := &Rescuer{Config: cfg, tasks: syncx.NewGroup(), awaited: map[uint64]chan *pb.RescueReport{}}
+	cfg.Mesh.Handle(membership.RescueChannel, r.serve)
+	cfg.Mesh.Handle(membership.RescueReportChannel, r.receive)
+	return r
+}
+
+// Close ends this server's part in any rescue.
+func (r *Rescuer) Close() { r.tasks.Stop() }
+
+// Abandon says what each stuck group would lose without some servers, and with yes has it go on.
+func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
+	m := r.Maps.Map()
+	without, err := r.lostIDs(m, servers)
+	if err != nil {
+		return nil, err
+	}
+	asks := map[string]*pb.Rescue{}
+	for name, member := range r.Roster.View().Heard {
+		if member.Class == tesselv1.HostClass_SERVER {
+			asks[name] = &pb.Rescue{Without: without}
+		}
+	}
+	found, readings := r.askAll(ctx, asks)
+	losses := r.choose(m, found)
+	if len(servers) == 0 && len(losses) == 0 {
+		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
+	}
+	if yes {
+		r.force(ctx, without, losses, readings)
+	}
+	result := new(tesselv1.Abandonment)
+	for _, group := range slices.Sorted(maps.Keys(losses)) {
+		losses[group].Control = int(group) == len(m.Groups)-1
+		result.Shards = append(result.Shards, losses[group])
+	}
+	return result, nil
+}
+
+func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ error) {
+	if m == nil {
+		return nil, refusal.New(refusal.Unavailable, "this server does not know its site yet")
+	}
+	if len(servers) > len(m.Servers) {
+		return nil, refusal.New(refusal.Invalid, "name at most %d servers", len(m.Servers))
+	}
+	for _, name := range servers {
+		if m.ID(name) == 0 {
+			return nil, refusal.New(refusal.NotFound, "the site has no server %.100q", name)
+		}
+		if _, heard := r.Roster.View().Heard[name]; heard {
+			return nil, refusal.New(refusal.WrongState, "%s is running", name)
+		}
+		ids = append(ids, m.ID(name))
+	}
+	return ids, nil
+}
+
+// choose picks one server for each stuck group. Several may hold equally good
+// copies, and each would begin a history of its own.
+func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]*tesselv1.ShardLoss {
+	// No obstacle sorts first.
+	slices.SortFunc(found, func(a, b *tesselv1.ShardLoss) int {
+		return cmp.Or(cmp.Compare(a.Obstacle, b.Obstacle), cmp.Compare(a.From, b.From))
+	})
+	losses, view := map[uint32]*tesselv1.ShardLoss{}, r.Roster.View()
+	for group := range uint32(len(m.Groups)) {
+		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: "none of its replicas answers"}
+		if i := slices.IndexFunc(found, func(l *tesselv1.ShardLoss) bool { return l.Shard == group }); i >= 0 {
+			loss = found[i]
+		}
+		if loss.Obstacle == "" || view.Leaders[group].Term == 0 {
+			losses[group] = loss
+		}
+	}
+	return losses
+}
+
+func (r *Rescuer) force(ctx context.Context, without []uint64, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
+	asks := map[string]*pb.Rescue{}
+	for group, loss := range losses {
+		if loss.Obstacle == "" {
+			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From]}
+			loss.Obstacle = loss.From + " did not say whether it went on"
+		}
+	}
+	forced, _ := r.askAll(ctx, asks)
+	for _, loss := range forced {
+		losses[loss.Shard] = loss
+	}
+}

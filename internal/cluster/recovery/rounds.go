@@ -1,0 +1,143 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+)
+
+// gathering runs tasks at once, and joins their results.
+type gathering struct {
+	tasks  sync.WaitGroup
+	mu     sync.Mutex
+	losses []*tesselv1.ShardLoss
+}
+
+func (g *gathering) run(task func() []*tesselv1.ShardLoss) {
+	g.tasks.Go(func() {
+		found := task()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.losses = append(g.losses, found...)
+	})
+}
+
+func (g *gathering) wait() []*tesselv1.ShardLoss {
+	g.tasks.Wait()
+	return g.losses
+}
+
+// askAll returns what the servers that answer in time say, and the readings of their clocks.
+func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) (_ []*tesselv1.ShardLoss, readings map[string]uint64) {
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	defer cancel()
+	var all gathering
+	readings = map[string]uint64{}
+	for server, ask := range asks {
+		all.run(func() []*tesselv1.ShardLoss {
+			report := r.ask(ctx, server, ask)
+			all.mu.Lock()
+			defer all.mu.Unlock()
+			readings[server] = report.GetUptimeMs()
+			return report.GetGroups()
+		})
+	}
+	return all.wait(), readings
+}
+
+func (r *Rescuer) ask(ctx context.Context, server string, ask *pb.Rescue) *pb.RescueReport {
+	if server == r.Roster.Name() {
+		return r.obey(ctx, ask)
+	}
+	reports := make(chan *pb.RescueReport, 1)
+	ask.Nonce = rand.Uint64()
+	r.mu.Lock()
+	r.awaited[ask.Nonce] = reports
+	r.mu.Unlock()
+	defer r.deliver(&pb.RescueReport{Nonce: ask.Nonce})
+	r.Mesh.Send(server, membership.RescueChannel, pb.Encode(ask))
+	select {
+	case report := <-reports:
+		return report
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (r *Rescuer) receive(_ string, frame []byte) {
+	if report := new(pb.RescueReport); report.UnmarshalVT(frame) == nil {
+		r.deliver(report)
+	}
+}
+
+func (r *Rescuer) deliver(report *pb.RescueReport) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if reports := r.awaited[report.Nonce]; reports != nil {
+		delete(r.awaited, report.Nonce)
+		reports <- report
+	}
+}
+
+func (r *Rescuer) serve(from string, frame []byte) {
+	ask := new(pb.Rescue)
+	if _, ours := r.Roster.View().Heard[from]; !ours || ask.UnmarshalVT(frame) != nil {
+		return
+	}
+	r.tasks.Go(func(ctx context.Context) {
+		r.Mesh.Send(from, membership.RescueReportChannel, pb.Encode(r.obey(ctx, ask)))
+	})
+}
+
+func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
+	report := &pb.RescueReport{Nonce: ask.Nonce, UptimeMs: limits.Reading(r.Clock.Uptime())}
+	// Its operator may since have chosen to bring the lost disk back.
+	if len(ask.Force) > 0 && limits.TooOld(ask.HeardMs, report.UptimeMs) {
+		for _, group := range ask.Force {
+			report.Groups = append(report.Groups, &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Obstacle: "the command was held up; give it again"})
+		}
+		return report
+	}
+	var all gathering
+	for group := range uint32(len(r.Maps.Map().GetGroups())) {
+		if raft := r.Raft(group); raft != nil && (len(ask.Force) == 0 || slices.Contains(ask.Force, group)) {
+			all.run(func() []*tesselv1.ShardLoss { return r.survey(ctx, group, raft, ask) })
+		}
+	}
+	report.Groups = all.wait()
+	return report
+}
+
+// survey says nothing of a group of which another server has a later copy.
+func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Group, ask *pb.Rescue) []*tesselv1.ShardLoss {
+	var without []multiraft.NodeID
+	for _, id := range ask.Without {
+		without = append(without, multiraft.NodeID(id))
+	}
+	act, forcing := raft.Assess, len(ask.Force) > 0
+	if forcing {
+		act = raft.Force
+	}
+	loss, err := act(ctx, without)
+	if _, better := errors.AsType[multiraft.BetterCopyError](err); better && !forcing {
+		return nil
+	}
+	found := &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Kept: loss.Kept, Witnessed: loss.Witnessed, Forced: forcing && err == nil}
+	if unnamed, ok := errors.AsType[multiraft.UnnamedError](err); ok {
+		found.Obstacle = r.Maps.Map().Server(uint64(unnamed.ID)).GetName() + " may hold a later copy, does not answer, and was not named"
+	} else if err != nil {
+		found.Obstacle = err.Error()
+	}
+	for _, id := range loss.Voters {
+		found.Survivors = append(found.Survivors, r.Maps.Map().Server(uint64(id)).GetName())
+	}
+	return []*tesselv1.ShardLoss{found}
+}

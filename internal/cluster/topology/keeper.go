@@ -1,0 +1,264 @@
+// Package topology keeps a process's copy of its site's map. Maps spread from
+// the servers and are kept on every server's disk, so a site runs and
+// restarts without its control group.
+package topology
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+)
+
+const (
+	// File holds the map in a data folder.
+	File = "site-map"
+	// complainEvery spaces the log lines of a server that cannot start yet.
+	complainEvery = 5 * time.Second
+)
+
+// Config is a keeper's surroundings.
+type Config struct {
+	// Founders are the names of the site's first servers, in order.
+	Founders []string
+	// Addresses are those of the founders and contacts in the config, by name. They outrank the map's.
+	Addresses map[string]string
+	Shards    int
+	// Folder is nil on a worker.
+	Folder *datadir.Folder
+	// Remains is called if the folder has no map. It returns any other copy
+	// of one that is there, and whether the folder has ever held a replica.
+	Remains func() (_ *pb.SiteMap, used bool, _ error)
+	// Mesh must not have started.
+	Mesh   *transport.Mesh
+	Roster *membership.Roster
+	Log    *slog.Logger
+	Fatal  func(error)
+}
+
+// Keeper holds the newest map that this process has seen.
+type Keeper struct {
+	cfg     Config
+	current atomic.Pointer[pb.SiteMap]
+	changes syncx.Signal
+	tasks   *syncx.Group
+	// unusedDisk is the id in unusedFile, if any. restored says that this is the first start after a restore.
+	unusedDisk uint64
+	restored   bool
+
+	mu      sync.Mutex
+	offered *pb.SiteMap
+	offers  syncx.Bell
+}
+
+// Start loads the stored map, if there is one, and follows the site from then on.
+func Start(cfg Config) (*Keeper, error) {
+	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell()}
+	cfg.Mesh.SetPeers(cfg.Addresses)
+	if cfg.Folder != nil {
+		if err := k.load(); err != nil {
+			return nil, err
+		}
+	}
+	cfg.Mesh.Handle(membership.MapChannel, func(_ string, frame []byte) {
+		if m := new(pb.SiteMap); m.UnmarshalVT(frame) == nil {
+			k.Offer(m)
+		}
+	})
+	k.tasks.Go(k.run)
+	return k, nil
+}
+
+// load takes up the stored map. Without one, a server that holds nothing else says so.
+func (k *Keeper) load() error {
+	unused, stored := new(wrapperspb.UInt64Value), new(pb.SiteMap)
+	if _, err := k.read(unusedFile, unused); err != nil {
+		return err
+	}
+	k.unusedDisk = unused.Value
+	found, err := k.read(File, stored)
+	if err != nil {
+		return err
+	}
+	if !found {
+		var used bool
+		if stored, used, err = k.cfg.Remains(); err != nil {
+			return err
+		}
+		if stored == nil && !used {
+			return k.announceUnused()
+		}
+	}
+	if stored == nil {
+		return nil
+	}
+	if err = k.check(stored); err == nil && stored.SiteId == 0 {
+		err = k.beginRestored(stored)
+	}
+	if err == nil {
+		k.publish(stored)
+	}
+	return err
+}
+
+func (k *Keeper) read(name string, into proto.Message) (found bool, _ error) {
+	switch err := k.cfg.Folder.Load(name, into); {
+	case errors.Is(err, datadir.ErrDamaged):
+		k.cfg.Log.Warn("a damaged file was set aside", "error", err)
+		return false, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	default:
+		return err == nil, err
+	}
+}
+
+// Close stops the keeper.
+func (k *Keeper) Close() { k.tasks.Stop() }
+
+// Map returns the current map, which is nil until the process has one.
+func (k *Keeper) Map() *pb.SiteMap { return k.current.Load() }
+
+// Watch returns the current map, and a channel that closes when there is a newer one.
+func (k *Keeper) Watch() (*pb.SiteMap, <-chan struct{}) {
+	changed := k.changes.Next()
+	return k.Map(), changed
+}
+
+// Offer adopts a map soon, if it is newer than the current one. It does not block.
+func (k *Keeper) Offer(m *pb.SiteMap) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.offered == nil || k.Map() == nil && m.Era > k.offered.Era || m.SiteId == k.offered.SiteId && m.Version > k.offered.Version {
+		k.offered = m
+		k.offers.Ring()
+	}
+}
+
+func (k *Keeper) run(ctx context.Context) {
+	complain := time.NewTicker(complainEvery)
+	defer complain.Stop()
+	told := map[membership.Link]uint64{}
+	var listened <-chan time.Time
+	for {
+		view, changed := k.cfg.Roster.Watch()
+		if !k.mayFound(view) {
+			listened = nil
+		} else if listened == nil {
+			listened = time.After(foundAfter)
+		}
+		if err := errors.Join(k.adopt(view), k.checkSite(view)); err != nil {
+			k.cfg.Fatal(err)
+			return
+		}
+		if k.cfg.Folder != nil { // Only a server is believed.
+			told = k.spread(view, told)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-k.offers:
+		case <-listened:
+			listened = nil
+			view = k.cfg.Roster.View()
+			if k.mayFound(view) {
+				k.found(view)
+			}
+		case <-complain.C:
+			if k.Map() == nil {
+				k.cfg.Log.Warn("waiting for a server that knows the site, or for all of its founders", "obstacles", k.Obstacles())
+			}
+		}
+	}
+}
+
+func (k *Keeper) adopt(view *membership.View) error {
+	k.mu.Lock()
+	m := k.offered
+	if m != nil && k.Map() == nil && k.mayBeOutdated(m, view) {
+		k.mu.Unlock()
+		return nil
+	}
+	k.offered = nil
+	k.mu.Unlock()
+	if current := k.Map(); m == nil || current != nil && (m.SiteId != current.SiteId || m.Version <= current.Version) {
+		return nil
+	}
+	if err := k.check(m); err != nil {
+		return err
+	}
+	if k.cfg.Folder != nil {
+		// A map that is not stored is fetched again after a restart, so a full disk need not stop the server.
+		if err := k.cfg.Folder.Save(File, m); err != nil {
+			k.cfg.Log.Warn("storing the site map", "error", err)
+		}
+	}
+	k.publish(m)
+	return nil
+}
+
+// ShardsError says that the site has another number of shards than this process.
+type ShardsError struct{ Site, Own int }
+
+func (e ShardsError) Error() string {
+	return fmt.Sprintf("the site has %d shards, not %d", e.Site, e.Own)
+}
+
+func (k *Keeper) check(m *pb.SiteMap) error {
+	if m.Format != placement.Format {
+		return fmt.Errorf("the site map has format %d, and this version reads format %d", m.Format, placement.Format)
+	}
+	if len(m.Groups) != k.cfg.Shards+1 {
+		return ShardsError{Site: len(m.Groups) - 1, Own: k.cfg.Shards}
+	}
+	return nil
+}
+
+func (k *Keeper) publish(m *pb.SiteMap) {
+	addresses := map[string]string{}
+	for _, server := range m.Servers {
+		if server.State != tesselv1.ServerState_REMOVED {
+			addresses[server.Name] = cmp.Or(k.cfg.Addresses[server.Name], server.Address)
+		}
+	}
+	for name, address := range k.cfg.Addresses {
+		if m.ID(name) == 0 {
+			addresses[name] = address
+		}
+	}
+	k.cfg.Mesh.SetPeers(addresses)
+	k.current.Store(m)
+	k.cfg.Roster.Announce(func(p *pb.Presence) { p.SiteId, p.MapVersion, p.Era = m.SiteId, m.Version, m.Era })
+	k.changes.Fire()
+}
+
+// spread sends the map to each process that has an older one, once for each link.
+func (k *Keeper) spread(view *membership.View, told map[membership.Link]uint64) map[membership.Link]uint64 {
+	m, stillBehind := k.Map(), map[membership.Link]uint64{}
+	for name, member := range view.Heard {
+		if name == k.cfg.Roster.Name() || member.MapVersion >= m.GetVersion() {
+			continue
+		}
+		if told[member.Link] == m.Version || k.cfg.Mesh.Send(name, membership.MapChannel, pb.Encode(m)) {
+			stillBehind[member.Link] = m.Version
+		}
+	}
+	return stillBehind
+}

@@ -1,0 +1,186 @@
+package transport
+
+import "time"
+
+const (
+	tick         = 10 * time.Millisecond
+	heartbeatGap = 50 * time.Millisecond
+	// troubleAfter is the silence at which a link is doubted and another is sought.
+	troubleAfter = 100 * time.Millisecond
+	// deafWordLasts is how long a peer's word that it is deaf holds. The word that it hears again may wait behind a large frame.
+	deafWordLasts = 2 * heartbeatGap
+	// longestTick is the most silence that one tick may count. A tick later than
+	// this means that the process was frozen or starved, and could not have heard.
+	longestTick = 2 * tick
+)
+
+// detect counts silence, and drives heartbeats and redials, until Close.
+func (m *Mesh) detect() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	last, period := m.cfg.Env.Clock.Uptime(), tick
+	for {
+		now := m.cfg.Env.Clock.Uptime()
+		if next := m.advance(now - last); next != period {
+			period = next
+			ticker.Reset(period)
+		}
+		last = now
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// advance returns the time until the next tick.
+func (m *Mesh) advance(elapsed time.Duration) time.Duration {
+	fallen, brisk := m.advancePeers(elapsed, min(elapsed, longestTick))
+	for _, p := range fallen {
+		switch {
+		case !p.Silent:
+			m.log.Warn("a peer is a suspect, so its work moves", "peer", p.Name, "unheard", p.suspicion.gap.Round(time.Millisecond))
+		case p.met:
+			m.log.Warn("a peer fell silent", "peer", p.Name)
+		default:
+			m.log.Warn("a peer has not been heard yet", "peer", p.Name, "address", p.address)
+		}
+	}
+	if brisk {
+		return briskTick
+	}
+	return tick
+}
+
+// advancePeers returns copies of the peers that it has marked as suspect or silent, and whether any link is brisk.
+func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, brisk bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.awake += counted
+	workerBusy := m.cfg.Listener == nil && m.offeredToAny()
+	for _, p := range m.peers {
+		if p.Silent || elapsed >= SilenceLimit { // One end has been away.
+			p.suspicion.settling = settleTime
+		}
+		p.listen(counted)
+		if p.Suspect != p.suspicion.suspect {
+			p.Suspect = p.suspicion.suspect
+			m.noteChange(p)
+			if p.Suspect {
+				fallen = append(fallen, *p)
+			}
+		}
+		if !p.Silent && p.Silence >= SilenceLimit {
+			m.markSilent(p)
+			fallen = append(fallen, *p)
+		}
+		if p.link != nil {
+			if workerBusy {
+				p.link.sentNow.Add(1)
+			}
+			p.link.keepAlive(elapsed)
+			brisk = brisk || p.link.pulse.brisk() || p.link.peerBrisk.Load()
+		}
+		if p.forgettable() {
+			delete(m.peers, p.Name)
+			m.noteChange(p)
+		} else if m.dialDue(p) {
+			m.redial(p)
+		}
+	}
+	if len(m.changed) > 0 {
+		m.news.Ring()
+	}
+	return fallen, brisk
+}
+
+// offeredToAny reports whether a frame was offered since the last tick. A worker that does so steadily makes
+// all its links brisk, since it takes two servers to fence it. The caller holds the lock.
+func (m *Mesh) offeredToAny() (offered bool) {
+	for _, p := range m.peers {
+		if p.link != nil {
+			offered = p.link.out.offered.Swap(false) || offered
+		}
+	}
+	return offered
+}
+
+// forgettable keeps a peer while one of its frames is in a handler, so that the
+// frames of its next link cannot overlap that one.
+func (p *peer) forgettable() bool {
+	if !p.Silent || p.address != "" {
+		return false
+	}
+	select {
+	case <-p.drained:
+		return true
+	default:
+		return !p.met
+	}
+}
+
+// markSilent also drops the link, which may be a black hole. The caller holds the lock.
+func (m *Mesh) markSilent(p *peer) {
+	p.Silent, p.Suspect = true, false
+	p.suspicion.clear()
+	m.dropLink(p)
+	m.noteChange(p)
+	m.news.Ring()
+}
+
+// listen accounts for one tick. Bytes from a peer that does not hear us do not
+// end its silence, and time that our reader spends in a handler does not add to it.
+func (p *peer) listen(span time.Duration) {
+	l := p.link
+	if l == nil {
+		// Nobody dials a worker, so only a gap can show that its process has ended.
+		if p.Silence += span; p.wasBrisk && p.address == "" && !p.Silent {
+			p.suspicion.pass(min(span, tick), false)
+		}
+		return
+	}
+	if !l.waiting.Load() {
+		span = 0
+	}
+	l.unheard += span
+	p.Silence += span
+	l.deafWord.Add(-int64(span))
+	arrived := l.received.Swap(false)
+	if p.wasBrisk = l.peerBrisk.Load(); p.wasBrisk {
+		// A late tick means that this process was held up, and its reader too.
+		p.suspicion.pass(min(span, briskTick), arrived)
+	} else if arrived {
+		p.suspicion.clear()
+	}
+	if arrived {
+		l.unheard = 0
+		if !l.peerDeaf() {
+			p.Silence = 0
+		}
+	}
+}
+
+// peerDeaf reports whether the peer has lately said that it does not hear us.
+func (l *link) peerDeaf() bool { return l.deafWord.Load() > 0 }
+
+// keepAlive sends a heartbeat if the link is idle, or has news of our hearing. It repeats that we are deaf even on a busy link.
+func (l *link) keepAlive(elapsed time.Duration) {
+	beat := kindHearing
+	if l.unheard >= troubleAfter {
+		beat = kindDeaf
+	}
+	l.idle += elapsed
+	wrote := l.out.wrote.Swap(false)
+	if wrote && beat == kindHearing {
+		l.idle = elapsed
+	}
+	wasBrisk := l.pulse.brisk()
+	l.pulse.pass(elapsed, l.sentNow.Swap(0))
+	brisk := l.pulse.brisk()
+	// Half a tick of slack keeps a slightly early tick from skipping its turn.
+	if beat != l.lastBeat || brisk != wasBrisk || brisk && !wrote || l.idle >= heartbeatGap-tick/2 {
+		l.lastBeat, l.idle = beat, 0
+		l.out.heartbeat(beat, brisk)
+	}
+}

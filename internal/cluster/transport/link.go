@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// link is one connection to a peer, after the handshake.
+type link struct {
+	peer string
+	boot uint64
+	rank Rank
+	via  string // the server that relays it, if any
+	conn net.Conn
+	ctx  context.Context // ends with the link
+	end  context.CancelFunc
+	out  outbox
+
+	// What the reader tells the detector.
+	received *atomic.Bool // bytes arrived since the last tick
+	waiting  atomic.Bool  // the reader wants bytes, so it is not in a handler
+	deafWord atomic.Int64 // how much longer the peer's word holds that it does not hear us
+
+	// peerBrisk says that the peer has promised a frame at every tick.
+	peerBrisk atomic.Bool
+	// sentNow counts the calls of SendNow since the last tick.
+	sentNow atomic.Int64
+
+	// Guarded by Mesh.mu.
+	pulse    pulse
+	born     time.Duration // by Mesh.awake
+	unheard  time.Duration
+	idle     time.Duration
+	lastBeat kind
+}
+
+// Read reads the connection, and leaves a trace for the detector.
+func (l *link) Read(p []byte) (int, error) {
+	l.waiting.Store(true)
+	n, err := l.conn.Read(p)
+	l.waiting.Store(false)
+	if n > 0 {
+		l.received.Store(true)
+	}
+	return n, err
+}
+
+// tap goes under TLS, which gives up no byte until it has a whole record. On a slow link that would pass for silence.
+func tap(conn net.Conn) net.Conn { return env.HeardConn{Conn: conn, Heard: new(atomic.Bool)} }
+
+// lowestTap returns the flag that conn's bytes set first, or a new one if it has no tap. A relayed connection has two.
+func lowestTap(conn net.Conn) *atomic.Bool {
+	heard := new(atomic.Bool)
+	for secured, ok := conn.(*pki.Conn); ok; {
+		under := secured.NetConn().(env.HeardConn)
+		heard = under.Heard
+		secured, ok = under.Conn.(*pki.Conn)
+	}
+	return heard
+}
+
+// install makes conn the link to the peer that sent h. The caller holds the
+// lock, and must then call run.
+func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
+	p := m.peerNamed(h.Name)
+	m.dropLink(p)
+	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, born: m.awake, lastBeat: kindHearing}
+	l.ctx, l.end = context.WithCancel(m.ctx)
+	l.received = lowestTap(conn)
+	l.out.ready = syncx.NewBell()
+	l.out.setStatus(m.status) // it may have changed during the handshake
+	if !p.met || p.Boot != h.Boot {
+		p.Boot, p.Status = h.Boot, h.Status
+	}
+	earlier, drained := p.drained, make(chan struct{})
+	p.link, p.serial, p.drained, p.met = l, serial, drained, true
+	p.Rank, p.Silent, p.Refuses, p.Silence = h.rank, false, false, 0
+	m.raiseGeneration(p)
+	m.news.Ring()
+	return func() {
+		defer close(drained)
+		m.runLink(l, earlier)
+	}
+}
+
+// dropLink ends a peer's link, if it has one. The caller holds the lock.
+func (m *Mesh) dropLink(p *peer) {
+	if p.link != nil {
+		p.link.end()
+		p.link = nil
+		m.raiseGeneration(p)
+		m.news.Ring()
+	}
+}
+
+// runLink carries frames until the link ends. It delivers none before the
+// earlier link's reader has finished, so a peer's frames never overlap.
+func (m *Mesh) runLink(l *link, earlier <-chan struct{}) {
+	m.log.Info("linked to a peer", "peer", l.peer, "via", l.via)
+	context.AfterFunc(l.ctx, func() { l.conn.Close() })
+	m.goroutines.Go(func() {
+		l.out.drain(l.ctx, l.conn)
+		m.linkBroke(l)
+	})
+	if earlier != nil {
+		<-earlier
+	}
+	if err := m.receive(l); errors.Is(err, errProtocol) {
+		m.warn("dropped the link to a peer", "peer", l.peer, "reason", err)
+	}
+	m.linkBroke(l)
+}
+
+// linkBroke redials at once, since a refusal proves that the peer is dead. A
+// link that broke in its first tick waits, so that this cannot spin.
+func (m *Mesh) linkBroke(l *link) {
+	m.update(l, func(p *peer) {
+		m.dropLink(p)
+		if m.awake > l.born {
+			m.redial(p)
+		}
+	})
+}
+
+func (m *Mesh) receive(l *link) error {
+	frames := frameReader{from: bufio.NewReaderSize(l, bufferSize), limit: MaxFrame}
+	for {
+		f, err := frames.next()
+		if err != nil {
+			return err
+		}
+		if err := l.ctx.Err(); err != nil {
+			return err
+		}
+		if err := m.deliver(l, f); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *Mesh) deliver(l *link, f frame) error {
+	switch f.kind {
+	case kindData:
+		if l.rank != Server && l.rank > m.cfg.OpenTo[f.channel] {
+			m.warn("dropped a frame that the peer's credential may not send", "peer", l.peer, "channel", f.channel)
+		} else if handle := m.handlers[f.channel]; handle != nil {
+			handle(l.peer, f.body)
+		} else {
+			m.warn("dropped a frame for a channel with no handler", "peer", l.peer, "channel", f.channel)
+		}
+	case kindHearing:
+		l.deafWord.Store(0)
+		l.peerBrisk.Store(f.channel == briskBeat)
+	case kindDeaf:
+		l.deafWord.Store(int64(deafWordLasts))
+		l.peerBrisk.Store(f.channel == briskBeat)
+	case kindStatus:
+		m.update(l, func(p *peer) {
+			if !bytes.Equal(p.Status, f.body) {
+				p.Status = f.body
+				m.noteChange(p)
+			}
+		})
+		m.news.Ring()
+	case kindLoss:
+		m.update(l, m.raiseGeneration)
+		m.news.Ring()
+	default:
+		return fmt.Errorf("%w: unknown kind of frame %d", errProtocol, f.kind)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"math"
+	"time"
+)
+
+// A link that carries a busy shard is brisk: its sender promises a frame at every tick. A gap that is
+// long beside the recent ones then makes the peer a suspect, well before it is silent. That moves
+// leaders and subjects, which is safe at any moment, and leaves the link as it is.
+const (
+	briskTick = 5 * time.Millisecond
+	// A link is brisk for briskFor after busyFrames of SendNow within busyWindow. An idle shard sends a third of that.
+	busyFrames = 15
+	busyWindow = 250 * time.Millisecond
+	briskFor   = 3 * time.Second
+
+	// leastPatience is the gap that makes a suspect on the calmest link.
+	leastPatience = 30 * time.Millisecond
+	// firstNoise stands for a new link's gaps until it has shown its own.
+	firstNoise = 30 * time.Millisecond
+	// A gap is half forgotten after noiseHalfLife, and one that raised a false alarm after alarmHalfLife.
+	noiseHalfLife = 10 * time.Second
+	alarmHalfLife = 10 * time.Minute
+	// A server stalls as it starts or catches up, and that says little of its next ten minutes. So for settleTime a false alarm is only noise.
+	settleTime = 10 * time.Second
+)
+
+// suspicion is the detector of one peer. It has no clock or lock.
+type suspicion struct {
+	// gap is the time since the last arrival.
+	gap time.Duration
+	// noise and falseAlarm are the longest gaps that ended, without and with an alarm. Both fade.
+	noise, falseAlarm float64
+	// settling is what is left of settleTime.
+	settling time.Duration
+	// seconded says that another server suspects the peer, in this gap.
+	seconded, suspect bool
+}
+
+func newSuspicion() suspicion { return suspicion{noise: float64(firstNoise), settling: settleTime} }
+
+// patience is the gap that makes a suspect. A link that is too noisy never has one before it is silent.
+func (s *suspicion) patience() time.Duration {
+	if s.seconded {
+		return leastPatience
+	}
+	return max(leastPatience, time.Duration(max(2*s.noise, 1.5*s.falseAlarm)))
+}
+
+// pass accounts for some time on a brisk link, in which something arrived or not.
+func (s *suspicion) pass(span time.Duration, arrived bool) {
+	s.noise *= math.Exp2(-float64(span) / float64(noiseHalfLife))
+	s.falseAlarm *= math.Exp2(-float64(span) / float64(alarmHalfLife))
+	s.settling = max(s.settling-span, 0)
+	if !arrived {
+		s.gap += span
+		s.suspect = s.suspect || s.gap >= s.patience()
+		return
+	}
+	// A stall that comes again keeps the memory of its alarm fresh.
+	again := s.falseAlarm > float64(leastPatience) && float64(s.gap) <= 1.5*s.falseAlarm
+	if s.settling == 0 && (s.suspect || again) {
+		s.falseAlarm = max(s.falseAlarm, float64(s.gap))
+	}
+	if !s.suspect || s.settling > 0 {
+		s.noise = max(s.noise, float64(s.gap))
+	}
+	s.clear()
+}
+
+// clear ends a gap that says nothing of the link, as when the peer was really gone.
+func (s *suspicion) clear() { s.gap, s.seconded, s.suspect = 0, false, false }
+
+// Second says that another server suspects a peer. An election needs two that do, and should not wait for the more patient one.
+func (m *Mesh) Second(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[name]; p != nil && p.suspicion.gap > 0 {
+		p.suspicion.seconded = true
+		if !p.Suspect && !p.Silent && p.suspicion.gap >= leastPatience {
+			p.Suspect, p.suspicion.suspect = true, true
+			m.noteChange(p)
+			m.news.Ring()
+		}
+	}
+}
+
+// pulse decides whether this end of a link is brisk.
+type pulse struct {
+	window, left time.Duration
+	frames       int64
+}
+
+func (p *pulse) brisk() bool { return p.left > 0 }
+
+// pass accounts for some time, in which so many frames were sent at once.
+func (p *pulse) pass(span time.Duration, frames int64) {
+	p.window, p.frames, p.left = p.window+span, p.frames+frames, max(p.left-span, 0)
+	if p.frames >= busyFrames {
+		p.left = briskFor
+	}
+	if p.frames >= busyFrames || p.window >= busyWindow {
+		p.window, p.frames = 0, 0
+	}
+}

@@ -1,0 +1,57 @@
+package kind
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
+
+// Describe says what a process with these kinds runs.
+func Describe(kinds []Hosted) *tesselv1.Code {
+	code := &tesselv1.Code{Build: build(), Version: version.Current}
+	for _, hosted := range kinds {
+		code.Kinds = append(code.Kinds, cmp.Or(hosted.Code, &tesselv1.KindCode{Name: hosted.Kind.Name(), ReadsAll: true}))
+	}
+	slices.SortFunc(code.Kinds, func(a, b *tesselv1.KindCode) int { return cmp.Compare(a.Name, b.Name) })
+	return code
+}
+
+// build names the executable. A commit alone would not tell apart builds of a changed tree, or outside a repository.
+var build = sync.OnceValue(func() string {
+	name := "unknown"
+	if sum, err := hashExecutable(); err == nil {
+		name = fmt.Sprintf("%08x", sum>>32)
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				name = fmt.Sprintf("%.7s-%s", setting.Value, name)
+			}
+		}
+	}
+	return name
+})
+
+func hashExecutable() (uint64, error) {
+	path, err := os.Executable()
+	if err != nil {
+		return 0, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	sum := xxhash.New()
+	_, err = io.Copy(sum, file)
+	return sum.Sum64(), err
+}

@@ -1,0 +1,135 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// queryTime outlasts an election, and a follower's wait for an entry.
+const queryTime = 5 * time.Second
+
+// caller is the tractor that a call came from.
+type caller struct {
+	subject  string
+	shard    uint32
+	onCredit bool
+}
+
+// serve starts a call. An error ends the link.
+func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
+	if id, proved := pki.Caller(l.ctx); proved {
+		if refused := confine(call, id); refused != nil {
+			answer(refuse(call, refused))
+			return nil
+		}
+	}
+	// A tractor of the first release does not say when it last heard this server.
+	if call.GetSend() != nil && call.HeardMs != 0 && limits.TooOld(call.HeardMs, limits.Reading(l.Clock.Uptime())) {
+		answer(refuse(call, refusal.New(refusal.Unavailable, "the request may have been on its way for over %v", limits.CommandAge)))
+		return nil
+	}
+	switch call := call.Call.(type) {
+	case *pb.Call_Command:
+		return l.command(call.Command, from, answer)
+	case *pb.Call_Query:
+		l.tasks.Go(func(context.Context) { l.query(call.Query, answer) })
+	case *pb.Call_Send:
+		done := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
+		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
+			done(refusal.Receipt(refused))
+		} else if refused := gateway.CheckSend(call.Send); refused != nil {
+			done(refusal.Receipt(refused))
+		} else if call.Send.RequestId == "" {
+			done(refusal.Receipt(refusal.New(refusal.Invalid, "a forwarded request needs an id")))
+		} else {
+			call.Send.Caller = gateway.TractorCaller(from.subject)
+			l.Site.Send([]*tesselv1.SendRequest{call.Send}, reply.Func(done))
+		}
+	default:
+		return refusal.New(refusal.Invalid, "the call is empty or of an unknown kind")
+	}
+	return nil
+}
+
+func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error {
+	var refused *tesselv1.Refusal
+	switch inner := c.GetCommand().(type) {
+	case *pb.Command_Upload:
+		if inner.Upload.GetSubject() != from.subject {
+			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
+		}
+		refused = checkSizes(inner.Upload)
+	case *pb.Command_Post:
+		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
+		return nil
+	case *pb.Command_Confirm, *pb.Command_Fence:
+	default:
+		return refusal.New(refusal.Forbidden, "a tractor may not send that command")
+	}
+	if refused == nil {
+		l.submit(from.shard, c, from.onCredit, answer)
+	} else {
+		answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
+	}
+	return nil
+}
+
+// post passes on a decision of someone on board, for as long as that caller may be waiting.
+func (l *link) post(c *pb.Command) *pb.Result {
+	to, refused := l.shardOf(c.GetPost().GetSubject())
+	if refused != nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
+	defer cancel()
+	result, err := l.Site.Command(ctx, to, c)
+	if err != nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.From(err)}
+	}
+	return result
+}
+
+func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.Down)) {
+	charged := onCredit && l.budget.spend(&l.account)
+	began := time.Now()
+	l.Site.Submit(to, c, func(result *pb.Result) {
+		l.budget.measure(time.Since(began))
+		answer(&pb.Down{Result: result})
+		if charged {
+			l.budget.repay(&l.account)
+		}
+	})
+}
+
+func (l *link) query(q *pb.Query, answer func(*pb.Down)) {
+	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
+	defer cancel()
+	done, err := l.quota.Load().awaitTurn(ctx, q)
+	if err != nil {
+		answer(&pb.Down{Answer: shard.Refused(refusal.From(err))})
+		return
+	}
+	defer done()
+	answer(&pb.Down{Answer: l.ask(ctx, q)})
+}
+
+func (l *link) ask(ctx context.Context, q *pb.Query) *pb.Answer {
+	to, refused := l.shardOf(q.Subject())
+	if refused != nil {
+		return shard.Refused(refused)
+	}
+	answer, err := l.Site.Query(ctx, to, q)
+	if err != nil {
+		return shard.Refused(refusal.From(err))
+	}
+	return answer
+}

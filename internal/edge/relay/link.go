@@ -1,0 +1,254 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/pki"
+)
+
+// maxUnsent ends a link whose tractor has stopped reading.
+const maxUnsent = 4 * uplink.MaxCalls
+
+// link is one connection from one tractor.
+type link struct {
+	*Relay
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	wire *uplink.Wire
+	// subject is guarded by Relay.mu, and account by the budget's lock.
+	subject string
+	account account
+	// reported is the attachment that the fleet last heard of. It belongs to the relay's reporter.
+	reported uint64
+	code     announcedCode
+	// quota is set once the link's tractor is known. joining is what an unfinished call has taken of it, and belongs to the receiver.
+	quota   atomic.Pointer[quota]
+	joining int
+
+	mu              sync.Mutex
+	tractor         *pb.TractorLink
+	shard           uint32
+	heardAt, usedAt time.Duration
+	calls           int
+	// spoke says that something was sent since the last beat, or a call began.
+	spoke bool
+}
+
+// receive returns why the link ended.
+func (l *link) receive() error {
+	if err := l.wire.ReceiveGreeting(); err != nil {
+		return err
+	}
+	var joiner uplink.Joiner
+	for {
+		up := new(pb.Up)
+		err := l.wire.Receive(up)
+		if err != nil {
+			return err
+		}
+		if up.Tag == 0 || up.Link != nil {
+			err = l.heartbeat(up)
+		}
+		if up.Tag != 0 && err == nil {
+			err = l.piece(&joiner, up)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) heartbeat(up *pb.Up) error {
+	l.mu.Lock()
+	l.heardAt = l.Clock.Uptime()
+	earlier := l.tractor
+	l.mu.Unlock()
+	down := new(pb.Down)
+	if up.Link != nil {
+		if err := l.use(earlier, up.Link); err != nil {
+			return err
+		}
+		if earlier.GetAttachment() != up.Link.Attachment {
+			// The tractor has dropped the credit of any earlier use of this link.
+			l.budget.want(&l.account, false)
+		}
+		down.Leader = l.otherLeader()
+	} else {
+		down.Server = l.Roster.Name()
+	}
+	l.budget.want(&l.account, up.WantsCredit)
+	if up.Tag == 0 || down.Leader != "" {
+		l.send(down)
+	}
+	return nil
+}
+
+// otherLeader returns the address of the shard's leader, or "" if that is this server or none.
+func (l *link) otherLeader() string {
+	routes := l.Roster.View().Routes
+	if leader := routes.Leaders[l.shard]; leader >= 0 && leader != routes.Self {
+		return routes.Servers[leader]
+	}
+	return ""
+}
+
+func (l *link) use(earlier, tractor *pb.TractorLink) error {
+	if id, proved := pki.Caller(l.ctx); proved && (tractor.Name != id.Name || tractor.Subject != id.Subject) {
+		return forbid(id, "stand for another tractor or subject")
+	}
+	shard, refused := l.shardOf(tractor.Subject)
+	if err := subject.CheckLabel("tractor", tractor.Name); err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	switch refused = cmp.Or(refused, l.code.take(tractor)); {
+	case refused != nil:
+		return refused
+	case earlier == nil:
+		l.index(l, tractor.Subject)
+		l.join(tractor.Subject)
+	case earlier.Subject != tractor.Subject:
+		return refusal.New(refusal.Invalid, "a link serves one subject")
+	}
+	l.mu.Lock()
+	l.tractor, l.shard, l.usedAt = tractor, shard, l.heardAt
+	l.mu.Unlock()
+	if earlier == nil || earlier.Attachment != tractor.Attachment || earlier.Holds != tractor.Holds {
+		l.attached.Ring()
+	}
+	return nil
+}
+
+// join counts the link against its tractor, once.
+func (l *link) join(subject string) {
+	if l.quota.Load() == nil {
+		l.quota.Store(l.quotas.join(l, subject))
+	}
+}
+
+func (l *link) leave() {
+	if q := l.quota.Load(); q != nil {
+		q.give(0, l.joining)
+		q.leave(l)
+	}
+}
+
+func (l *link) shardOf(id string) (uint32, *tesselv1.Refusal) {
+	view := l.Roster.View()
+	parsed, err := subject.Parse(id)
+	switch {
+	case err != nil:
+		return 0, refusal.New(refusal.Invalid, "%v", err)
+	case parsed.Site != view.Routes.Site:
+		return 0, refusal.New(refusal.UnknownSite, "%s is not of this server's site, %s", id, view.Routes.Site)
+	}
+	return subject.Shard(id, view.Shards()), nil
+}
+
+func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
+	l.mu.Lock()
+	tractor, shard := l.tractor, l.shard
+	l.mu.Unlock()
+	if tractor == nil {
+		return refusal.New(refusal.Invalid, "a tractor must say who it is before it calls")
+	}
+	q := l.quota.Load()
+	call, size, err := joiner.Add(up)
+	if err != nil {
+		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	if call == nil {
+		if refused := q.take(0, len(up.Body)); refused != nil {
+			return refused
+		}
+		l.joining += len(up.Body)
+		// A large call on a slow link must not look like silence.
+		l.send(new(pb.Down))
+		return nil
+	}
+	if refused := q.take(1, size-l.joining); refused != nil {
+		return refused
+	}
+	l.joining = 0
+	l.mu.Lock()
+	l.spoke = l.spoke || l.calls == 0
+	l.calls++
+	l.mu.Unlock()
+	tag := up.Tag
+	answer := func(down *pb.Down) {
+		l.mu.Lock()
+		l.calls--
+		l.mu.Unlock()
+		q.give(1, size)
+		down.Tag = tag
+		l.send(down)
+	}
+	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer); err != nil {
+		q.give(1, size)
+	}
+	return err
+}
+
+// send never blocks.
+func (l *link) send(down *pb.Down) {
+	l.mu.Lock()
+	l.spoke, down.UptimeMs = true, limits.Reading(l.heardAt)
+	l.mu.Unlock()
+	if l.ctx.Err() != nil {
+		return
+	}
+	waiting := l.wire.Send(down)
+	if q := l.quota.Load(); waiting >= maxUnsent || waiting > 0 && q != nil && q.unsent() > maxUnsentBytes {
+		l.end(refusal.New(refusal.Overloaded, "the tractor does not read its link"))
+	}
+}
+
+// standing returns nil unless the tractor uses this link.
+func (l *link) standing(now time.Duration) *pb.TractorLink {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.tractor == nil || now-l.usedAt > unusedAfter {
+		return nil
+	}
+	standing := l.tractor.CloneVT()
+	standing.UnheardMs = uint32(max(now-l.usedAt, 0).Milliseconds())
+	return standing
+}
+
+// beat is given the time at which each shard last had a leader.
+func (l *link) beat(now time.Duration, ledAt []time.Duration) {
+	// On a slow network, the tractor's heartbeats wait behind the frame that is coming.
+	trickling := l.wire.Trickling()
+	l.mu.Lock()
+	if trickling {
+		l.heardAt = now
+	}
+	owed, dead, used := l.calls > 0 && !l.spoke, now-l.heardAt > deadAfter, l.tractor != nil && now-l.usedAt <= unusedAfter
+	stranded := used && now-ledAt[l.shard] > strandedAfter
+	l.spoke = false
+	l.mu.Unlock()
+	switch {
+	case dead:
+		l.end(errors.New("the tractor fell silent"))
+	case stranded:
+		l.end(refusal.New(refusal.Unavailable, "this server cannot reach the leader of the subject's shard"))
+	case !used:
+		l.budget.want(&l.account, false)
+	}
+	if owed && used || trickling {
+		l.send(new(pb.Down))
+		l.mu.Lock()
+		l.spoke = false
+		l.mu.Unlock()
+	}
+}

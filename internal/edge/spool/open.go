@@ -1,0 +1,170 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+// ErrDamaged says that something which was flushed has changed or gone.
+var ErrDamaged = errors.New("the spool is damaged")
+
+func (s *Spool) damaged(start, offset uint64) error {
+	return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, s.path(start), place(start, offset))
+}
+
+// Bounds is what the caller knows of a spool.
+type Bounds struct {
+	// It must cover the offsets from First to Flushed.
+	First, Flushed uint64
+	// What lies before Salvaged is known to be damaged. Open passes over it, and Read gives its whole frames.
+	Salvaged uint64
+}
+
+// Open checks the spool in a folder, which must exist, and visits its frames in
+// order. It drops a last frame that a crash cut short, and refuses damage that it cannot mend.
+func Open(fs vfs.FS, dir string, known Bounds, visit func(Frame) error) (*Spool, error) {
+	s := &Spool{fs: fs, dir: dir, salvaged: known.Salvaged, end: known.Salvaged}
+	if err := s.list(); err != nil {
+		return nil, err
+	}
+	if len(s.starts) > 0 && s.starts[0] > known.First {
+		return nil, fmt.Errorf("%w: a segment before %s is missing", ErrDamaged, s.path(s.starts[0]))
+	}
+	for i, start := range s.starts {
+		if start < s.salvaged {
+			continue
+		}
+		if err := s.recover(i, visit); err != nil {
+			return nil, err
+		}
+	}
+	if s.end < known.Flushed {
+		return nil, fmt.Errorf("%w: it ends at offset %d, and was flushed up to %d", ErrDamaged, s.end, known.Flushed)
+	}
+	// A new segment leaves any torn frame behind, past the end of its own.
+	return s, s.beginSegment()
+}
+
+func (s *Spool) list() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, suffix)
+		if start, err := strconv.ParseUint(number, 16, 64); isSegment && err == nil {
+			s.starts = append(s.starts, start)
+		}
+	}
+	slices.Sort(s.starts)
+	return nil
+}
+
+func (s *Spool) recover(i int, visit func(Frame) error) error {
+	found, err := s.check(i)
+	if err != nil {
+		return err
+	}
+	s.end = s.starts[i]
+	for _, frame := range found.frames {
+		if err := visit(frame); err != nil {
+			return err
+		}
+		s.end = frame.End
+	}
+	if count := len(found.frames); count > 0 && (found.mended || i == len(s.starts)-1) {
+		return s.rewrite(s.starts[i], found.frames[count-1])
+	}
+	return nil
+}
+
+// segment is what a sound segment holds. mended says that its last frame came from the spare.
+type segment struct {
+	frames []Frame
+	mended bool
+}
+
+func (s *Spool) check(i int) (found segment, _ error) {
+	start, last := s.starts[i], i == len(s.starts)-1
+	content, err := s.readSegment(start)
+	if err != nil || last && len(content) <= segmentHeaderBytes {
+		return found, err
+	}
+	body := content[min(segmentHeaderBytes, len(content)):]
+	if !last {
+		body = body[:min(uint64(len(body)), s.starts[i+1]-start)]
+	}
+	end := start
+	found.frames = decodeFrames(start, body)
+	if len(found.frames) > 0 {
+		end = found.frames[len(found.frames)-1].End
+	} else if err := s.checkHeader(start, content); err != nil {
+		return found, err
+	}
+	if !last && end == s.starts[i+1] {
+		return found, nil
+	}
+	spare, spared := findSpare(content, start, end)
+	if spared && spare.Offset > end || last && hasLaterFrame(end, body[end-start:]) {
+		return found, s.damaged(start, end)
+	}
+	if spared {
+		found, end = segment{append(found.frames, spare), true}, spare.End
+	}
+	if !last && end != s.starts[i+1] {
+		return found, s.damaged(start, end)
+	}
+	return found, nil
+}
+
+func (s *Spool) checkHeader(start uint64, content []byte) error {
+	if len(content) < segmentHeaderBytes || string(content[:len(magic)]) != magic {
+		return fmt.Errorf("%w: %s does not start as a segment does", ErrDamaged, s.path(start))
+	}
+	if found := order.Uint32(content[len(magic):]); found != format && len(wholeFrames(start, content)) == 0 {
+		return fmt.Errorf("%s has format %d, and this version reads format %d", s.path(start), found, format)
+	}
+	return nil
+}
+
+func (s *Spool) readSegment(start uint64) (content []byte, err error) {
+	file, err := s.fs.Open(s.path(start))
+	if err == nil {
+		content, err = io.ReadAll(file)
+		err = errors.Join(err, file.Close())
+	}
+	if env.Unreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return content, err
+}
+
+// rewrite flushes the one frame that may be only in the page cache. If its flush
+// failed, Linux has marked the pages clean, and another flush alone would skip them.
+func (s *Spool) rewrite(start uint64, frame Frame) error {
+	file, err := s.fs.OpenReadWrite(s.path(start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	at := place(start, frame.Offset)
+	_, err = file.WriteAt(withSpare(at, frame), int64(at))
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// hasLaterFrame tells damage from a torn tail: a frame is written only once the one before it is flushed.
+func hasLaterFrame(offset uint64, rest []byte) bool {
+	for skip := 1; skip < len(rest); skip++ {
+		if _, ok := frameSize(offset+uint64(skip), rest[skip:]); ok {
+			return true
+		}
+	}
+	return false
+}

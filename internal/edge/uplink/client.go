@@ -1,0 +1,187 @@
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+const (
+	// Silence is counted in ticks, so that time for which the tractor itself was frozen does not count.
+	tick = 150 * time.Millisecond
+	// A link that owes an answer is silent after this many ticks. Each false
+	// alarm adds to that, for a while, so that a slow network still works.
+	minPatience = 3
+	maxPatience = 20
+	calmTicks   = int(5 * time.Second / tick)
+	// bytesPerTick is the slowest sending that does not look like silence.
+	bytesPerTick = 8 << 10
+	// rideTicks after a heartbeat, the next rides on any call, which saves a message each way.
+	rideTicks = 4
+	// hangUpTicks later, a silent link is dialled anew, since TCP may take minutes to notice that the network is back.
+	hangUpTicks = 10
+
+	firstRedial = 50 * time.Millisecond
+	longRedial  = 2 * time.Second
+	// steadyAfter is how long a link must last to reset the back-off.
+	steadyAfter = 5 * time.Second
+)
+
+// Config describes a tractor to its links.
+type Config struct {
+	// Servers are the API addresses of the site's servers.
+	Servers []string
+	Net     env.Network
+	// Keys is nil without TLS.
+	Keys *pki.Keys
+	Log  *slog.Logger
+	Code *tesselv1.Code
+	// Standing says how the tractor stands. Woken and Credited pass on a server's news. None may block.
+	Standing        func() *pb.TractorLink
+	Woken, Credited func()
+}
+
+// Client keeps links to two servers, and uses one of them at a time.
+type Client struct {
+	cfg     Config
+	tasks   *syncx.Group
+	changed syncx.Signal
+
+	mu          sync.Mutex
+	links       []*link
+	nextServer  int
+	session     *Session
+	attachments uint64
+	lastTag     uint64
+	patience    int
+	ticks       int
+	// gapTicks counts the ticks since the last session ended, or since the start.
+	gapTicks int
+	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
+	leader string
+	seekAt int
+}
+
+// Start begins to dial.
+func Start(cfg Config) *Client {
+	c := &Client{cfg: cfg, tasks: syncx.NewGroup(), nextServer: rand.IntN(len(cfg.Servers)), patience: minPatience}
+	for range min(2, len(cfg.Servers)) {
+		c.tasks.Go(c.keepLinked)
+	}
+	c.tasks.Go(c.watch)
+	return c
+}
+
+// Close ends the links and their session.
+func (c *Client) Close() { c.tasks.Stop() }
+
+// Current returns nil while the tractor has no link.
+func (c *Client) Current() *Session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session
+}
+
+// Await returns the session once there is one, or nil if ctx ends first.
+func (c *Client) Await(ctx context.Context) *Session {
+	for ctx.Err() == nil {
+		changed := c.changed.Next()
+		if s := c.Current(); s != nil {
+			return s
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *Client) keepLinked(ctx context.Context) {
+	pause := firstRedial
+	for {
+		l, began := c.addLink(ctx), time.Now()
+		l.end(l.run())
+		c.dropLink(l)
+		if time.Since(began) > steadyAfter {
+			pause = firstRedial
+		}
+		if !syncx.Sleep(ctx, rand.N(pause)) {
+			return
+		}
+		pause = min(2*pause, longRedial)
+	}
+}
+
+// addLink takes the next server that the other link does not have.
+func (c *Client) addLink(ctx context.Context) *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := &link{client: c, owed: true}
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	for range 2 {
+		l.address = c.cfg.Servers[c.nextServer]
+		c.nextServer = (c.nextServer + 1) % len(c.cfg.Servers)
+		if c.linkTo(l.address) == nil {
+			break
+		}
+	}
+	c.links = append(c.links, l)
+	return l
+}
+
+func (c *Client) dropLink(l *link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+	l.lively = false
+	c.choose()
+}
+
+// choose keeps the session on a lively link, if there is one.
+func (c *Client) choose() {
+	if c.session != nil && c.session.link.lively {
+		return
+	}
+	if c.session != nil {
+		c.session.end()
+		c.session = nil
+	}
+	if i := slices.IndexFunc(c.links, func(l *link) bool { return l.lively && l.ctx.Err() == nil }); i >= 0 {
+		c.attachments++
+		c.session, c.gapTicks = newSession(c.links[i], c.attachments), 0
+		c.links[i].heartbeat()
+		c.changed.Fire()
+	}
+}
+
+func (c *Client) watch(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		c.mu.Lock()
+		if c.ticks++; c.ticks%calmTicks == 0 {
+			c.patience = max(minPatience, c.patience-1)
+		}
+		for _, l := range c.links {
+			l.tick()
+		}
+		c.choose()
+		c.countGap()
+		c.mu.Unlock()
+	}
+}

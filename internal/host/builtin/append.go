@@ -1,0 +1,116 @@
+package builtin
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apijson"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// The two forms of the log's one command.
+const (
+	appendJSON  = "append"
+	appendProto = "append.proto"
+)
+
+func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	request := new(tesselv1.Append)
+	var err error
+	switch {
+	case in.Settled != nil, in.Overdue != nil:
+		return nil
+	case in.Command == appendProto:
+		// A request's bytes never change, so the events may point into them.
+		err = request.UnmarshalVTUnsafe(in.Data)
+	case in.Command == appendJSON:
+		parsed := new(tesselv1.Append) // Only this one escapes to the heap.
+		request, err = parsed, apijson.Unmarshal(in.Data, parsed)
+	default:
+		out.Unreadable = true
+		return refusal.New(refusal.UnknownCommand, "a log has the commands %q and %q, not %q", appendJSON, appendProto, in.Command)
+	}
+	if err == nil {
+		err = s.kind.check(request)
+	}
+	if err != nil {
+		// A newer release, or a target that the settings gain, may make it valid.
+		out.Unreadable = true
+		return refusal.New(refusal.Invalid, "%s: %v", in.Command, err)
+	}
+	if want := request.ExpectedPosition; want != nil && (*want < s.lastEventAt || *want > in.Position) {
+		return refusal.New(refusal.WrongPosition, "expected position %d, but the last event is at %d and the head at %d", *want, s.lastEventAt, in.Position)
+	}
+	s.accept(in, request, out)
+	return nil
+}
+
+func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
+	out.Events = request.Events
+	for _, call := range request.Commitments {
+		promise := &tesselv1.Promise{Action: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target]}
+		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
+	}
+	count := s.events + uint64(len(request.Events))
+	if in.Command == appendProto {
+		out.Reply = binary.AppendUvarint(nil, count)
+	} else {
+		out.Reply = fmt.Appendf(nil, `{"events":%d}`, count)
+	}
+}
+
+func (l *logKind) check(request *tesselv1.Append) error {
+	if len(request.Events) == 0 && len(request.Commitments) == 0 {
+		return errors.New("it has no events and no commitments")
+	}
+	for i, event := range request.Events {
+		if err := checkEvent(event); err != nil {
+			return fmt.Errorf("events[%d]: %w", i, err)
+		}
+	}
+	for i, call := range request.Commitments {
+		if err := l.checkCall(call); err != nil {
+			return fmt.Errorf("commitments[%d]: %w", i, err)
+		}
+	}
+	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments}
+	return checkKnown(request.SizeVT(), known.SizeVT())
+}
+
+func checkEvent(event *tesselv1.Event) error {
+	if event.Type == "" {
+		return errors.New("it has no type")
+	}
+	known := tesselv1.Event{Type: event.Type, Version: event.Version, Data: event.Data}
+	return errors.Join(subject.CheckName("its type", event.Type), checkKnown(event.SizeVT(), known.SizeVT()))
+}
+
+func (l *logKind) checkCall(call *tesselv1.Call) error {
+	if l.targets[call.Target] == nil {
+		return fmt.Errorf("the server's config names no target %q", call.Target)
+	}
+	if call.Deadline != nil {
+		if err := call.Deadline.CheckValid(); err != nil {
+			return fmt.Errorf("deadline: %w", err)
+		}
+	}
+	var badKey error
+	if call.Key != "" {
+		badKey = subject.CheckName("its key", call.Key)
+	}
+	known := tesselv1.Call{Target: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
+	return errors.Join(badKey, checkKnown(call.SizeVT(), known.SizeVT()))
+}
+
+// checkKnown refuses a field from a newer API, which may be a condition that this code would ignore.
+// It compares a message's size with that of its known fields, since reflection would move it to the heap.
+func checkKnown(size, knownSize int) error {
+	if size != knownSize {
+		return errors.New("it has an unknown field")
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package builtin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+const defaultTimeout = 30 * time.Second
+
+// Target is an outside system that the operator lets commitments call.
+type Target struct {
+	// URL is sent each commitment's body, by POST.
+	URL string
+	// Counts makes the target a Counter, and the rest but Repeat is then ignored.
+	Counts bool
+	// CheckURL, if set, is asked about commitments in doubt.
+	CheckURL string
+	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
+	Timeout time.Duration
+	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
+	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
+	QuoteKey bool
+	// ReuseConnections sends a call on a connection that another has just used, which saves most of its cost. It is off because
+	// a server that reloads closes such connections under calls, which are then in doubt. Turn it on for a busy target that can be
+	// checked or repeated (journal/reusing-connections.md).
+	ReuseConnections bool
+	// TryLater lists more statuses that the target gives only if it did nothing, and may do it later.
+	TryLater []int
+	// Repeat says whether a call may be sent again after an unknown outcome.
+	Repeat tesselv1.Repeat
+}
+
+// caller performs the commitments to one target.
+type caller struct {
+	target        Target
+	calls, checks *endpoint
+}
+
+func newCaller(target Target) *caller {
+	return &caller{target: target, calls: newEndpoint(target.URL, target, target.ReuseConnections), checks: newEndpoint(target.CheckURL, target, false)}
+}
+
+func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
+	answer, sent, err := c.calls.post(ctx, commitment, commitment.Promise.GetData())
+	switch {
+	case err != nil && !sent:
+		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error())}
+	case err != nil:
+		return kind.Result{Reason: refusal.Clip(err.Error())}
+	}
+	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
+	if slices.Contains(c.target.TryLater, answer.status) {
+		result.Ending = kind.NotSent
+	}
+	if result.Ending == kind.NotSent || answer.status == http.StatusServiceUnavailable {
+		result.RetryAfter = answer.retryAfter
+	}
+	return result
+}
+
+// ending lists the refusals one by one, since other 4xx codes (408, 409, 423,
+// a proxy's 499) are also given while the action is under way.
+func ending(status int) kind.Ending {
+	switch status {
+	case http.StatusTooManyRequests, http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
+		return kind.NotSent // A limit or a credential is at fault, and not the call.
+	case http.StatusBadRequest, http.StatusPaymentRequired,
+		http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotAcceptable,
+		http.StatusGone, http.StatusLengthRequired, http.StatusPreconditionFailed, http.StatusRequestEntityTooLarge,
+		http.StatusRequestURITooLong, http.StatusUnsupportedMediaType, http.StatusExpectationFailed,
+		http.StatusMisdirectedRequest, http.StatusUnprocessableEntity, http.StatusUpgradeRequired,
+		http.StatusPreconditionRequired, http.StatusRequestHeaderFieldsTooLarge,
+		http.StatusUnavailableForLegalReasons:
+		return kind.Failed
+	}
+	if status >= 200 && status < 300 {
+		return kind.Done
+	}
+	return kind.Unknown
+}
+
+func (c *caller) CanCheck() bool { return c.target.CheckURL != "" }
+
+func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
+	if c.target.CheckURL == "" {
+		return kind.Result{Reason: "the target has no check URL"}
+	}
+	answer, _, err := c.checks.post(ctx, commitment, nil)
+	if err != nil {
+		return kind.Result{Reason: refusal.Clip(err.Error())}
+	}
+	var verdict struct{ Outcome string }
+	if answer.status == http.StatusOK && json.Unmarshal(answer.body, &verdict) == nil {
+		switch verdict.Outcome {
+		case "done":
+			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.body}
+		case "closed":
+			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.body}
+		}
+	}
+	return kind.Result{Reason: fmt.Sprintf(`the check got %s, with no outcome of "done" or "closed"`, answer)}
+}

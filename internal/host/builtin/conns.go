@@ -1,0 +1,138 @@
+package builtin
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+const (
+	// maxIdle is far below any server's limit on an idle connection, so none is used as that closes it.
+	maxIdle = 250 * time.Millisecond
+	// readerBytes is net/http's own size. Its parser fails on trailers that do not fit.
+	readerBytes = 4 << 10
+	unlimited   = math.MaxInt64
+)
+
+// network is looked up once, since Real reads many files.
+var network = sync.OnceValue(func() env.Network { return env.Real().Net })
+
+// conns makes one endpoint's connections, and keeps those that were just used if it may.
+// It dials only when it has none, so it never has more than there were calls at once.
+type conns struct {
+	address string
+	dial    func(ctx context.Context, address string) (net.Conn, error)
+	// tls is nil for plain HTTP.
+	tls   *tls.Config
+	reuse bool
+
+	mu sync.Mutex
+	// idle has the newest last. While it has any, a timer will run closeStale.
+	idle    []*conn
+	closing bool
+}
+
+// conn is a connection that one call at a time owns.
+type conn struct {
+	net.Conn
+	// socket is what is under any TLS.
+	socket  net.Conn
+	limit   io.LimitedReader
+	reader  *bufio.Reader
+	request []byte
+	// idleSince is zero until it has carried a call.
+	idleSince time.Time
+}
+
+func (p *conns) open(address string, secure, reuse bool) {
+	p.address, p.dial, p.reuse = address, network().Dial, reuse
+	if host, _, _ := net.SplitHostPort(address); secure {
+		p.tls = &tls.Config{ServerName: host, MinVersion: tls.VersionTLS12}
+	}
+}
+
+// take returns the connection that was used last, so that the others fall idle, or else a new one.
+func (p *conns) take(ctx context.Context, deadline time.Time) (*conn, error) {
+	if c := p.takeIdle(); c != nil {
+		return c, nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	socket, err := p.dial(ctx, p.address)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: socket, socket: socket}
+	if p.tls != nil {
+		secure := tls.Client(socket, p.tls)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			c.abort()
+			return nil, err
+		}
+		c.Conn = secure
+	}
+	c.limit.R = c.Conn
+	c.reader = bufio.NewReaderSize(&c.limit, readerBytes)
+	return c, nil
+}
+
+func (p *conns) takeIdle() (c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		c = p.idle[last]
+		p.idle = slices.Delete(p.idle, last, last+1)
+	}
+	return c
+}
+
+// sound reports whether a connection can carry a call, as far as can be known without sending.
+func (c *conn) sound() bool {
+	if c.idleSince.IsZero() {
+		return c.Conn != c.socket || !env.Readable(c.socket) // After its handshake, TLS has more to say.
+	}
+	// Anything that a server sends unasked is a goodbye: the end of the stream, a TLS alert or a 408.
+	return time.Since(c.idleSince) < maxIdle && c.reader.Buffered() == 0 && !env.Readable(c.socket)
+}
+
+func (c *conn) abort() { _ = c.socket.Close() }
+
+// keep takes a connection whose call has ended cleanly.
+func (p *conns) keep(c *conn) {
+	if !p.reuse {
+		_ = c.Close()
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.idleSince, p.idle = time.Now(), append(p.idle, c)
+	if !p.closing {
+		p.closing = true
+		time.AfterFunc(maxIdle, p.closeStale)
+	}
+}
+
+func (p *conns) closeStale() {
+	p.mu.Lock()
+	count := 0
+	for count < len(p.idle) && time.Since(p.idle[count].idleSince) >= maxIdle {
+		count++
+	}
+	stale := slices.Clone(p.idle[:count])
+	p.idle = slices.Delete(p.idle, 0, count)
+	if p.closing = len(p.idle) > 0; p.closing {
+		time.AfterFunc(maxIdle, p.closeStale)
+	}
+	p.mu.Unlock()
+	for _, c := range stale {
+		_ = c.Close()
+	}
+}

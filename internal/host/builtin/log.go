@@ -1,0 +1,69 @@
+// Package builtin holds the kind "log", which makes the stock binary useful
+// from any language: it appends events, and owes HTTP calls to named targets.
+//
+// It is written on package kind, not on the typed API, since its events have
+// whatever types the caller gives them.
+package builtin
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+)
+
+const (
+	snapshotVersion = 1
+	snapshotBytes   = 16
+)
+
+// Log returns the kind "log". Each target is an action, under the target's name.
+func Log(targets map[string]Target) tessel.Hostable {
+	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}}
+	for name, target := range targets {
+		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
+		if target.Counts {
+			l.targets[name] = new(Counter)
+		}
+	}
+	return l
+}
+
+type logKind struct {
+	targets map[string]kind.Performer
+	repeats map[string]tesselv1.Repeat
+}
+
+func (l *logKind) Hosted() kind.Hosted {
+	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats}
+}
+
+func (*logKind) Name() string { return "log" }
+
+func (l *logKind) New() kind.State { return &logState{kind: l} }
+
+func (l *logKind) Restore(version uint32, data []byte) (kind.State, error) {
+	if version != snapshotVersion || len(data) != snapshotBytes {
+		return nil, fmt.Errorf("cannot read a log snapshot of version %d and %d bytes", version, len(data))
+	}
+	return &logState{kind: l, events: binary.BigEndian.Uint64(data), lastEventAt: binary.BigEndian.Uint64(data[8:])}, nil
+}
+
+type logState struct {
+	kind        *logKind
+	events      uint64
+	lastEventAt uint64
+}
+
+func (s *logState) Apply(position uint64, _ *tesselv1.Event) error {
+	s.events++
+	s.lastEventAt = position
+	return nil
+}
+
+func (s *logState) Snapshot() (uint32, []byte, error) {
+	data := binary.BigEndian.AppendUint64(make([]byte, 0, snapshotBytes), s.events)
+	return snapshotVersion, binary.BigEndian.AppendUint64(data, s.lastEventAt), nil
+}

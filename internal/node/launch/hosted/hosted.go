@@ -1,0 +1,29 @@
+// Package hosted lists the kinds that a process runs. It is apart from launch so that a tractor links no server.
+package hosted
+
+import (
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
+	"github.com/tessel-freight/tessel/internal/node/config"
+)
+
+// WithLog puts the built-in kind before the application's.
+func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.Hostable {
+	targets := map[string]builtin.Target{}
+	for name, target := range listed {
+		targets[name] = builtin.Target{
+			URL: target.URL, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey, ReuseConnections: target.ReuseConnections,
+			TryLater: target.TryLater, Repeat: config.Repeats[target.Repeat], Counts: target.URL == config.CounterURL,
+		}
+	}
+	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
+}
+
+// Kinds converts a list of kinds.
+func Kinds(kinds []tessel.Hostable) (hosted []kind.Hosted) {
+	for _, k := range kinds {
+		hosted = append(hosted, k.Hosted())
+	}
+	return hosted
+}

@@ -1,0 +1,55 @@
+// Package launch runs a node on the real machine, for servers and workers alike.
+package launch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/gctune"
+)
+
+// leaveTime bounds the hand-over before a stop, within the 90 s that systemd allows.
+const leaveTime = time.Minute
+
+// Members converts a list of servers.
+func Members(listed []config.Member) (members []node.Member) {
+	for _, m := range listed {
+		members = append(members, node.Member(m))
+	}
+	return members
+}
+
+// Run runs a node until it fails, or until ctx ends and it has handed over.
+// cfg holds what only a server sets.
+func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []tessel.Hostable) error {
+	cfg.Cluster, cfg.Site, cfg.Name, cfg.Shards = process.Cluster, process.Site, process.Name, process.Shards
+	cfg.Env, cfg.Log = env.Real(), process.Logger()
+	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
+	cfg.Kinds, cfg.TLS = hosted.Kinds(kinds), process.TLSFiles()
+	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go gctune.TuneWithCache(ctx, cfg.CacheBytes)
+	n, err := node.Start(cfg)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTime)
+		defer cancel()
+		if err := n.Leave(leaving); err != nil {
+			cfg.Log.Warn("stopping all the same; the site will take it for a crash", "error", err)
+		}
+	case err = <-n.Failed():
+	}
+	return errors.Join(err, n.Close())
+}

@@ -1,0 +1,149 @@
+// Package metrics shows a server to Prometheus. Nothing is labelled by subject or by tractor.
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	scrapeTime    = 2 * time.Second
+	scrapesAtOnce = 2
+)
+
+// Server is what the figures are read from.
+type Server struct {
+	Name     string
+	Requests *Requests
+	Host     func() host.Stats
+	Skew     func() time.Duration
+	// Unreadable counts the subjects that no host can read.
+	Unreadable func() int64
+	Status     func(context.Context) *tesselv1.SiteStatus
+	// Owed counts nothing for a shard that the server does not lead.
+	Owed func(shard uint32) shard.Owed
+}
+
+// Handler serves a server's metrics, with those of the Go runtime and the process.
+func Handler(server Server) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(server, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(server.Requests.collectors()...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce})
+}
+
+// Describe says nothing, which makes the server an unchecked collector.
+func (Server) Describe(chan<- *prometheus.Desc) {}
+
+// Collect reads the figures.
+func (s Server) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTime)
+	defer cancel()
+	out, stats, status := sink(metrics), s.Host(), s.Status(ctx)
+	out.counter("steps_total", "Steps that this server's subjects saved.", stats.StepsSaved)
+	out.counter("fenced_writes_total", "Steps refused because their epoch had ended.", stats.FencedWrites)
+	out.counter("loads_total", "Subjects restored from a snapshot and a tail.", stats.Loads)
+	out.counter("warm_loads_total", "The loads that started from a standby.", stats.WarmLoads)
+	out.gauge("subjects_standing_by", "Subjects that run elsewhere, and whose state this server keeps warm.", stats.Standbys)
+	out.counter("handler_failures_total", "Times that a handler on this server panicked, failed or hung.", stats.HandlerFailures)
+	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
+	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
+	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
+	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
+	s.shards(out, status)
+	s.hosts(out, status)
+	s.breakers(out, status)
+	history(out, status)
+	stalled(out, status.Stalled)
+	archive(out, status.Archive, time.Now().Add(-s.Skew()))
+	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())
+}
+
+func history(out sink, status *tesselv1.SiteStatus) {
+	var missing int64
+	for _, host := range status.Hosts {
+		missing += host.Repair.GetBytes()
+	}
+	out.gauge("history_missing_bytes", "Bytes of segments that the site's replicas lack, and that are not archived.", missing)
+}
+
+// stalled gives the whole site's counts, since workers and tractors have no metrics of their own.
+func stalled(out sink, s *tesselv1.Stalled) {
+	out.gauge("parked", "Messages, timers and queued requests of the site that are parked, or wait behind one that is.", int64(s.GetParked()))
+	out.gauge("handlers_failing", "Commitments of the site whose handlers have failed, and will run again.", int64(s.GetFailedHandlers()))
+	out.gauge("handlers_hung", "Handlers on the site's servers, workers and linked tractors that have run for over 10 seconds.", int64(s.GetHungHandlers()))
+	out.gauge("subjects_set_aside", "Subjects of the site that are set aside for killing their process.", int64(s.GetSetAside()))
+	out.gauge("subjects_not_running", "Subjects of the site that were wanted lately, and have no host for their kind or an event that their code fails on.", int64(s.GetNotRunning()))
+	out.gauge("message_queues_stuck", "Queues of messages or claims in the site that have not moved for 10 seconds.", int64(s.GetStuckQueues()))
+}
+
+func (s Server) shards(out sink, status *tesselv1.SiteStatus) {
+	var led, leaderless, degraded int64
+	var owed shard.Owed
+	for _, shard := range status.Shards {
+		if shard.Leader == "" {
+			leaderless++
+		}
+		// A server that is cut off hears no leader, and must not pass for one that knows of three copies.
+		if shard.Copies < placement.Copies {
+			degraded++
+		}
+		if shard.Leader == s.Name {
+			led++
+			more := s.Owed(shard.Shard)
+			owed.Open, owed.InDoubt, owed.Overdue = owed.Open+more.Open, owed.InDoubt+more.InDoubt, owed.Overdue+more.Overdue
+		}
+	}
+	out.gauge("shards_led", "Shards that this server leads.", led)
+	out.gauge("shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
+	out.gauge("shards_degraded", "Shards of the site that are not known to have three current copies.", degraded)
+	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.Open)
+	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.InDoubt)
+	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.Overdue)
+}
+
+func (s Server) hosts(out sink, status *tesselv1.SiteStatus) {
+	var silentServers, unwell, slow, silentTractors, backlog int64
+	for _, h := range status.Hosts {
+		if !h.Heard && h.State != tesselv1.ServerState_REMOVED {
+			silentServers++
+		}
+		if h.Name == s.Name && h.Trouble != "" {
+			unwell = 1
+		}
+		if h.Name == s.Name && h.Slowness != "" {
+			slow = 1
+		}
+	}
+	for _, tractor := range status.Tractors {
+		if backlog += int64(tractor.BacklogSteps); tractor.Server == "" {
+			silentTractors++
+		}
+	}
+	out.gauge("servers_silent", "Servers of the site that this one does not hear.", silentServers)
+	out.gauge("disk_trouble", "1 while this server's disk is stalled, full or damaged.", unwell)
+	out.gauge("server_slow", "1 while this server has given up its work because it is much slower than its peers.", slow)
+	out.gauge("tractors", "Tractors that the site knows.", int64(len(status.Tractors)))
+	out.gauge("tractors_silent", "Tractors of the site that have no link.", silentTractors)
+	out.gauge("tractor_backlog_steps", "Steps that the site's tractors last said they had yet to sync.", backlog)
+}
+
+type sink chan<- prometheus.Metric
+
+func (s sink) counter(name, help string, value uint64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tessel_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (s sink) gauge(name, help string, value int64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tessel_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}

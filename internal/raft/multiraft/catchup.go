@@ -1,0 +1,49 @@
+package multiraft
+
+import "time"
+
+// A follower that is far behind would be sent all that it lacks at once, ahead of callers' steps.
+// So while its group saves without it, it gains on the others at a steady rate.
+const (
+	// catchUpRate is in bytes a second, and is shared out among a server's groups.
+	catchUpRate = 16 << 20
+	// farBehind is also the most that is sent in one go.
+	farBehind = 128 << 10
+	// A group that has saved nothing for catchUpPause is idle, or needs that follower.
+	catchUpPause = 50 * time.Millisecond
+)
+
+// catchUp is a leader's allowance for followers that are far behind.
+type catchUp struct {
+	bytes int64
+	// saved is the log's size up to the commit index, when that was last seen to grow, at savedAt.
+	saved   uint64
+	savedAt time.Duration
+}
+
+// catchUpAllowance says how many bytes of entries, from an index on, may be read now, if there is a limit.
+// Raft asks again with each proposal and heartbeat.
+func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
+	// Whatever is applied is read only for followers.
+	if !g.leads() || from > g.applied.index || g.log.totalAt(g.applied.index)-g.log.totalAt(from-1) <= farBehind {
+		return 0, false
+	}
+	var behind, keepingUp int64
+	for _, f := range g.published.status.Load().Followers {
+		if !f.CaughtUp {
+			behind++
+		} else if g.members.isVoter(f.ID) && !g.engine.suspect(f.ID) {
+			keepingUp++
+		}
+	}
+	c, saved, now := &g.leading.catchUp, g.log.totalAt(g.applied.index), g.engine.now
+	if saved != c.saved {
+		earned := int64(saved-c.saved) + int64(min(now-c.savedAt, catchUpPause).Seconds()*catchUpRate)/int64(len(g.engine.groups))
+		// What was saved before it asked for the first time is no part of the allowance.
+		if now-c.savedAt >= catchUpPause {
+			earned, c.bytes = farBehind, 0
+		}
+		c.bytes, c.saved, c.savedAt = min(c.bytes, farBehind)+earned*max(behind, 1), saved, now
+	}
+	return c.bytes, keepingUp > 0 && now-c.savedAt < catchUpPause
+}

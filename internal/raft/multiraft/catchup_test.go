@@ -1,0 +1,53 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
+	const size, missed = 32 << 10, 256
+	catchUp := func(meanwhile func(*cluster)) (took time.Duration) {
+		simulate(t, options{}, func(cl *cluster) {
+			cl.isolate(c)
+			cl.write(0, missed, size)
+			lacked := cl.status(a).Commit
+			cl.heal()
+			var began time.Time
+			for cl.status(c).Applied < lacked {
+				if began.IsZero() && cl.status(c).Applied > missed/8 {
+					began = time.Now()
+				}
+				meanwhile(cl)
+			}
+			took = time.Since(began)
+			cl.heal()
+			cl.converge()
+		})
+		return took
+	}
+	paced := size * missed * 7 / 8 * time.Second / catchUpRate
+	require.InEpsilon(t, paced, catchUp(func(cl *cluster) { cl.write(0, 1, 100) }), 0.25, "beside callers")
+	require.Less(t, catchUp(func(*cluster) { time.Sleep(hop) }), paced/3, "in an idle group")
+	require.Less(t, catchUp(func(cl *cluster) {
+		cl.isolate(b)
+		cl.node(a).propose(0, cl.nextValue(100))
+		time.Sleep(hop)
+	}), paced/3, "when the group cannot save without it")
+}
+
+func TestALeaderWhoseApplierIsStuckStillHandsOver(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.write(0, 1, 100)
+		resume := cl.node(a).stall("apply")
+		cl.node(a).propose(0, cl.nextValue(100))
+		time.Sleep(tickInterval)
+		cl.node(a).group(0).Transfer(b)
+		time.Sleep(transferPatience + tickInterval)
+		require.Equal(t, b, cl.status(b).Leader)
+		resume()
+		cl.converge()
+	})
+}

@@ -1,0 +1,138 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// The other voters' answers cover all that one replica forgot, but not what two forgot together.
+// So after each answer that is new or lower, a restarted replica consults other servers:
+//
+//   - the witnesses, which know how far the log went;
+//   - if there are none and another voter has restarted too, every other server of the site, since
+//     the group may have moved to one of them without the third voter hearing of it.
+//
+// A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
+// vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
+// spec/moves.pml checks this, and journal/two-forgetful-disks.md has the reasons.
+
+const (
+	// witnessPatience is how long a witness is waited for though it is silent.
+	witnessPatience = time.Second
+	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
+	listenTime = 200 * time.Millisecond
+)
+
+// consultation is one round of asking. Until it ends the floor stays at held or above.
+type consultation struct {
+	open     bool
+	began    time.Duration
+	held     point
+	answered []NodeID
+}
+
+// consult comes before a voter's answer is taken or lowered. That voter and this replica may be
+// the two that held an entry, and both have lost it. Only a server that is asked afterwards can tell.
+func (g *Group) consult() {
+	if r := &g.restart; g.view.isVoter(g.self) {
+		r.consultation = consultation{open: true, began: g.engine.now, held: g.floor()}
+		r.witnessNonce, r.askAt = rand.Uint64(), 0
+	}
+}
+
+// endConsultation lets the floor fall, once nobody is awaited and no loss is unexplained.
+func (g *Group) endConsultation() {
+	if r := &g.restart; r.consultation.open && g.node != nil && len(g.awaited()) == 0 && len(g.unvouched()) == 0 {
+		r.consultation = consultation{}
+	}
+}
+
+// awaited lists the servers besides the voters whose answers this replica still needs.
+func (g *Group) awaited() []NodeID {
+	r := &g.restart
+	if !r.consultation.open {
+		return nil
+	}
+	restarted := g.restartedTogether(r.answers)
+	awaited := g.possibleWitnesses()
+	if g.engine.now-r.consultation.began >= witnessPatience && len(g.unvouched()) == 0 {
+		awaited = slices.DeleteFunc(awaited, func(id NodeID) bool { return !restarted || g.engine.silent(id) })
+	}
+	if restarted && g.view.mayMoveUnwitnessed() {
+		awaited = union(awaited, except(g.otherServers(), g.possibleVoters()...))
+	}
+	return except(awaited, r.consultation.answered...)
+}
+
+// listening reports whether the site may yet turn out to have more servers to ask.
+func (g *Group) listening() bool {
+	return g.engine.now < listenTime && !g.engine.config.Unused && g.view.mayMoveUnwitnessed() && g.restartedTogether(g.restart.answers)
+}
+
+// overdue leaves out those that have hardly had the time to answer.
+func (g *Group) overdue() []NodeID {
+	if g.engine.now-g.restart.consultation.began < askInterval {
+		return nil
+	}
+	return g.awaited()
+}
+
+// mayMoveUnwitnessed leaves out a group with too few voters, which was forced to do without the rest of the site.
+func (m members) mayMoveUnwitnessed() bool {
+	return len(m.witnesses) == 0 && len(m.voters) >= minVoters
+}
+
+func (g *Group) otherServers() []NodeID {
+	if g.engine.config.Servers == nil {
+		return nil
+	}
+	return except(g.engine.config.Servers(), g.self)
+}
+
+// restartedTogether reports whether two or more voters have yet to show that they forgot nothing.
+func (g *Group) restartedTogether(answers map[NodeID]*report) bool {
+	return len(g.those(g.view.voters, answers, func(r *report) bool { return r.recovering })) > 1
+}
+
+// those picks servers by their answers, and this one by what it would answer.
+func (g *Group) those(ids []NodeID, answers map[NodeID]*report, picks func(*report) bool) []NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id NodeID) bool {
+		if id == g.self {
+			return !picks(g.describe())
+		}
+		return answers[id] == nil || !picks(answers[id])
+	})
+}
+
+// unvouched lists the voters that have lost their logs, if this is one, and they may have been the only ones to know of an entry.
+func (g *Group) unvouched() []NodeID {
+	r := &g.restart
+	if !g.log.emptied || g.untouchedSeed() {
+		return nil
+	}
+	for _, m := range g.possibleMembers() {
+		emptied := g.those(m.voters, r.answers, func(r *report) bool { return r.emptied })
+		vouching := g.those(except(m.witnesses, g.self), r.attested, func(r *report) bool { return r.end != point{} })
+		vouched := len(emptied) < thinServers && len(m.witnesses) > 0 && len(vouching) == len(m.witnesses)
+		if m.isVoter(g.self) && len(emptied) >= max(m.quorum(), 2) && !vouched {
+			return emptied
+		}
+	}
+	return nil
+}
+
+// lostCopies lists the replicas whose loss keeps this one from taking part, or from reaching its floor.
+func (g *Group) lostCopies() []NodeID {
+	r := &g.restart
+	switch {
+	case !r.recovering || g.leadership.Leader != 0:
+		return nil
+	case g.view.index == 0:
+		return []NodeID{g.self}
+	case g.node != nil && g.isShort(g.reach()):
+		return g.those(g.view.voters, r.answers, func(r *report) bool { return r.emptied || r.lost != point{} })
+	default:
+		return g.unvouched()
+	}
+}

@@ -1,0 +1,258 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Forced recovery takes one replica's whole log as committed, and starts again
+// from there with a membership that lacks the lost servers. The log goes on at a
+// term and index far above any that those can hold. So if one of them does come
+// back, it is simply behind, and a copy replaces what it has.
+
+const (
+	// indexLeap is more entries than the lost servers can hold unknown to the rest.
+	indexLeap = 1_000_000_000_000
+	// surveyTime is how long a group must stand still, and the named servers stay quiet.
+	surveyTime = 2 * electionTimeout
+	// surveyLife is how long after it began a survey may be acted on. Only a freeze takes that long.
+	surveyLife = 5 * surveyTime
+)
+
+// ErrBadForce says that a group may not be forced as asked. Nothing was changed.
+var ErrBadForce = errors.New("consensus: forced recovery refused")
+
+// BetterCopyError says that another replica has more, so the group must be forced there.
+type BetterCopyError struct{ At NodeID }
+
+func (e BetterCopyError) Error() string {
+	return fmt.Sprintf("%v: node %d has a later copy", ErrBadForce, e.At)
+}
+
+func (BetterCopyError) Unwrap() error { return ErrBadForce }
+
+// UnnamedError says that a server which may hold a later copy does not answer, and was not given up.
+type UnnamedError struct{ ID NodeID }
+
+func (e UnnamedError) Error() string {
+	return fmt.Sprintf("%v: node %d does not answer, and was not named", ErrBadForce, e.ID)
+}
+
+func (UnnamedError) Unwrap() error { return ErrBadForce }
+
+// Loss says what forcing a group gives up.
+type Loss struct {
+	// Kept is the last index that survives. Anything saved after it is lost.
+	Kept uint64
+	// Witnessed is set if a server knows of entries that no survivor has, and is
+	// the index of the last. If it is zero, entries may still have been lost.
+	Witnessed uint64
+	// Voters are those that go on. With only one, entries are saved on one disk until another is promoted.
+	Voters []NodeID
+}
+
+// survey asks all of a group's servers how far they are.
+type survey struct {
+	nonce             uint64
+	began             time.Time
+	answers, attested map[NodeID]*report
+	commit            uint64
+	// applying stops the replica from taking messages while its machine moves on.
+	applying bool
+}
+
+// Assess says what Force would lose, and changes nothing.
+func (g *Group) Assess(ctx context.Context, without []NodeID) (Loss, error) {
+	return g.afterSurvey(ctx, without, func(*survey, Loss) error { return nil })
+}
+
+// Force is the last resort for a group that waits for servers which are gone for
+// good: it goes on from this replica's log without them. The caller must be sure
+// that they are stopped. With none named, it gives up the entries that replicas have
+// lost. It takes two seconds to check that the group is stuck, that none of them
+// answers, and that every other server that may hold a copy does.
+// The group is left with no witnesses.
+// After an error other than ErrBadForce, it may still take effect.
+func (g *Group) Force(ctx context.Context, without []NodeID) (Loss, error) {
+	return g.afterSurvey(ctx, without, g.leap)
+}
+
+func (g *Group) afterSurvey(ctx context.Context, without []NodeID, then func(*survey, Loss) error) (loss Loss, err error) {
+	s := &survey{nonce: rand.Uint64(), began: time.Now(), answers: map[NodeID]*report{}, attested: map[NodeID]*report{}}
+	if err := g.call(func() error { return g.beginSurvey(s) }); err != nil {
+		return loss, err
+	}
+	defer func() { _ = g.call(func() error { g.survey = nil; return nil }) }() // fails only if the replica has stopped
+	select {
+	case <-time.After(surveyTime):
+	case <-ctx.Done():
+		return loss, ctx.Err()
+	}
+	if err := g.call(func() (err error) { loss, err = g.judge(s, without); return err }); err != nil {
+		return Loss{}, err
+	}
+	return loss, then(s, loss)
+}
+
+func (g *Group) beginSurvey(s *survey) error {
+	if g.survey != nil {
+		return fmt.Errorf("%w: another is under way", ErrBadForce)
+	}
+	s.commit, g.survey = g.log.commit, s
+	return nil
+}
+
+// surveyed returns every server that any known membership names.
+func (g *Group) surveyed(s *survey) (voters, witnesses []NodeID) {
+	for _, m := range append(g.membersKnownTo(s.answers, s.attested), g.proposed()...) {
+		voters, witnesses = union(voters, m.voters), union(witnesses, m.witnesses)
+	}
+	return except(voters, g.self), except(witnesses, g.self)
+}
+
+func (g *Group) pollSurvey() {
+	s := g.survey
+	voters, witnesses := g.surveyed(s)
+	for _, id := range union(voters, g.otherServers()) {
+		g.sendReport(id, kindSurvey, s.nonce, 0)
+	}
+	for _, id := range union(witnesses, g.otherServers()) {
+		g.engine.outbox.addReport(id, g.log.id, kindSeal, &report{nonce: s.nonce})
+	}
+}
+
+func (s *survey) heard(id NodeID) bool { return s.answers[id] != nil || s.attested[id] != nil }
+
+// take reports whether a message was an answer to the survey.
+func (s *survey) take(m message) bool {
+	switch {
+	case s == nil || m.report == nil || m.report.nonce != s.nonce:
+		return false
+	case m.kind == kindAnswer:
+		s.answers[m.from] = m.report
+	case m.kind == kindSealed:
+		s.attested[m.from] = m.report
+	}
+	return true
+}
+
+func refuseForce(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBadForce, fmt.Sprintf(format, args...))
+}
+
+func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
+	if g.log.commit != s.commit || g.importing || g.leadership.Leader != 0 && g.log.commit == g.log.lastIndex() {
+		return Loss{}, refuseForce("the group is not stuck")
+	}
+	if err := g.checkAbsences(s, without); err != nil {
+		return Loss{}, err
+	}
+	voters, _ := g.surveyed(s)
+	loss := Loss{Kept: g.log.lastIndex(), Voters: []NodeID{g.self}}
+	best, end := g.self, g.log.end()
+	for _, id := range slices.Sorted(maps.Keys(s.answers)) {
+		if end.before(s.answers[id].end) {
+			best, end = id, s.answers[id].end
+		}
+		if slices.Contains(voters, id) || g.view.index == 0 {
+			loss.Voters = append(loss.Voters, id)
+		}
+	}
+	if best != g.self {
+		return Loss{}, BetterCopyError{best}
+	}
+	reached := g.log.lost
+	for _, answer := range s.answers {
+		reached = later(reached, answer.lost)
+	}
+	for _, answer := range s.attested {
+		reached = later(reached, answer.end)
+	}
+	if end.before(reached) {
+		loss.Witnessed = reached.index
+	}
+	if end.index < g.view.index {
+		loss.Witnessed = max(loss.Witnessed, g.view.index)
+	}
+	emptied := g.those(loss.Voters, s.answers, func(r *report) bool { return r.emptied })
+	// With none of these, a former voter holds what the present ones have lost.
+	current := g.those(g.view.voters, s.answers, func(r *report) bool { return r.end.index >= g.view.index })
+	if len(without) == 0 && loss.Witnessed == 0 && len(emptied) < 2 && (len(current) > 0 || g.view.index == 0) {
+		return Loss{}, refuseForce("no server was named, and none knows of a lost entry")
+	}
+	return loss, nil
+}
+
+// checkAbsences demands that the named servers are silent, and that no other is which may hold a copy.
+func (g *Group) checkAbsences(s *survey, without []NodeID) error {
+	needed, witnesses := g.surveyed(s)
+	if g.view.index == 0 || g.view.mayMoveUnwitnessed() && g.restartedTogether(s.answers) {
+		needed = union(needed, g.otherServers())
+	}
+	if len(g.those(g.view.voters, s.answers, func(r *report) bool { return r.emptied })) > 1 {
+		needed = union(needed, witnesses)
+	}
+	if len(without) > 0 && len(except(without, union(needed, witnesses)...)) == len(without) {
+		return refuseForce("none of %v is another voter or a witness of the group", without)
+	}
+	if i := slices.IndexFunc(without, func(id NodeID) bool { return id == g.self || s.heard(id) }); i >= 0 {
+		return refuseForce("node %d is running", without[i])
+	}
+	if unheard := slices.DeleteFunc(except(needed, without...), s.heard); len(unheard) > 0 {
+		return UnnamedError{unheard[0]}
+	}
+	return nil
+}
+
+// leap moves the machine past the end of the log, in one step so that a crash
+// leaves all of it or none. The log then follows, as it does after a copy.
+func (g *Group) leap(s *survey, loss Loss) error {
+	var tail []*raftpb.Entry
+	var mark Mark
+	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
+	err := g.call(func() (err error) {
+		if g.log.lastIndex() != loss.Kept || g.importing {
+			return fmt.Errorf("%w: the group has moved on", ErrBadForce)
+		}
+		if time.Since(s.began) > surveyLife {
+			return refuseForce("it was held up for over %v", surveyLife)
+		}
+		s.applying = true
+		g.workers.Add(1)
+		mark = Mark{next.index, highestTerm(g.log, s.answers, s.attested) + termLeap, next.appendTo(nil)}
+		tail, err = raftStorage{g}.Entries(g.applied.index+1, loss.Kept+1, math.MaxUint64)
+		return err
+	})
+	if s.applying {
+		defer g.workers.Done()
+	}
+	if err != nil {
+		return err
+	}
+	if err := g.applier.leap(tail, mark); err != nil {
+		if g.ctx.Err() == nil {
+			g.engine.fail(fmt.Errorf("force group %d: %w", g.log.id, err))
+		}
+		return err
+	}
+	return g.call(func() error {
+		g.logger.Warn("forced to go on", "voters", loss.Voters, "kept", loss.Kept, "witnessed", loss.Witnessed)
+		g.begunAt = point{mark.Term, mark.Index}
+		snapshot := snapshotAt(g.begunAt, next)
+		if g.node == nil {
+			g.adoptCopy(snapshot)
+			return nil
+		}
+		g.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(g.self)), To: new(uint64(g.self)), Term: new(mark.Term), Snapshot: snapshot})
+		g.forgetLeader()
+		return nil
+	})
+}

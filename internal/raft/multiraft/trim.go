@@ -1,0 +1,148 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/internal/raft/wal"
+)
+
+// Limits on the log's size, in budgets.
+const (
+	// holdBudgets is how much a leader keeps for a live follower that is catching up.
+	holdBudgets = 4
+	// copyHoldBudgets is how much it keeps for one that takes a copy, and then catches up from there.
+	// With less, a copy that outlasts the log would be followed by another, for ever.
+	copyHoldBudgets = 64
+	// fullBudgets is the size at which the server takes no entries until a machine's flush ends.
+	fullBudgets = 8
+)
+
+// back returns the position that many bytes before the end of the log.
+func (e *Engine) back(bytes int64) wal.Position {
+	end := e.store.wal.End()
+	return end - min(end, wal.Position(bytes))
+}
+
+// trim keeps the log near its budget. It keeps as much as it may, because
+// catching up from the log is far cheaper than a copy.
+func (e *Engine) trim() {
+	// A quarter of the budget is left for what arrives while machines flush.
+	cut := e.back(e.config.LogBudget / 4 * 3)
+	e.holdsForCopy = false
+	for _, g := range e.ordered {
+		g.trim(cut)
+	}
+	e.moveStuckEntries()
+	start := e.store.wal.End()
+	slack := stateRecordSlack * (len(e.store.logs) + len(e.store.testimonies))
+	for _, t := range e.store.testimonies {
+		for _, data := range t.tail.entries {
+			slack += stateRecordSlack + len(data)
+		}
+	}
+	stale := e.back(e.config.LogBudget/4*3 + int64(slack))
+	for id, t := range e.store.testimonies {
+		if t.oldest() < stale {
+			t = e.store.rewriteTestimony(id)
+		}
+		start = min(start, t.oldest())
+	}
+	for _, l := range e.store.logs {
+		if l.stateAt != 0 {
+			if l.stateAt < stale {
+				e.store.writeState(l, l.term, l.vote)
+			}
+			start = min(start, l.stateAt)
+		}
+		if len(l.slots) > 0 {
+			start = min(start, l.slots[0].ref.At)
+		}
+	}
+	e.logStart = start
+	e.store.wal.Trim(start)
+}
+
+// stateRecordSlack keeps state records from chasing each other under a tiny budget.
+const stateRecordSlack = 256
+
+// moveStuckEntries rewrites old entries that cannot be applied, as in a group
+// without a quorum, so that they do not pin every other group's records. The
+// more there are the longer it waits, which bounds the cost.
+func (e *Engine) moveStuckEntries() {
+	var stuck []*groupLog
+	var size int64
+	for id, l := range e.store.logs {
+		if g := e.groups[id]; len(l.slots) > 0 && (g == nil || g.applied.index <= l.base.index) {
+			stuck, size = append(stuck, l), size+int64(l.bytesAfter(0))
+		}
+	}
+	cut := e.back(e.config.LogBudget + 4*size)
+	for _, l := range stuck {
+		if l.slots[0].ref.At < cut {
+			must(e.store.rewrite(l))
+		}
+	}
+}
+
+func (e *Engine) logFull() bool {
+	budgets := int64(fullBudgets)
+	if e.holdsForCopy {
+		budgets += copyHoldBudgets
+	}
+	return len(e.flushTurn) > 0 && e.logStart < e.back(budgets*e.config.LogBudget)
+}
+
+// trim drops the entries written before cut, as far as the machine has made them durable.
+func (g *Group) trim(cut wal.Position) {
+	through := min(g.log.lastBefore(cut), g.applied.index)
+	if through <= g.log.base.index {
+		return
+	}
+	durable := g.machine.Durable()
+	if durable < through {
+		g.flushMachine(through)
+	}
+	g.log.trim(min(through, durable, g.heldForFollowers()))
+}
+
+// heldForFollowers returns the last index that no live follower needs.
+func (g *Group) heldForFollowers() uint64 {
+	hold, base := g.log.lastIndex(), g.log.base.index
+	for _, f := range g.followers() {
+		p, budgets := g.peer(f.ID), int64(holdBudgets)
+		if f.CaughtUp && !p.copying {
+			p.copyFrom = 0
+		}
+		// A copy outlasts a short silence.
+		from := max(f.Match, p.copyFrom)
+		if from < base || !g.live(f.ID) && (!p.copying || p.copyFrom == 0) {
+			continue
+		}
+		if p.copyFrom > 0 && !g.full() {
+			budgets, g.engine.holdsForCopy = copyHoldBudgets, true
+		}
+		hold = min(hold, max(from, g.log.lastBefore(g.engine.back(budgets*g.engine.config.LogBudget))))
+	}
+	return hold
+}
+
+// flushMachine makes an index durable in the background. Machines take turns,
+// since they may share a store, and then one flush serves them all.
+func (g *Group) flushMachine(through uint64) {
+	if g.flushing {
+		return
+	}
+	g.flushing = true
+	g.workers.Go(func() {
+		err := g.engine.flushTurn.with(g.ctx, func() error {
+			if g.machine.Durable() >= through {
+				return nil
+			}
+			return g.machine.Flush()
+		})
+		if err != nil && g.ctx.Err() == nil {
+			g.engine.fail(fmt.Errorf("flush group %d: %w", g.log.id, err))
+		}
+		g.post(func() { g.flushing = false })
+	})
+}

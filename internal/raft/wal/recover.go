@@ -1,0 +1,189 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// recovery reads a log's segments in order.
+type recovery struct {
+	*segments
+	replay func(Ref, []byte) error
+	// end is the position after the last whole batch, once there has been one.
+	end     Position
+	started bool
+	// empty lists the segments that hold no whole batch.
+	empty             []uint64
+	buffer, lastBatch []byte
+}
+
+func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, Position, error) {
+	r := recovery{replay: replay, segments: &segments{
+		folder:   folder{config.FS, config.Dir},
+		fullSize: max(config.SegmentSize, minSegmentSize),
+		chores:   syncx.NewBell(),
+	}}
+	err := r.readAll()
+	if err == nil {
+		err = r.startSegment()
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, r.close())
+	}
+	return r.segments, r.end, nil
+}
+
+func (r *recovery) readAll() error {
+	if err := env.MakeDir(r.fs, r.dir, 0o750); err != nil {
+		return err
+	}
+	names, err := r.fs.List(r.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var sequence uint64
+		if _, err := fmt.Sscanf(name, segmentPattern, &sequence); err != nil || r.pathOf(sequence) != r.path(name) {
+			continue
+		}
+		r.lastSequence = sequence
+		if err := r.readSegment(sequence); err != nil {
+			return fmt.Errorf("%s: %w", r.path(name), err)
+		}
+	}
+	return nil
+}
+
+// startSegment leaves the old segments as they are, so that the remains of a
+// torn batch never mix with new ones.
+func (r *recovery) startSegment() error {
+	if err := r.rewriteLastBatch(); err != nil {
+		return err
+	}
+	for _, sequence := range r.empty {
+		if err := r.remove(r.pathOf(sequence)); err != nil {
+			return err
+		}
+	}
+	s, err := r.prepare(nil, minSegmentSize)
+	if err != nil {
+		return err
+	}
+	s.first = r.end
+	r.used = append(r.used, s)
+	return nil
+}
+
+// rewriteLastBatch flushes the one batch that may be only in the page cache. If its
+// flush failed, Linux has marked the pages clean, and another flush alone would skip them.
+func (r *recovery) rewriteLastBatch() error {
+	if len(r.used) == 0 {
+		return nil
+	}
+	s := r.used[len(r.used)-1]
+	return writeFlushed(s.file, r.lastBatch, s.offset(r.end-Position(len(r.lastBatch))))
+}
+
+func (r *recovery) readSegment(sequence uint64) error {
+	file, err := r.fs.OpenReadWrite(r.pathOf(sequence), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s := &segment{sequence: sequence, file: file}
+	length, err := r.readBatches(s)
+	if err != nil || length == 0 {
+		r.empty = append(r.empty, sequence)
+		return errors.Join(err, file.Close())
+	}
+	s.first = r.end - Position(length)
+	r.used = append(r.used, s)
+	return nil
+}
+
+// readBatches replays a segment, and returns the length of its whole batches.
+func (r *recovery) readBatches(s *segment) (int, error) {
+	data, err := r.load(s)
+	if err != nil {
+		return 0, err
+	}
+	if s.salt, err = parseSegmentHeader(data); err != nil {
+		return 0, err
+	}
+	data = data[segmentHeaderSize:]
+	var last []byte
+	for length := 0; ; {
+		rest := data[length:]
+		header, ok := parseBatchHeader(rest, s.salt)
+		// Nothing is ever written after a segment that has no whole batch.
+		if ok && len(r.empty) > 0 {
+			return 0, fmt.Errorf("%w: %s has lost its batches", ErrDamaged, r.pathOf(r.empty[0]))
+		}
+		if ok && r.started && header.position != r.end {
+			return 0, fmt.Errorf("%w: it breaks off at position %d and resumes at %d", ErrDamaged, r.end, header.position)
+		}
+		if !ok || !header.whole(rest) {
+			if batchFollows(rest, s.salt) {
+				return 0, fmt.Errorf("%w: bad batch at offset %d", ErrDamaged, segmentHeaderSize+length)
+			}
+			if length > 0 {
+				r.lastBatch = append(r.lastBatch[:0], last...)
+			}
+			return length, nil
+		}
+		if err := r.replayBatch(header.position, rest[:header.length]); err != nil {
+			return 0, err
+		}
+		last, length = rest[:header.length], length+header.length
+	}
+}
+
+func (r *recovery) load(s *segment) ([]byte, error) {
+	info, err := s.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	s.size = info.Size()
+	r.buffer = slices.Grow(r.buffer[:0], int(s.size))[:s.size]
+	_, err = io.ReadFull(s.file, r.buffer)
+	return r.buffer, err
+}
+
+func (r *recovery) replayBatch(at Position, batch []byte) error {
+	for offset := batchHeaderSize; offset < len(batch); {
+		data, err := parseRecord(batch[offset:])
+		if err == nil {
+			err = r.replay(Ref{At: at + Position(offset), Size: uint32(len(data))}, data)
+		}
+		if err != nil {
+			return err
+		}
+		offset += recordHeaderSize + len(data)
+	}
+	r.end, r.started = at+Position(len(batch)), true
+	return nil
+}
+
+// batchFollows reports whether a batch begins anywhere after the start of
+// data. If so, the batch at the start had been flushed.
+func batchFollows(data []byte, s salt) bool {
+	for len(data) > 0 {
+		i := bytes.Index(data[1:], s[:])
+		if i < 0 {
+			break
+		}
+		data = data[1+i:]
+		if _, ok := parseBatchHeader(data, s); ok {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,221 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+)
+
+const (
+	firstBackoff = 5 * time.Millisecond
+	maxBackoff   = 40 * time.Millisecond
+	patrolEvery  = 100 * time.Millisecond
+	// searchTime is how long a request looks for its holder before it is
+	// queued or refused. It outlasts a failover.
+	searchTime = 700 * time.Millisecond
+	// workTime is how long a request waits for a holder that has it.
+	workTime = 5 * time.Second
+)
+
+// desk keeps the open requests for one shard's subjects. The gateway bounds how many there are.
+type desk struct {
+	*Dispatcher
+	shard uint32
+
+	mu     sync.Mutex
+	offers fifo.Window[offer]
+	open   fifo.Window[journey]
+}
+
+// journey is a request that did not find its subject here at once, until its receipt.
+type journey struct {
+	req  *tesselv1.SendRequest
+	done func(*tesselv1.Receipt)
+	// began is zero until the request is first parked or reviewed, which spares most a system call.
+	began time.Duration
+	// arrived is the time of the last patrol before the request came.
+	arrived time.Duration
+	hop     hop
+	// placed is as in pb.Forward, for the latest hop.
+	placed bool
+	// at is where the request is now. If it is zero, the request waits for retryAt.
+	at      membership.Link
+	retryAt time.Duration
+	backoff time.Duration
+	// why is what the latest attempt came to.
+	why *tesselv1.Refusal
+	// mayHaveRun rules out the answer "refused".
+	mayHaveRun bool
+}
+
+// hop names one sending of one request.
+type hop struct {
+	tag   uint64
+	round uint32
+}
+
+// leg is a hop that has been decided under the desk's lock, to be sent outside it.
+type leg struct {
+	hop    hop
+	req    *tesselv1.SendRequest
+	to     string
+	placed bool
+	// heard is as in pb.Forward.
+	heard uint64
+}
+
+// aim starts a journey's next hop, or parks it if there is nowhere to go.
+func (d *desk) aim(j *journey, to membership.Link, placed bool) leg {
+	if to.Name == "" {
+		d.park(j, nil)
+		return leg{}
+	}
+	j.at, j.placed = to, placed
+	j.hop.round++
+	next := leg{hop: j.hop, req: j.req, to: to.Name, placed: placed}
+	if to.Name != d.Roster.Name() {
+		next.heard = d.readings.of(to.Name).Load()
+	}
+	return next
+}
+
+func (d *desk) park(j *journey, why *tesselv1.Refusal) {
+	j.at, j.why = membership.Link{}, why
+	j.hop.round++
+	j.backoff = min(max(2*j.backoff, firstBackoff), maxBackoff)
+	now := d.Clock.Uptime()
+	j.began, j.retryAt = cmp.Or(j.began, now), now+j.backoff
+	d.parked.Ring()
+}
+
+func (d *desk) send(l leg) {
+	switch l.to {
+	case "":
+	case d.Roster.Name():
+		d.arrive(d.visitOf(l.hop, l.req), l.placed)
+	default:
+		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed, HeardMs: l.heard}
+		if !d.Mesh.Offer(l.to, membership.ForwardChannel, pb.Encode(&forward)) {
+			d.answered(l.hop, refusal.Receipt(refusal.New(refusal.Moving, "%s cannot be reached, or the link to it is full", l.to)))
+		}
+	}
+}
+
+// visitOf is a hop that has come to this same process.
+func (d *desk) visitOf(h hop, req *tesselv1.SendRequest) visit {
+	return visit{req, func(receipt *tesselv1.Receipt) { d.answered(h, receipt) }, func(next string) { d.redirected(h, next) }}
+}
+
+// redirected sends a request on to a host or, if that is "", again to where it was found stale.
+func (d *desk) redirected(h hop, host string) {
+	var next leg
+	d.mu.Lock()
+	switch j := d.open.Find(h.tag); {
+	case j == nil || j.hop != h:
+	case outlived(j.req, j.arrived, d.Clock.Uptime()):
+		d.park(j, errOutlived)
+	case host == "":
+		next = d.aim(j, d.Roster.View().Link(j.at.Name), j.placed)
+	default:
+		next = d.aim(j, d.Roster.View().Link(host), true)
+	}
+	d.mu.Unlock()
+	d.send(next)
+}
+
+// isFinal reports whether another attempt would get the same receipt.
+func isFinal(receipt *tesselv1.Receipt) bool {
+	return receipt.Position > 0 || !receipt.Refusal.Retryable()
+}
+
+func (d *desk) answered(h hop, receipt *tesselv1.Receipt) {
+	// A final answer counts even if it is to a hop that was given up.
+	final := isFinal(receipt)
+	d.mu.Lock()
+	j := d.open.Find(h.tag)
+	if j == nil || !final && j.hop != h {
+		d.mu.Unlock()
+		return
+	}
+	if receipt.Status == tesselv1.Status_UNKNOWN {
+		j.doubt()
+	}
+	if !final && (receipt.Status == tesselv1.Status_UNKNOWN || refusal.Is(receipt.Refusal, refusal.Moving)) {
+		d.park(j, receipt.Refusal)
+		d.mu.Unlock()
+		return
+	}
+	d.open.Remove(h.tag)
+	d.mu.Unlock()
+	if final {
+		j.done(receipt)
+	} else {
+		j.why = receipt.Refusal
+		d.giveUp(j)
+	}
+}
+
+func (j *journey) doubt() {
+	j.mayHaveRun = true
+	if !j.req.Retry {
+		j.req = j.req.CloneVT()
+		j.req.Retry = true
+	}
+}
+
+// review sends again what is lost or has waited enough, and ends what is out of time.
+func (d *desk) review() {
+	var legs []leg
+	var late []*journey
+	d.mu.Lock()
+	view := d.Roster.View()
+	now, leader := d.Clock.Uptime(), view.Leaders[d.shard].Link
+	// The leader is likely to fence a host that it suspects, so a request leaves that one while it has time for another.
+	suspects := view.Heard[leader.Name].GetSuspects()
+	d.reviewOffers(now, leader)
+	for j := range d.open.All {
+		j.began = cmp.Or(j.began, now)
+		if outlived(j.req, j.arrived, now) {
+			j.began = j.arrived
+		}
+		parked, age := j.at.Name == "", now-j.began
+		if !parked {
+			waits := !slices.Contains(suspects, j.at.Name)
+			if age >= searchTime {
+				// Without a leader its holder cannot save it, so the caller hears sooner.
+				waits = age < workTime && leader.Name != ""
+			}
+			if waits && j.at == view.Link(j.at.Name) {
+				continue
+			}
+			j.why = refusal.New(refusal.Unavailable, "%s did not answer", j.at.Name)
+			j.doubt()
+		}
+		switch {
+		case age >= searchTime:
+			d.open.Remove(j.hop.tag)
+			late = append(late, j)
+		case leader.Name == "":
+			// The next view or patrol comes back to it.
+			j.at = membership.Link{}
+		case parked && now < j.retryAt:
+			d.parked.Ring()
+		default:
+			legs = append(legs, d.aim(j, leader, false))
+		}
+	}
+	d.mu.Unlock()
+	for _, l := range legs {
+		d.send(l)
+	}
+	for _, j := range late {
+		d.giveUp(j)
+	}
+}

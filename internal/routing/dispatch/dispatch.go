@@ -1,0 +1,296 @@
+// Package dispatch takes a request from the server that received it to the
+// host of its subject, and sends it again when that host changes.
+//
+// The shard's leader knows the holder, and chooses one for a vacant subject.
+// Usually all three are the same server, and nothing crosses the network.
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// Host runs this process's subjects; see package host.
+type Host interface {
+	Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
+	Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver)
+	Wake(subject string)
+	Remind(subject string)
+}
+
+// Leader is the shards that this process leads.
+type Leader interface {
+	// Authority returns nil if this process does not lead the shard.
+	Authority(shard uint32, subject string) (*pb.Authority, error)
+	// CachedAuthority also returns nil if the answer is not in memory.
+	CachedAuthority(shard uint32, subject string) *pb.Authority
+	Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) bool
+	Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer
+}
+
+// Commander reaches any shard; see package route.
+type Commander interface {
+	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
+	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
+}
+
+// Config is a dispatcher's surroundings.
+type Config struct {
+	// Mesh must not have started.
+	Mesh   *transport.Mesh
+	Roster *membership.Roster
+	Host   Host
+	Leader Leader
+	Fleet  Fleet
+	Shards Commander
+	Clock  env.Clock
+	// ConfirmTime is called before Clock stamps an expiry; see package sitetime.
+	ConfirmTime func(context.Context)
+}
+
+// Dispatcher plays every part in a request's path: origin, leader and holder.
+type Dispatcher struct {
+	Config
+	tasks *syncx.Group
+	desks []*desk
+	// parked rings when a request has to wait for another attempt.
+	parked syncx.Bell
+	// patrolled is the uptime at the last patrol. It dates requests without a system call.
+	patrolled atomic.Int64
+	readings  readings
+	unhosted  refusal.Recent
+	lookups   lookups
+}
+
+// New starts a dispatcher.
+func New(cfg Config) *Dispatcher {
+	d := &Dispatcher{Config: cfg, tasks: syncx.NewGroup(), parked: syncx.NewBell()}
+	for shard := range cfg.Roster.View().Shards() {
+		d.desks = append(d.desks, &desk{Dispatcher: d, shard: uint32(shard), open: fifo.WindowFrom[journey](rand.Uint64() >> 1)})
+	}
+	d.lookups.tasks = d.tasks
+	d.patrolled.Store(int64(d.Clock.Uptime()))
+	cfg.Mesh.Handle(membership.ForwardChannel, d.forwarded)
+	cfg.Mesh.Handle(membership.ReturnChannel, d.returned)
+	cfg.Mesh.Handle(membership.WakeChannel, func(_ string, id []byte) { d.Host.Wake(string(id)) })
+	cfg.Mesh.Handle(membership.RemindChannel, func(_ string, id []byte) { d.Host.Remind(string(id)) })
+	d.tasks.Go(d.watch)
+	return d
+}
+
+// Close stops the dispatcher. Requests under way get no answer.
+func (d *Dispatcher) Close() { d.tasks.Stop() }
+
+// Send runs a batch of valid requests that have ids. It keeps no reference to the list.
+func (d *Dispatcher) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	shards, indexes := make([]uint32, len(requests)), make([]int, len(requests))
+	for i, req := range requests {
+		shards[i], indexes[i] = subject.Shard(req.Subject, len(d.desks)), i
+	}
+	if !slices.IsSorted(shards) { // The Go client's are.
+		slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(shards[a], shards[b]) })
+	}
+	sorted, start := make([]*tesselv1.SendRequest, len(requests)), 0
+	for i, index := range indexes {
+		sorted[i] = requests[index]
+		if end, shard := i+1, shards[index]; end == len(indexes) || shards[indexes[end]] != shard {
+			d.desks[shard].accept(sorted[start:end], indexes[start:end], replyTo)
+			start = end
+		}
+	}
+}
+
+// Wake has a subject with work pending run somewhere, if this process leads its shard. It never blocks.
+func (d *Dispatcher) Wake(id string) {
+	if holder := d.cachedHolder(id); holder != nil {
+		at, _ := d.spotOf(holder)
+		d.signal(id, at, membership.WakeChannel, d.Host.Wake)
+		return
+	}
+	// If there is no room, the leader's sweep makes up for it.
+	d.lookups.add(id, func() {
+		at, refused := d.place(id)
+		d.notePlacing(id, refused)
+		d.signal(id, at, membership.WakeChannel, d.Host.Wake)
+	})
+}
+
+// Remind tells a holder that a subject has unsettled commitments. It never blocks.
+func (d *Dispatcher) Remind(id string, holder *tesselv1.Host) {
+	at, _ := d.spotOf(holder)
+	d.signal(id, at, membership.RemindChannel, d.Host.Remind)
+}
+
+// signal passes a subject's id to where it runs, if that is anywhere.
+func (d *Dispatcher) signal(id string, at spot, channel transport.Channel, here func(string)) {
+	switch {
+	case at.host == "":
+	case at.tractor:
+		d.Fleet.Wake(id)
+	case at.host == d.Roster.Name():
+		here(id)
+	default:
+		d.Mesh.Send(at.host, channel, []byte(id))
+	}
+}
+
+// watch looks over the open requests whenever one may need another attempt.
+func (d *Dispatcher) watch(ctx context.Context) {
+	patrol := time.NewTicker(patrolEvery)
+	defer patrol.Stop()
+	var retry <-chan time.Time
+	_, changed := d.Roster.Watch()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.parked:
+			if retry == nil {
+				retry = time.After(firstBackoff)
+			}
+			continue
+		case <-retry:
+			retry = nil
+		case <-patrol.C:
+			d.patrolled.Store(int64(d.Clock.Uptime()))
+		case <-changed:
+			_, changed = d.Roster.Watch()
+			d.readings.forgetSilent(d.Roster.View())
+		}
+		for _, desk := range d.desks {
+			desk.review()
+		}
+	}
+}
+
+// visit is a request's stay at a leader or a holder. It ends with a receipt, or else with the host to go to next.
+type visit struct {
+	req    *tesselv1.SendRequest
+	done   func(*tesselv1.Receipt)
+	onward func(next string)
+}
+
+// arrive begins a visit. placed is as in pb.Forward.
+func (d *Dispatcher) arrive(v visit, placed bool) {
+	switch {
+	case placed:
+		d.Host.Handle(v.req, v.done)
+	case d.lookups.has(v.req.Subject):
+		d.lookUp(v)
+	default:
+		d.Host.Offer(subject.Shard(v.req.Subject, len(d.desks)), []*tesselv1.SendRequest{v.req}, reply.Func(func(receipt *tesselv1.Receipt) {
+			if receipt != nil {
+				v.done(receipt)
+			} else {
+				d.seek(v)
+			}
+		}))
+	}
+}
+
+// seek finds the holder of a subject that this host does not have in memory.
+func (d *Dispatcher) seek(v visit) {
+	if holder := d.cachedHolder(v.req.Subject); holder != nil && !d.lookups.has(v.req.Subject) {
+		at, refused := d.spotOf(holder)
+		d.goTo(at, refused, v)
+	} else {
+		d.lookUp(v)
+	}
+}
+
+// lookUp may read the disk. It goes behind the subject's other lookups, since one may be a wake, and what is in the inbox goes first.
+func (d *Dispatcher) lookUp(v visit) {
+	arrived := d.Clock.Uptime()
+	queued := d.lookups.add(v.req.Subject, func() {
+		at, refused := spot{}, errSlowLookups
+		if d.Clock.Uptime()-arrived < workTime {
+			at, refused = d.place(v.req.Subject)
+		}
+		d.goTo(at, refused, v)
+	})
+	if !queued {
+		v.done(refusal.Receipt(errSlowLookups))
+	}
+}
+
+var errSlowLookups = refusal.New(refusal.Overloaded, "too many requests wait for their subjects' hosts to be looked up")
+
+func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, v visit) {
+	switch {
+	case refused != nil:
+		v.done(refusal.Receipt(refused))
+	case at.tractor:
+		d.sendToTractor(v.req, at, v.done)
+	case at.host == d.Roster.Name():
+		d.Host.Handle(v.req, v.done)
+	case d.Roster.View().Heard[d.Roster.Name()].Doubts(at.host):
+		// A request comes back by itself. A wake does not, so that is still sent to a suspect.
+		v.done(refusal.Receipt(refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", at.host)))
+	default:
+		v.onward(at.host)
+	}
+}
+
+func (d *Dispatcher) forwarded(from string, frame []byte) {
+	forward := new(pb.Forward)
+	if forward.UnmarshalVT(frame) != nil || forward.Request == nil {
+		return
+	}
+	now := limits.Reading(d.Clock.Uptime())
+	stale := limits.OlderThan(limits.RequestAge(forward.Request.QueueSeconds), forward.HeardMs, now)
+	answer := func(receipt *tesselv1.Receipt, place string) {
+		back := pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place, Stale: stale, UptimeMs: now}
+		if !d.Mesh.OfferAnswer(from, membership.ReturnChannel, pb.Encode(&back)) {
+			// Only this request is then tried again. After a loss, all on the link would be.
+			full := refusal.Receipt(refusal.New(refusal.Unknown, "the link from %s had no room for the answer", d.Roster.Name()))
+			d.Mesh.Send(from, membership.ReturnChannel, pb.Encode(&pb.Return{Ticket: forward.Ticket, Receipt: full, UptimeMs: now}))
+		}
+	}
+	if stale {
+		answer(nil, "")
+		return
+	}
+	done := func(receipt *tesselv1.Receipt) { answer(receipt, "") }
+	onward := func(next string) {
+		if next == from || slices.Contains(d.Roster.View().Heard[from].GetHears(), next) {
+			answer(nil, next)
+		} else {
+			// Workers and guests have links only to servers, so the leader takes the request on.
+			d.Send([]*tesselv1.SendRequest{forward.Request}, reply.Func(done))
+		}
+	}
+	d.arrive(visit{forward.Request, done, onward}, forward.Placed)
+}
+
+func (d *Dispatcher) returned(from string, frame []byte) {
+	back := new(pb.Return)
+	if back.UnmarshalVT(frame) != nil || back.Ticket == nil || int(back.Ticket.Shard) >= len(d.desks) {
+		return
+	}
+	// Answers come in any order. A stale one's reading is new, even if it is lower after a reboot.
+	if heard := d.readings.of(from); back.Stale || back.UptimeMs > heard.Load() {
+		heard.Store(back.UptimeMs)
+	}
+	desk, hop := d.desks[back.Ticket.Shard], hop{back.Ticket.Tag, back.Ticket.Round}
+	if back.Receipt != nil {
+		desk.answered(hop, back.Receipt)
+	} else {
+		desk.redirected(hop, back.Place)
+	}
+}

@@ -1,0 +1,131 @@
+// Package consistency weighs a server's digests of its shards against those of the
+// other replicas. Each server judges only itself.
+package consistency
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// keptDigests is how many of each replica's digests are kept for one that lags.
+const keptDigests = 8
+
+// Config is a jury's surroundings. Its functions are called one at a time, and must not block.
+type Config struct {
+	// Others names a shard's other two replicas.
+	Others func(shard uint32) []string
+	// Outvoted says that this server differs from both others, which agree.
+	Outvoted func(shard uint32)
+	// Found gives all that is amiss and cannot be mended, by shard, whenever that changes.
+	Found func(map[uint32]string)
+}
+
+// Jury is safe for concurrent use.
+type Jury struct {
+	cfg Config
+
+	mu     sync.Mutex
+	shards map[uint32]*docket
+	found  map[uint32]string
+}
+
+type docket struct {
+	// own is nil once it has been judged.
+	own      *pb.Digest
+	theirs   map[string][]*pb.Digest
+	lap      uint64
+	foundLap uint64
+}
+
+// New returns a jury that has heard nothing.
+func New(cfg Config) *Jury {
+	return &Jury{cfg: cfg, shards: map[uint32]*docket{}, found: map[uint32]string{}}
+}
+
+func (j *Jury) docket(shard uint32) *docket {
+	if j.shards[shard] == nil {
+		j.shards[shard] = &docket{theirs: map[string][]*pb.Digest{}}
+	}
+	return j.shards[shard]
+}
+
+// Own takes this server's digest, and the lap of the comparison that it is from.
+func (j *Jury) Own(digest *pb.Digest, lap uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	d := j.docket(digest.Shard)
+	j.judge(d, true)
+	// By then the place of a finding has been compared again.
+	if lap > d.foundLap+1 || lap < d.foundLap {
+		j.find(digest.Shard, "")
+	}
+	d.own, d.lap = digest, lap
+	j.judge(d, false)
+}
+
+// Theirs takes another server's digest.
+func (j *Jury) Theirs(server string, digest *pb.Digest) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	d := j.docket(digest.Shard)
+	kept := d.theirs[server]
+	d.theirs[server] = append(kept[max(0, len(kept)-keptDigests):], digest)
+	j.judge(d, false)
+}
+
+// Forget drops all that is known of a shard that has left this server.
+func (j *Jury) Forget(shard uint32) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	delete(j.shards, shard)
+	j.find(shard, "")
+}
+
+// judge waits for both other digests, unless it is the last chance.
+func (j *Jury) judge(d *docket, lastChance bool) {
+	own := d.own
+	if own == nil {
+		return
+	}
+	var theirs []*pb.Digest
+	var differing []string
+	for _, server := range j.cfg.Others(own.Shard) {
+		if i := slices.IndexFunc(d.theirs[server], func(o *pb.Digest) bool { return o.Index == own.Index && o.Format == own.Format }); i >= 0 {
+			if theirs = append(theirs, d.theirs[server][i]); !agree(own, d.theirs[server][i]) {
+				differing = append(differing, server)
+			}
+		}
+	}
+	if len(theirs) < 2 && !lastChance {
+		return
+	}
+	finding := own.Broken
+	switch d.own = nil; {
+	case len(differing) == 2 && agree(theirs[0], theirs[1]) && theirs[0].Broken == "":
+		j.cfg.Outvoted(own.Shard)
+		return
+	case finding == "" && len(differing) > 0 && len(differing) == len(theirs):
+		finding = fmt.Sprintf("its replica differs from that on %s at entry %d of the log, and no majority says which is right", strings.Join(differing, " and "), own.Index)
+	}
+	if finding != "" {
+		d.foundLap = d.lap
+		j.find(own.Shard, finding)
+	}
+}
+
+func agree(a, b *pb.Digest) bool { return a.Sum == b.Sum && a.Broken == b.Broken }
+
+func (j *Jury) find(shard uint32, finding string) {
+	if j.found[shard] == finding {
+		return
+	}
+	if j.found[shard] = finding; finding == "" {
+		delete(j.found, shard)
+	}
+	j.cfg.Found(maps.Clone(j.found))
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// sendAbroad sends only parcels that the log says have set out, and only to the era that the log has for their site.
+// A restored site can then tell the messages that it may have handled already from those that it cannot have.
+func (c *courier) sendAbroad(q *outgoing, parcels *pb.Parcels) {
+	site := shard.SiteOf(q.To)
+	era, unsent := c.EraOf(site), slices.IndexFunc(parcels.Parcels, func(p *pb.Parcel) bool { return p.FirstSentIn == 0 })
+	switch last := parcels.Parcels[len(parcels.Parcels)-1]; {
+	case era == 0:
+		c.end(q, trip{why: refusal.New(refusal.Unavailable, "the site %s is not known yet", site)})
+	case unsent == 0 || era != parcels.ToEra:
+		c.recordSending(&pb.Sending{Site: site, Era: era, From: q.From, To: q.To, Position: last.Position, Index: last.Index}, func(recorded bool) {
+			if recorded {
+				c.end(q, trip{})
+			} else {
+				c.end(q, trip{why: errUnrecorded})
+			}
+		})
+	default:
+		if unsent > 0 {
+			parcels.Parcels = parcels.Parcels[:unsent]
+		}
+		c.send(q, parcels)
+	}
+}
+
+func (c *courier) recordSending(s *pb.Sending, done func(recorded bool)) {
+	submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: s}}), func(result *pb.Result) {
+		recorded := result != nil && result.Verdict == pb.Verdict_ACCEPTED
+		if recorded {
+			c.mu.Lock()
+			c.eras[s.Site] = s.Era
+			c.mu.Unlock()
+		}
+		done(recorded)
+	})
+	if !submitted {
+		done(false)
+	}
+}
+
+// watchEras has a restored site sent what it forgot, even if nothing new is for it.
+func (c *courier) watchEras() {
+	c.mu.Lock()
+	known := maps.Clone(c.eras)
+	c.mu.Unlock()
+	for site, was := range known {
+		if era := c.EraOf(site); era != 0 && era != was {
+			c.recordSending(&pb.Sending{Site: site, Era: era}, func(bool) {})
+		}
+	}
+}

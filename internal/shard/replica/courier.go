@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	// courierRetry is how long a queue rests after its destination took nothing.
+	courierRetry = 500 * time.Millisecond
+	// maxTripBytes bounds the parcels that one shard has on their way to one site, so that a site which is slow or gone holds up no other.
+	maxTripBytes = 16 << 20
+)
+
+// refusedBackoff spaces the trips to a full inbox, each of which goes through the receiver's log.
+var refusedBackoff = syncx.Backoff{First: courierRetry, Last: 4 * time.Second}
+
+// courier carries the parcels in a shard's outboxes to the shards that they are
+// for. A queue has one trip at a time, always from its front, which keeps it in order.
+// It reads a queue only to send it, so queues that are stuck cost the others nothing.
+type courier struct {
+	*Replica
+	tenure *tenure
+
+	mu sync.Mutex
+	// Each of the queues is ready, on a trip or resting.
+	queues  map[shard.Queue]*outgoing
+	routes  map[string]*route
+	resting []*outgoing
+	// eras has what the log says of each other site.
+	eras map[string]uint64
+}
+
+// route is the way to one site. Claims of keys have one of their own.
+type route struct {
+	ready     fifo.Queue[*outgoing]
+	tripBytes int
+}
+
+// outgoing is a queue that may hold parcels.
+type outgoing struct {
+	shard.Queue
+	// refilled says that it has run empty and grown again, perhaps since it was read.
+	refilled           bool
+	movedAt, restUntil time.Duration
+	// These are about the tries since it last moved.
+	why      string
+	refusals int
+	logged   bool
+}
+
+func newCourier(r *Replica, t *tenure) *courier {
+	return &courier{Replica: r, tenure: t, queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
+}
+
+func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
+	c := t.courier
+	queues, err := r.state.Queues()
+	if err == nil {
+		c.eras, err = r.state.OtherSites()
+	}
+	if err != nil {
+		r.Log.Error("reading the outboxes", "shard", r.shard, "error", err)
+	}
+	c.add(queues)
+	retry := time.NewTicker(courierRetry)
+	defer retry.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.outgoing:
+		case <-retry.C:
+			c.endRests()
+			c.watchEras()
+		}
+		for _, q := range c.takeReady() {
+			c.carry(q)
+		}
+	}
+}
+
+// add is told of queues that were empty and no longer are.
+func (c *courier) add(queues []shard.Queue) {
+	now := c.Clock.Uptime()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range queues {
+		if known := c.queues[id]; known != nil {
+			known.refilled = true
+			continue
+		}
+		c.queues[id] = &outgoing{Queue: id, movedAt: now}
+		c.makeReady(c.queues[id])
+	}
+}
+
+func (c *courier) routeOf(q *outgoing) *route {
+	site := shard.SiteOf(q.To)
+	if c.routes[site] == nil {
+		c.routes[site] = new(route)
+	}
+	return c.routes[site]
+}
+
+func (c *courier) makeReady(q *outgoing) {
+	c.routeOf(q).ready.Push(q)
+	c.tenure.outgoing.Ring()
+}
+
+// takeReady takes a queue from each route that has room, so that a backlog for one site delays no other.
+func (c *courier) takeReady() (queues []*outgoing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held() {
+		return nil
+	}
+	for site, way := range c.routes {
+		switch {
+		case way.ready.Len() == 0 && way.tripBytes == 0:
+			delete(c.routes, site)
+		case way.ready.Len() > 0 && way.tripBytes <= maxTripBytes:
+			q := way.ready.Pop()
+			q.refilled, queues = false, append(queues, q)
+			c.tenure.outgoing.Ring()
+		}
+	}
+	return queues
+}
+
+func (c *courier) endRests() {
+	now := c.Clock.Uptime()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.resting = slices.DeleteFunc(c.resting, func(q *outgoing) bool {
+		rested := q.restUntil <= now
+		if rested {
+			c.makeReady(q)
+		}
+		return rested
+	})
+}
+
+// trip is how an attempt to move a queue ended.
+type trip struct {
+	bytes        int
+	moved, empty bool
+	// why is set if the queue must rest.
+	why *tesselv1.Refusal
+}
+
+func (c *courier) carry(q *outgoing) {
+	if why := c.Reachable(q.Queue); why != nil {
+		c.end(q, trip{why: why})
+		return
+	}
+	parcels, err := c.state.Front(q.Queue)
+	switch {
+	case err != nil:
+		c.end(q, trip{why: refusal.From(err)})
+	case parcels == nil || c.held():
+		c.end(q, trip{empty: parcels == nil})
+	case q.To != "" && shard.SiteOf(q.To) != shard.SiteOf(q.From):
+		c.sendAbroad(q, parcels)
+	default:
+		c.send(q, parcels)
+	}
+}
+
+func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
+	bytes := parcels.SizeVT()
+	c.mu.Lock()
+	c.routeOf(q).tripBytes += bytes
+	c.mu.Unlock()
+	c.Deliver(parcels, func(delivery *pb.Result) {
+		switch {
+		case delivery == nil:
+			c.end(q, trip{bytes: bytes, why: errNoAnswer})
+		case delivery.Delivered == nil:
+			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason())})
+		case c.held():
+			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
+		case len(parcels.Parcels) > 1 || !c.offerGrant(q, bytes, delivery.Delivered):
+			c.record(q, bytes, delivery.Delivered)
+		}
+	})
+}
+
+// offerGrant gives a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
+func (c *courier) offerGrant(q *outgoing, bytes int, d *pb.Delivered) bool {
+	if len(d.Verdicts) != 1 || !d.Verdicts[0].Granted || c.Grant == nil {
+		return false
+	}
+	return c.Grant(q.From, d.Verdicts[0].Commitment, func(recorded bool) {
+		if recorded {
+			c.end(q, trip{bytes: bytes, moved: true})
+		} else {
+			c.record(q, bytes, d)
+		}
+	})
+}
+
+// record has the sender's shard take delivered parcels off their queue.
+func (c *courier) record(q *outgoing, bytes int, d *pb.Delivered) {
+	unrecorded := trip{bytes: bytes, why: errUnrecorded}
+	submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: d}}), func(result *pb.Result) {
+		if result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+			c.end(q, unrecorded)
+		} else {
+			c.end(q, trip{bytes: bytes, moved: true})
+		}
+	})
+	if !submitted {
+		c.end(q, unrecorded)
+	}
+}
+
+var (
+	errNoAnswer   = refusal.New(refusal.Unavailable, "its shard does not answer")
+	errUnrecorded = refusal.New(refusal.Unavailable, "the sender's shard cannot record the delivery")
+)
+
+func (c *courier) end(q *outgoing, t trip) {
+	now := c.Clock.Uptime()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.bytes > 0 {
+		c.routeOf(q).tripBytes -= t.bytes
+		c.tenure.outgoing.Ring()
+	}
+	if t.moved {
+		q.movedAt, q.why, q.refusals, q.logged = now, "", 0, false
+	}
+	switch {
+	case t.why != nil:
+		q.why, q.restUntil = t.why.Reason, now
+		if refusal.Is(t.why, refusal.InboxFull) {
+			q.refusals++
+			q.restUntil += refusedBackoff.After(q.refusals) - courierRetry
+		}
+		c.resting = append(c.resting, q)
+	case t.empty && !q.refilled:
+		delete(c.queues, q.Queue)
+	default:
+		c.makeReady(q)
+	}
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+const (
+	// sealingSince is the first format of batch that may seal.
+	sealingSince = 3
+	// excerptTime bounds how long a submission waits for old entries. Its sender then repeats it.
+	excerptTime = time.Second
+	// mostExcerptRounds allows for an upload that lacks entries, then its snapshot's, and for a head that moves meanwhile.
+	mostExcerptRounds = 4
+	// repairGap is how long after a repair's last piece saves are usual again.
+	repairGap = 100 * time.Millisecond
+)
+
+// IsCurrent says that the replica votes, and so has had the live state since it last joined.
+func (r *Replica) IsCurrent() bool {
+	status := r.group.Status()
+	return !status.Recovering && !r.state.Importing() && slices.Contains(status.Voters, r.Self)
+}
+
+// MaySeal says that the replica leads, and that every server knows of segments.
+func (r *Replica) MaySeal() bool {
+	t := r.tenure.Load()
+	return t != nil && t.format.Load() >= sealingSince
+}
+
+// Seal proposes a segment, and waits for the outcome. The shard's list then shows whether it was taken.
+func (r *Replica) Seal(ctx context.Context, info segment.Info) {
+	t, answered := r.tenure.Load(), make(chan struct{})
+	if t == nil || !r.queueUp(t, submission{seal: store.Seal(info), done: func([]*pb.Result) { close(answered) }}) {
+		return
+	}
+	select {
+	case <-answered:
+	case <-ctx.Done():
+	}
+}
+
+// supplyLacks takes over the submissions that have a command which lacked old entries.
+func (r *Replica) supplyLacks(p *proposal) {
+	for i, s := range p.submissions {
+		// A submission with excerpts is one that is being supplied already.
+		if s.excerpts != nil {
+			continue
+		}
+		p.submissions[i].done = func(results []*pb.Result) {
+			if !slices.ContainsFunc(results, lacks) {
+				s.done(results)
+				return
+			}
+			results = slices.Clone(results)
+			if started := r.tasks.Go(func(ctx context.Context) { s.done(r.supplyAll(ctx, s.commands, results)) }); !started {
+				s.done(nil)
+			}
+		}
+	}
+}
+
+func lacks(result *pb.Result) bool { return len(result.GetLacks()) > 0 }
+
+// supplyAll returns nil if the outcome of some command is still unknown.
+func (r *Replica) supplyAll(ctx context.Context, commands [][]byte, results []*pb.Result) []*pb.Result {
+	ctx, cancel := context.WithTimeout(ctx, excerptTime)
+	defer cancel()
+	var supplying sync.WaitGroup
+	for i, result := range results {
+		if lacks(result) {
+			supplying.Go(func() { results[i] = r.supply(ctx, commands[i], result) })
+		}
+	}
+	if supplying.Wait(); slices.Contains(results, nil) {
+		return nil
+	}
+	return results
+}
+
+// supply proposes a command again with what it lacked, until it lacks nothing.
+func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result) *pb.Result {
+	s := submission{commands: [][]byte{command}, bytes: len(command)}
+	for round := 0; lacks(result); round++ {
+		for _, lack := range result.Lacks {
+			excerpt, err := r.state.Excerpt(ctx, lack)
+			if err != nil || round == mostExcerptRounds {
+				return unsupplied(result)
+			}
+			s.excerpts, s.bytes = append(s.excerpts, excerpt), s.bytes+excerpt.SizeVT()
+		}
+		answer, t := make(chan []*pb.Result, 1), r.tenure.Load()
+		if s.done = func(results []*pb.Result) { answer <- results }; t == nil || !r.queueUp(t, s) {
+			return nil
+		}
+		select {
+		case results := <-answer:
+			if results == nil {
+				return nil
+			}
+			result = results[0]
+		case <-r.tasks.Context().Done():
+			return nil
+		}
+	}
+	return result
+}
+
+// unsupplied keeps a verdict that lacks only its receipt, so that one caller's repeat does not hold up its subject.
+func unsupplied(result *pb.Result) *pb.Result {
+	if result.Receipt == nil {
+		return nil
+	}
+	result = result.CloneVT()
+	result.Lacks = nil
+	return result
+}
+
+// SavesAreSlow says that callers wait longer than they have of late.
+func (s *Set) SavesAreSlow(now time.Duration) bool {
+	s.saves.mu.Lock()
+	defer s.saves.mu.Unlock()
+	return s.saves.gauge.Slow() && now-s.saves.lastAt < backlogGap
+}
+
+// RepairSlowsSaves says that callers wait longer than they did without a repair, and notes that one is under way.
+func (s *Set) RepairSlowsSaves(now time.Duration) bool {
+	s.saves.mu.Lock()
+	defer s.saves.mu.Unlock()
+	s.saves.repairUntil = now + repairGap
+	return s.saves.besideRepair.Slow() && now-s.saves.lastAt < backlogGap
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+)
+
+// usualCommandBytes sizes a list of commands, so that it seldom has to grow.
+const usualCommandBytes = 320
+
+// subjectsFollowIn is how long after an election the last leader may still hold the subjects. Later they are the leader's own, or a worker's.
+const subjectsFollowIn = 10 * time.Second
+
+// machine is the face that a replica shows to its Raft group.
+type machine struct{ *Replica }
+
+func (m machine) Led(leadership multiraft.Leadership) {
+	if t := m.tenure.Load(); t != nil && (leadership.Term != t.term || leadership.Leader != m.Self) {
+		m.endTenure()
+	}
+	if leadership.Leader == m.Self {
+		m.elected.Ring()
+	}
+	if leadership.Leader != 0 {
+		m.watch.led(leadership.Term)
+	}
+}
+
+func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
+	if !m.knowsTime.Load() || !m.gapIsKnown(term) {
+		return nil, nil
+	}
+	t := m.beginTenure(term)
+	if m.Paused(m.shard) {
+		return nil, nil
+	}
+	if m.comparison.due.Load() != nil {
+		return pb.Encode(&pb.Batch{Format: t.format.Load(), Compare: m.comparison.due.Swap(nil)}), nil
+	}
+	if data, p := m.nextBatch(t); p != nil {
+		return data, p
+	}
+	return nil, nil
+}
+
+func (m machine) Apply(entries []multiraft.Entry, through multiraft.Mark) error {
+	batches := make([]*pb.Batch, len(entries))
+	for i, entry := range entries {
+		batches[i] = &pb.Batch{Commands: make([][]byte, 0, min(len(entry.Data)/usualCommandBytes+1, 1<<10))}
+		if err := batches[i].UnmarshalVTUnsafe(entry.Data); err != nil {
+			return fmt.Errorf("shard %d, entry %d: %w", m.shard, entry.Index, err)
+		}
+		if format := batches[i].Format; format == 0 || format > shard.BatchFormat {
+			return fmt.Errorf("shard %d, entry %d has format %d; this version reads 1 to %d", m.shard, entry.Index, format, shard.BatchFormat)
+		}
+	}
+	done := 0
+	for i, batch := range batches {
+		if batch.Compare != nil {
+			if err := m.apply(entries[done:i+1], batches[done:i+1], entries[i].Through); err != nil {
+				return err
+			}
+			m.digest(entries[i].Index, batch.Compare)
+			done = i + 1
+		}
+	}
+	return m.apply(entries[done:], batches[done:], through)
+}
+
+func (m machine) apply(entries []multiraft.Entry, batches []*pb.Batch, through multiraft.Mark) error {
+	m.recent.add(m.Applied(), entries, through, m.Clock.Uptime())
+	applied, err := m.state.Apply(batches, store.Mark(through))
+	if err != nil {
+		return err
+	}
+	m.commands.Add(applied.Handled)
+	for i, batch := range batches {
+		if batch.Compare == nil {
+			m.watch.applied(entries[i].Through.Term, batch.ClockMs, batch.OutageMs > 0)
+		}
+	}
+	m.watch.reached(through.Index)
+	for i, entry := range entries {
+		if entry.Waiter != nil {
+			p := entry.Waiter.(*proposal)
+			if applied.Lacking {
+				m.supplyLacks(p)
+			}
+			p.finish(applied.Results[i])
+			if len(p.submissions) > 0 {
+				m.saves.add(p.since, m.Clock.Uptime())
+			}
+		}
+	}
+	t := m.tenure.Load()
+	if m.Follow != nil && (t == nil || time.Since(t.began) < subjectsFollowIn) {
+		for i, batch := range batches {
+			m.Follow(m.shard, batch.Commands, applied.Results[i])
+		}
+	}
+	if t != nil {
+		m.react(t, &applied, slices.ContainsFunc(batches, func(b *pb.Batch) bool { return b.GetMostAlarms() > 0 }))
+	}
+	return nil
+}
+
+// react starts what a leader owes after a change.
+func (m machine) react(t *tenure, applied *store.Applied, fired bool) {
+	m.followers.notify(applied.Appended)
+	if len(applied.Appended) > 0 {
+		m.grown.Fire()
+	}
+	t.backlog.stepped(applied.Appended)
+	if fired {
+		t.backlog.expect(applied.Stirred)
+		t.fired.Ring()
+	}
+	if applied.RunEnded {
+		t.runEnded.Ring()
+	}
+	for _, subject := range applied.Stirred {
+		m.Wake(subject)
+	}
+	if len(applied.Outgoing) > 0 {
+		t.courier.add(applied.Outgoing)
+	}
+	if due, _ := m.state.NextDue(); t.nextDue.Swap(due) != due {
+		t.dueChanged.Ring()
+	}
+}
+
+func (m machine) Applied() multiraft.Mark { return multiraft.Mark(m.state.Mark()) }
+func (m machine) Durable() uint64         { return m.state.Durable() }
+func (m machine) Flush() error            { return m.state.Flush() }
+
+func (m machine) Export() (multiraft.Mark, io.ReadCloser, error) {
+	mark, data, err := m.state.Export()
+	return multiraft.Mark(mark), data, err
+}
+
+func (m machine) Import(mark multiraft.Mark, data io.Reader) error {
+	defer func() { m.watch.set(m.state.Mark().Index, m.state.Clock()) }()
+	if m.Imported != nil {
+		defer m.Imported()
+	}
+	return m.state.Import(store.Mark(mark), data)
+}

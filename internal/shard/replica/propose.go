@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	// batchBytes ends a batch, once it holds one command.
+	batchBytes = 512 << 10
+	// maxQueuedBytes bounds the commands that wait for a batch. Senders repeat what is turned down.
+	maxQueuedBytes = 32 << 20
+)
+
+// submission is commands that are logged together, with who waits for their results.
+type submission struct {
+	commands [][]byte
+	bytes    int
+	done     func([]*pb.Result)
+	// Only the leader itself submits these.
+	seal     *pb.Segment
+	excerpts []*pb.Excerpt
+}
+
+// proposal is the submissions of one Raft entry, or those that wait for one.
+type proposal struct {
+	submissions []submission
+	// since is when the first came.
+	since time.Duration
+}
+
+// Abandon tells the waiters that the outcome is unknown.
+func (p *proposal) Abandon() {
+	for _, s := range p.submissions {
+		s.done(nil)
+	}
+}
+
+func (p *proposal) finish(results []*pb.Result) {
+	for _, s := range p.submissions {
+		s.done(results[:len(s.commands):len(s.commands)])
+		results = results[len(s.commands):]
+	}
+}
+
+// submit is enqueue for one command.
+func (r *Replica) submit(command []byte, done func(*pb.Result)) bool {
+	return r.enqueue(pb.Alone(command, done))
+}
+
+func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
+	t := r.tenure.Load()
+	if t == nil {
+		return false
+	}
+	s := screen(commands, done, t.format.Load())
+	if len(s.commands) == 0 {
+		r.tasks.Go(func(context.Context) { s.done([]*pb.Result{}) })
+		return true
+	}
+	return r.queueUp(t, s)
+}
+
+func (r *Replica) queueUp(t *tenure, s submission) bool {
+	r.mu.Lock()
+	if r.tenure.Load() != t || r.queuedBytes > maxQueuedBytes {
+		r.mu.Unlock()
+		return false
+	}
+	first := len(r.queue.submissions) == 0
+	if first {
+		r.queue.since = r.Clock.Uptime()
+	}
+	r.queue.submissions, r.queuedBytes = append(r.queue.submissions, s), r.queuedBytes+s.bytes
+	r.mu.Unlock()
+	if first {
+		r.group.Notify()
+	}
+	return true
+}
+
+// screen keeps out of the log the commands that a format does not know, and puts their refusals among the results.
+func screen(commands [][]byte, done func([]*pb.Result), format uint32) submission {
+	s := submission{commands: commands, done: done}
+	var refusals []*pb.Result
+	for i, command := range commands {
+		if refused := shard.Screen(command, format); refused == nil {
+			s.bytes += len(command)
+		} else {
+			refusals = append(append(refusals, make([]*pb.Result, i-len(refusals))...), refused)
+		}
+	}
+	if refusals == nil {
+		return s
+	}
+	s.commands, refusals = nil, append(refusals, make([]*pb.Result, len(commands)-len(refusals))...)
+	for i, command := range commands {
+		if refusals[i] == nil {
+			s.commands = append(s.commands, command)
+		}
+	}
+	s.done = func(logged []*pb.Result) {
+		if logged == nil {
+			done(nil)
+			return
+		}
+		for i := range refusals {
+			if refusals[i] == nil {
+				refusals[i], logged = logged[0], logged[1:]
+			}
+		}
+		done(refusals)
+	}
+	return s
+}
+
+// nextBatch takes the front of the queue. It reads the clock afterwards, so a
+// batch is stamped no earlier than any lease in or before it was asked for.
+func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
+	r.mu.Lock()
+	queued, taken, count, size := r.queue.submissions, 0, 0, 0
+	for ; taken < len(queued) && size < batchBytes; taken++ {
+		count, size = count+len(queued[taken].commands), size+queued[taken].bytes
+	}
+	p := &proposal{queued[:taken:taken], r.queue.since}
+	if r.queue.submissions, r.queuedBytes = queued[taken:], r.queuedBytes-size; taken == len(queued) {
+		r.queue = proposal{}
+	}
+	r.mu.Unlock()
+
+	commands := make([][]byte, 0, count)
+	var seal *pb.Segment
+	var excerpts []*pb.Excerpt
+	for _, s := range p.submissions {
+		commands, seal, excerpts = append(commands, s.commands...), cmp.Or(seal, s.seal), append(excerpts, s.excerpts...)
+	}
+	if tick := t.tick.Swap(false); taken == 0 && !tick {
+		return nil, nil
+	}
+	return pb.Encode(&pb.Batch{
+		Format:     t.format.Load(),
+		Term:       t.term,
+		ClockMs:    t.clock(r.Clock.Uptime()),
+		WallUnixMs: r.Clock.Now().UnixMilli(),
+		MostAlarms: new(t.mostAlarms.Swap(0)),
+		OutageMs:   t.takeOutage(),
+		Commands:   commands,
+		Seal:       seal,
+		Excerpts:   excerpts,
+	}), p
+}

@@ -1,0 +1,166 @@
+// Package replica runs a server's copies of shards. It joins each shard's Raft
+// group to its store, and does a leader's duties: batching commands, keeping
+// the shard's clock, fencing silent runs, waking subjects and carrying parcels.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/liveness"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+)
+
+// Config is what a server's replicas share.
+type Config struct {
+	Self   multiraft.NodeID
+	Engine *multiraft.Engine
+	Store  *store.Store
+	Roster *membership.Roster
+	Fleet  *liveness.Fleet
+	// Clock tells the site's time, once ClockChecked has closed.
+	Clock        env.Clock
+	ClockChecked <-chan struct{}
+	Log          *slog.Logger
+	// AskClock sends a frame to another server's HearClock, or reports false if that server is silent.
+	AskClock func(to multiraft.NodeID, frame []byte) bool
+	// Map returns the newest site map.
+	Map func() *pb.SiteMap
+	// Wake finds a host for a subject that has work pending. It must not block.
+	Wake func(subject string)
+	// Remind tells a subject's holder that it has unsettled commitments. It must not block.
+	Remind func(subject string, holder *tesselv1.Host)
+	// Follow takes the commands that a replica has applied, while others may hold its subjects. It must not block, and may be nil.
+	Follow func(shard uint32, commands [][]byte, results []*pb.Result)
+	// Grant offers a key's grant to this server's host; see host.Host.Grant. It may be nil.
+	Grant func(subject, commitment string, done func(recorded bool)) bool
+	// Digested takes the replica's digest of a slice, with the lap of the comparison.
+	Digested func(digest *pb.Digest, lap uint64)
+	// Imported follows each copy that a replica takes, before its leader hears of it. It may be nil.
+	Imported func()
+	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
+	Paused func(shard uint32) bool
+	// Reachable says why a queue's parcels cannot be sent now, or returns nil. It must be quick.
+	Reachable func(shard.Queue) *tesselv1.Refusal
+	// EraOf returns the era of another site, or 0 if that is not known. It must be quick.
+	EraOf func(site string) uint64
+	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
+	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
+}
+
+// Set is a server's replicas. A worker's is empty.
+type Set struct {
+	replicas  []atomic.Pointer[Replica]
+	feedReads chan struct{}
+	saves     saves
+}
+
+// NewSet returns an empty set for a site with this many shards.
+func NewSet(shards int) *Set {
+	return &Set{replicas: make([]atomic.Pointer[Replica], shards), feedReads: make(chan struct{}, feedReadsAtOnce)}
+}
+
+// Add starts a replica. founders are the shard's first voters, the preferred leader first.
+func (s *Set) Add(cfg *Config, shard uint32, founders []multiraft.NodeID) error {
+	state, err := cfg.Store.Shard(shard)
+	if err != nil {
+		return err
+	}
+	r := newReplica(cfg, shard, state)
+	r.saves = &s.saves
+	if r.group, err = cfg.Engine.Add(multiraft.GroupID(shard), founders, machine{r}); err != nil {
+		return err
+	}
+	s.replicas[shard].Store(r)
+	r.tasks.Go(r.run)
+	return nil
+}
+
+// Stop takes a shard's replica out of the set, if it is there.
+func (s *Set) Stop(shard uint32) {
+	if r := s.replicas[shard].Swap(nil); r != nil {
+		r.tasks.Stop()
+	}
+}
+
+// Close stops every replica.
+func (s *Set) Close() {
+	for shard := range s.replicas {
+		s.Stop(uint32(shard))
+	}
+}
+
+// Get returns nil if this server has no replica of the shard.
+func (s *Set) Get(shard uint32) *Replica {
+	if int(shard) >= len(s.replicas) {
+		return nil
+	}
+	return s.replicas[shard].Load()
+}
+
+// Propose logs a batch of encoded commands together, or reports false if this server does not
+// lead the shard or is too far behind. done gets no results if the outcome is unknown.
+func (s *Set) Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) bool {
+	r := s.Get(shard)
+	return r != nil && r.enqueue(commands, done)
+}
+
+// Query returns nil if this server does not lead the shard.
+func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
+	switch r := s.Get(shard); {
+	case r == nil:
+		return nil
+	case q.GetFeed() != nil:
+		return r.feed(ctx, q, s.feedReads)
+	case q.GetWantsValidity():
+		return r.withValidity(ctx, q)
+	default:
+		return r.query(ctx, q)
+	}
+}
+
+// Peek answers from what a replica has applied, whether or not it leads. It returns nil if this server has none.
+func (s *Set) Peek(shard uint32, q *pb.Query) *pb.Answer {
+	if r := s.Get(shard); r != nil {
+		return r.state.Peek(q)
+	}
+	return nil
+}
+
+// Authority says who may write a subject's journal, as far as this server has
+// applied. It waits for a fence of the holder that is on its way, and returns nil if this server does not lead the shard.
+func (s *Set) Authority(shard uint32, subject string) (*pb.Authority, error) {
+	r, t := s.led(shard)
+	if t == nil {
+		return nil, nil
+	}
+	fences := t.fences.Load()
+	authority, err := r.state.Authority(subject)
+	if fences.await(authority.GetHolder().GetId()) {
+		return r.state.Authority(subject)
+	}
+	return authority, err
+}
+
+// CachedAuthority is Authority, but also returns nil if the answer is not in memory, or may be about to change.
+func (s *Set) CachedAuthority(shard uint32, subject string) *pb.Authority {
+	if r, t := s.led(shard); t != nil && t.fences.Load() == nil {
+		return r.state.CachedAuthority(subject)
+	}
+	return nil
+}
+
+// led returns a nil tenure unless this server leads the shard.
+func (s *Set) led(shard uint32) (*Replica, *tenure) {
+	if r := s.Get(shard); r != nil {
+		return r, r.tenure.Load()
+	}
+	return nil, nil
+}

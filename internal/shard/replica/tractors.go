@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const tractorRecheck = 500 * time.Millisecond
+
+// watchTractors ends the runs of tractors that have been away for a whole
+// lease, gives subjects back to those that have returned, and fires the timers that wait for either.
+func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
+	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
+	for syncx.Sleep(ctx, tractorRecheck) {
+		r.Fleet.ReportSilent(r.silentTractors(ours))
+		r.fireByPresence()
+		now := t.clock(r.Clock.Uptime())
+		for _, run := range r.state.Runs() {
+			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
+				r.Log.Warn("a tractor's lease has lapsed", "tractor", run.Host.Name)
+				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run.Id, Reason: "the lease of " + run.Host.Name + " lapsed"}}})
+			}
+		}
+		for _, link := range r.Fleet.Links(ours) {
+			if authority, err := r.state.Authority(link.Subject); err == nil {
+				r.tend(link, authority)
+			}
+		}
+	}
+}
+
+func (r *Replica) fireByPresence() {
+	// A failure of the store is reported by the store.
+	due, _ := r.state.DueByPresence(r.Clock.Now().UnixMilli(), r.Fleet.Is)
+	for _, fire := range due {
+		r.propose(fire)
+	}
+}
+
+// silentTractors lists the shard's tractors that are not heard, and says which of them hold their subjects.
+// What a tractor last said of that is out of date after a takeover, and is forgotten when the servers restart.
+func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.TractorLink) {
+	for _, last := range r.Fleet.Unheard(ours) {
+		if now, err := r.state.Authority(last.Subject); err == nil {
+			holder := now.Holder.GetHost()
+			holds := holder.IsTractor() && holder.Name == last.Name
+			silent = append(silent, &pb.TractorLink{Name: last.Name, Boot: last.Boot, LeaseMs: last.LeaseMs, Subject: last.Subject, Holds: holds})
+		}
+	}
+	for _, run := range r.state.Runs() {
+		if !run.Host.IsTractor() || r.Fleet.Knows(run.Host) {
+			continue
+		}
+		link := &pb.TractorLink{Name: run.Host.Name, Boot: run.Host.Boot, LeaseMs: run.Host.LeaseMs}
+		held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld()
+		if held == nil {
+			continue
+		}
+		link.Holds = len(held.Subjects) > 0
+		if link.Holds {
+			link.Subject = held.Subjects[0]
+		}
+		silent = append(silent, link)
+	}
+	return silent
+}
+
+func (r *Replica) propose(c *pb.Command) { r.submit(pb.Encode(c), func(*pb.Result) {}) }
+
+func (r *Replica) tend(link *pb.TractorLink, now *pb.Authority) {
+	holder := now.Holder.GetHost()
+	switch {
+	case link.Holds && holder.GetBoot() != link.Boot:
+		r.Fleet.Wake(link.Subject)
+	case !link.Holds && holder == nil && now.PinnedTo == link.Name:
+		r.offer(link, now)
+	case link.Holds && link.CannotRead != "" && link.BacklogBytes == 0:
+		r.bringAshore(link, now)
+	case link.Holds, link.BacklogBytes > 0, holder.IsTractor(), now.Epoch == 0, now.PinnedTo != "":
+	case now.LastPin == "" || now.LastPin == link.Name:
+		// No operator has put the subject on a server since the tractor last had it.
+		r.giveBack(link, now)
+	}
+}
+
+func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
+	if !r.mayHave(link) {
+		return
+	}
+	id, _ := subject.Parse(link.Subject)
+	if now.Holder == nil && r.Roster.View().Choose(link.Subject, id.Kind, "") == "" {
+		// No host could hand it over. The reason tells this takeover from a repeat of an earlier one.
+		reason := fmt.Sprintf("%s is back, on link %x-%d", link.Name, link.Boot, link.Attachment)
+		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, To: link.Name, Reason: reason}}})
+		return
+	}
+	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: link.Name, Reason: link.Name + " is linked"}}
+	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: wish}}
+	r.propose(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: link.Subject, Item: item}}})
+}
+
+// withHearsay adds to an answer what only the fleet and the leader's clocks know.
+func (r *Replica) withHearsay(t *tenure, answer *pb.Answer) *pb.Answer {
+	if d := answer.GetDescription(); d != nil {
+		d.Tractor = r.Fleet.Of(d.Subject, d.Holder)
+		r.addCannotRead(d)
+	}
+	if wait := answer.GetDescription().GetActionWait(); wait != nil {
+		// The state's clock is that of the last batch.
+		applied := r.state.Clock()
+		wait.RemainingMs -= min(wait.RemainingMs, max(t.clock(r.Clock.Uptime()), applied)-applied)
+		wait.Until = timestamppb.New(r.Clock.Now().Add(time.Duration(wait.RemainingMs) * time.Millisecond))
+	}
+	if holder := answer.GetStanding().GetAuthority().GetHolder().GetHost(); holder.IsTractor() {
+		answer.GetStanding().HolderSilent = r.Fleet.Silent(holder)
+	}
+	return answer
+}
+
+// awaitOutcome waits for a queued request to be answered, and then says how it stands.
+func (r *Replica) awaitOutcome(ctx context.Context, t *tenure, q *pb.Query) *pb.Answer {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(q.WaitMs)*time.Millisecond)
+	defer cancel()
+	for {
+		grown, leave := r.followers.join(q.GetOutcome().Subject)
+		answer := r.state.Query(q)
+		again := answer.GetOutcome().GetReceipt().GetStatus() == tesselv1.Status_QUEUED && answer.GetOutcome().GetFailure() == nil
+		if again {
+			select {
+			case <-grown:
+			case <-t.ended:
+				again = false
+			case <-ctx.Done():
+				again = false
+			}
+		}
+		if leave(); !again {
+			return answer
+		}
+	}
+}

@@ -1,0 +1,144 @@
+// Package s3 keeps an archive on an S3-compatible server. It stands apart so that only servers and the CLI link the AWS SDK.
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+)
+
+// retryPause replaces the SDK's 20 s. Callers try again by themselves, and a reader is waiting.
+const retryPause = 250 * time.Millisecond
+
+// Open returns the store at an address, which may also be a folder's. It makes no call.
+func Open(ctx context.Context, address string) (archive.Store, error) {
+	a, err := archive.ParseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	if a.Folder != "" {
+		return archive.Folder(env.Real().FS, a.Folder), nil
+	}
+	// An instance's role needs no stored key, but off EC2 its address may be anyone's. So it is asked only
+	// with AWS_EC2_METADATA_DISABLED=false, which is for servers on EC2. See journal/archive.md.
+	metadata := imds.ClientDisabled
+	if strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false") {
+		metadata = imds.ClientEnabled
+	}
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(a.Region), config.WithEC2IMDSClientEnableState(metadata),
+		config.WithDefaultsMode(aws.DefaultsModeLegacy), config.WithLogger(logging.Nop{}))
+	if err != nil {
+		return nil, fmt.Errorf("reading the AWS settings: %w", err)
+	}
+	client := s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.Region = cmp.Or(o.Region, "us-east-1")
+		if a.Endpoint != "" {
+			o.BaseEndpoint = &a.Endpoint
+		}
+		o.UsePathStyle = o.BaseEndpoint != nil
+		// Not every server takes the SDK's trailing checksums, and each object is read back and hashed anyway.
+		o.RequestChecksumCalculation, o.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
+		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
+			// An outage would spend the SDK's quota of retries at once, and readers would then get a single attempt.
+			r.MaxBackoff, r.RateLimiter = retryPause, ratelimit.None
+		})
+	})
+	return &bucket{a, client}, nil
+}
+
+type bucket struct {
+	archive.Address
+	client *s3.Client
+}
+
+func (b *bucket) String() string { return "s3://" + path.Join(b.Bucket, b.Prefix) }
+
+func (b *bucket) key(name string) *string { return new(path.Join(b.Prefix, name)) }
+
+// Put takes one request, which S3 allows up to 5 GiB.
+func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	ctx, cancel := archive.Bounded(ctx, content.Size())
+	defer cancel()
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.Bucket, Key: b.key(name), Body: io.NewSectionReader(content, 0, content.Size()), ContentLength: new(content.Size()),
+	})
+	return err
+}
+
+func (b *bucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	ctx, cancel := archive.Bounded(ctx, length)
+	defer cancel()
+	got, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.Bucket, Key: b.key(name), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))})
+	switch {
+	case codeOf(err) == "NoSuchKey":
+		return nil, fmt.Errorf("%s: %w", name, archive.ErrMissing)
+	case codeOf(err) == "InvalidRange":
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	defer got.Body.Close()
+	if offset > 0 && got.ContentRange == nil && aws.ToInt64(got.ContentLength) != 0 {
+		return nil, fmt.Errorf("%s ignores the range of a read", b)
+	}
+	data := bytes.NewBuffer(make([]byte, 0, min(length, max(aws.ToInt64(got.ContentLength), 0))+bytes.MinRead))
+	_, err = data.ReadFrom(io.LimitReader(got.Body, length))
+	return data.Bytes(), err
+}
+
+func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[archive.Object, error] {
+	prefix := *b.key(folder) + "/"
+	return func(yield func(archive.Object, error) bool) {
+		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.Bucket, Prefix: &prefix, Delimiter: new("/")})
+		for pages.HasMorePages() {
+			ctx, cancel := archive.Bounded(ctx, 0)
+			page, err := pages.NextPage(ctx)
+			if cancel(); err != nil {
+				yield(archive.Object{}, err)
+				return
+			}
+			for _, o := range page.Contents {
+				if name := strings.TrimPrefix(aws.ToString(o.Key), prefix); name != "" && !yield(archive.Object{Name: name, Size: aws.ToInt64(o.Size)}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	ctx, cancel := archive.Bounded(ctx, 0)
+	defer cancel()
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.Bucket, Key: b.key(name)})
+	if codeOf(err) == "NoSuchKey" {
+		return nil
+	}
+	return err
+}
+
+func codeOf(err error) string {
+	if answer, ok := errors.AsType[smithy.APIError](err); ok {
+		return answer.ErrorCode()
+	}
+	return ""
+}

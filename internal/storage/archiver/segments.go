@@ -1,0 +1,59 @@
+package archiver
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// Segments is a site's sealed history in an archive. A segment's name has its hash, so sites that descend from one backup can share it.
+type Segments struct {
+	Store archive.Store
+	Site  string
+}
+
+// Folder holds a shard's segments.
+func (s Segments) Folder(shard uint32) string { return fmt.Sprintf("%s/segments/%d", s.Site, shard) }
+
+// Name is that of a segment's object.
+func (s Segments) Name(info segment.Info) string { return s.Folder(info.Shard) + "/" + info.Name() }
+
+// Put uploads a segment's file, and reads it back. It leaves a sound object alone, since that may be a site's last copy, and a bad write could spoil it.
+func (s Segments) Put(ctx context.Context, info segment.Info, data []byte) error {
+	if err := s.Check(ctx, info); !archive.IsBad(err) {
+		return err
+	}
+	return archive.PutChecked(ctx, s.Store, s.Name(info), archive.Bytes(data), info.Hash)
+}
+
+// Check reads all of a segment's object, and compares its hash. One that passes is durable.
+func (s Segments) Check(ctx context.Context, info segment.Info) error {
+	if err := archive.Copy(ctx, s.Store, s.Name(info), info.Bytes, info.Hash, io.Discard); err != nil {
+		return err
+	}
+	return archive.Flush(ctx, s.Store, s.Name(info))
+}
+
+// Sizes lists a shard's objects, by their segments' names.
+func (s Segments) Sizes(ctx context.Context, shard uint32) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for object, err := range s.Store.List(ctx, s.Folder(shard)) {
+		if err != nil {
+			return nil, err
+		}
+		sizes[object.Name] = object.Size
+	}
+	return sizes, nil
+}
+
+// ReadAt is segment.Source's.
+func (s Segments) ReadAt(ctx context.Context, info segment.Info, p []byte, at int64) error {
+	data, err := s.Store.Get(ctx, s.Name(info), at, int64(len(p)))
+	if err == nil && copy(p, data) < len(p) {
+		err = fmt.Errorf("%s: %w: it is cut short", s.Name(info), archive.ErrDamaged)
+	}
+	return err
+}

@@ -1,0 +1,80 @@
+package archiver
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// survey is a shard's history at one moment.
+type survey struct {
+	state *store.Shard
+	all   []segment.Info
+	// The first archived of all are in the archive. Those of each level reach up to the entry in through.
+	archived int
+	through  []uint64
+	// share is the shard's part of the limit. The segments up to the entry in evicted do not fit in it.
+	share   int64
+	evicted uint64
+	// dropped is how many local copies there were when none was left to drop.
+	dropped atomic.Int64
+}
+
+func (a *Archiver) surveyAll() {
+	var replicas int64
+	states := make([]*store.Shard, a.Shards)
+	for shard := range states {
+		if states[shard] = a.State(uint32(shard)); states[shard] != nil {
+			replicas++
+		}
+	}
+	for shard, state := range states {
+		if state == nil {
+			a.surveys[shard].Store(nil)
+			continue
+		}
+		archived, all := state.Archived(), state.Segments()
+		next := &survey{state: state, all: all, archived: int(min(archived, uint64(len(all)))), share: (a.Limit + replicas - 1) / replicas}
+		a.surveys[shard].Store(next.after(a.surveys[shard].Load()))
+	}
+}
+
+// after completes a survey from the last, so that its cost does not grow with the history.
+func (s *survey) after(last *survey) *survey {
+	known := 0
+	if last != nil && last.state == s.state && last.archived <= s.archived {
+		if last.archived == s.archived && len(last.all) == len(s.all) && last.share == s.share {
+			return last
+		}
+		known, s.through = last.archived, slices.Clone(last.through)
+	}
+	for _, info := range s.all[known:s.archived] {
+		s.through = append(s.through, make([]uint64, max(int(info.Level)+1-len(s.through), 0))...)
+		s.through[info.Level] = info.Through
+	}
+	for i, room := len(s.all)-1, s.share; i >= 0 && s.share > 0 && s.evicted == 0; i-- {
+		if room -= s.all[i].Bytes; room < 0 && s.all[i].Level == 0 {
+			s.evicted = s.all[i].Through
+		}
+	}
+	return s
+}
+
+func (s *survey) archivedThrough(level uint32) uint64 {
+	if s == nil || int(level) >= len(s.through) {
+		return 0
+	}
+	return s.through[level]
+}
+
+// holds is false for a file that a leader made and never had sealed, which may cover the same entries as one that was.
+func (s *survey) holds(info segment.Info) bool {
+	return s != nil && info.Through <= s.archivedThrough(info.Level) && s.state.History().Has(info)
+}
+
+// evicts keeps each index that no other covers, since every read of old entries starts at those.
+func (s *survey) evicts(info segment.Info) bool {
+	return s.holds(info) && info.Through <= s.evicted && (info.Level == 0 || info.Through <= s.archivedThrough(info.Level+1))
+}

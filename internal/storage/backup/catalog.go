@@ -1,0 +1,280 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+)
+
+const (
+	// A continuous backup keeps its newest series, and the last of each hour for keptFor.
+	keptSeries = 2
+	keptFor    = 24 * time.Hour
+	// mostPointBytes is room for the parts of a live state of several TB.
+	mostPointBytes = 32 << 20
+	timeLayout     = "20060102T150405.000Z"
+)
+
+// ErrNoBackup says that an archive has no such backup.
+var ErrNoBackup = errors.New("there is no such backup")
+
+// Catalog is a site's backups in an archive. A series is one backup's stream, stored in parts.
+// A point says which of those parts lead up to a cut, and is written only when all that it needs is there.
+type Catalog struct {
+	Store         archive.Store
+	Cluster, Site string
+}
+
+func (s *Service) catalog() Catalog { return Catalog{s.Archive, s.Cluster, s.Site} }
+
+func (c Catalog) folder(name string) string {
+	return fmt.Sprintf("%s/backups/%s/%s", c.Site, c.Cluster, name)
+}
+
+type series struct {
+	continuous bool
+	beganMS    int64
+	siteID     uint64
+}
+
+func seriesOf(p *pb.BackupProgress) series { return series{p.Continuous, p.BeganUnixMs, p.SiteId} }
+
+func (s series) String() string {
+	kind := "single"
+	if s.continuous {
+		kind = "continuous"
+	}
+	return fmt.Sprintf("%s-%x-%x", kind, s.beganMS, s.siteID)
+}
+
+func parseSeries(name string) (s series, ok bool) {
+	kind, rest, _ := strings.Cut(name, "-")
+	s.continuous = kind == "continuous"
+	_, err := fmt.Sscanf(rest, "%x-%x", &s.beganMS, &s.siteID)
+	return s, err == nil && s.String() == name
+}
+
+// A point's name sorts by its time.
+type point struct {
+	taken  time.Time
+	series series
+}
+
+func (p point) String() string { return p.taken.Format(timeLayout) + "-" + p.series.String() }
+
+func parsePoint(name string) (p point, ok bool) {
+	taken, rest, _ := strings.Cut(name, "-")
+	var err error
+	p.taken, err = time.Parse(timeLayout, taken)
+	p.series, ok = parseSeries(rest)
+	return p, ok && err == nil
+}
+
+// points lists the oldest first.
+func (c Catalog) points(ctx context.Context) (points []point, _ error) {
+	for object, err := range c.Store.List(ctx, c.folder("points")) {
+		if err != nil {
+			return nil, err
+		}
+		if p, ok := parsePoint(object.Name); ok {
+			points = append(points, p)
+		}
+	}
+	return points, nil
+}
+
+func partName(of series, part *pb.BackupPart) string { return fmt.Sprintf("%s.%x", of, part.Hash) }
+
+func (c Catalog) readPart(ctx context.Context, of series, part *pb.BackupPart, to io.Writer) error {
+	var hash archive.Hash
+	copy(hash[:], part.Hash)
+	return archive.Copy(ctx, c.Store, c.folder("parts/"+partName(of, part)), part.Bytes, hash, to)
+}
+
+// save writes a small object in a backup's own framing, which gives it a format and a checksum.
+func (c Catalog) save(ctx context.Context, name string, p *pb.BackupProgress) error {
+	var data bytes.Buffer
+	w := newFrameWriter(&data)
+	manifest := &pb.Manifest{Cluster: c.Cluster, Site: c.Site, Taken: cmp.Or(p.Cut.GetTaken(), timestamppb.New(time.UnixMilli(p.BeganUnixMs))), Shards: uint32(max(len(p.Cut.GetShards()), len(p.Marks)))}
+	if err := errors.Join(w.begin(manifest), w.send(pb.Encode(p))); err != nil {
+		return err
+	}
+	return archive.PutChecked(ctx, c.Store, c.folder(name), archive.Bytes(data.Bytes()), sha256.Sum256(data.Bytes()))
+}
+
+func (c Catalog) load(ctx context.Context, name string) (*pb.BackupProgress, error) {
+	data, err := c.Store.Get(ctx, c.folder(name), 0, mostPointBytes)
+	if err != nil {
+		return nil, err
+	}
+	r, p := newFrameReader(bytes.NewReader(data)), new(pb.BackupProgress)
+	if _, err = r.begin(); err == nil {
+		err = r.receive(p)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", c.folder(name), archive.ErrDamaged, err)
+	}
+	return p, nil
+}
+
+// publish names a point for its time. If a clock that was ahead has named one, this one goes just after it, so that it is still the newest.
+func (c Catalog) publish(ctx context.Context, p *pb.BackupProgress, now time.Time) (name string, _ error) {
+	points, err := c.points(ctx)
+	if err != nil {
+		return "", err
+	}
+	next := point{p.Cut.GetTaken().AsTime(), seriesOf(p)}
+	if len(points) > 0 && points[len(points)-1].taken.After(now) {
+		next.taken = points[len(points)-1].taken.Add(time.Millisecond)
+	}
+	return next.String(), c.save(ctx, "points/"+next.String(), p)
+}
+
+// latestCut names the object that says how far a site had come, whether or not a backup got that far.
+func latestCut(siteID uint64) string { return fmt.Sprintf("latest-cut-%x", siteID) }
+
+// unfinished names the progress of a series that has no point yet.
+func unfinished(siteID uint64) string { return fmt.Sprintf("unfinished-%x", siteID) }
+
+// kept picks the points of a site's continuous backup that stay. The newest series has two, in case one is lost.
+func kept(points []point, now time.Time) (keep []point) {
+	seen, hours := map[series]int{}, map[time.Time]bool{}
+	for _, p := range slices.Backward(points) {
+		seen[p.series]++
+		hour := p.taken.Truncate(time.Hour)
+		if seen[p.series] == 1 && (len(seen) <= keptSeries || !hours[hour] && now.Sub(p.taken) < keptFor) || seen[p.series] == 2 && len(seen) == 1 {
+			keep, hours[hour] = append(keep, p), true
+		}
+	}
+	return keep
+}
+
+// prunePoints touches only the continuous backup of this very site, and returns the points that are left of all.
+func (c Catalog) prunePoints(ctx context.Context, siteID uint64, now time.Time) (left []point, _ error) {
+	all, err := c.points(ctx)
+	if err != nil {
+		return nil, err
+	}
+	others := func(p point) bool { return !p.series.continuous || p.series.siteID != siteID }
+	keep := kept(slices.DeleteFunc(slices.Clone(all), others), now)
+	for _, p := range all {
+		if others(p) || slices.Contains(keep, p) {
+			left = append(left, p)
+		} else if err := c.Store.Delete(ctx, c.folder("points/"+p.String())); err != nil {
+			return nil, err
+		}
+	}
+	return left, nil
+}
+
+// prune also deletes this site's parts that no point needs, unless their series may still be under way. latest was just published.
+func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.Time) error {
+	left, err := c.prunePoints(ctx, latest.SiteId, now)
+	if err != nil {
+		return err
+	}
+	return c.deleteParts(ctx, func(s series) bool {
+		over := s.continuous && latest.Continuous && s.beganMS < latest.BeganUnixMs || now.Sub(time.UnixMilli(s.beganMS)) > abandonedAfter
+		return s.siteID == latest.SiteId && over && !slices.ContainsFunc(left, func(p point) bool { return p.series == s })
+	})
+}
+
+// abandonedAfter is longer than a single backup waits for the archive to take a site's whole history.
+const abandonedAfter = 90 * 24 * time.Hour
+
+func (c Catalog) deleteParts(ctx context.Context, doomed func(series) bool) error {
+	for object, err := range c.Store.List(ctx, c.folder("parts")) {
+		name, _, _ := strings.Cut(object.Name, ".")
+		if s, ok := parseSeries(name); ok && doomed(s) {
+			err = c.Store.Delete(ctx, c.folder("parts/"+object.Name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// List gives the backups, oldest first, with their names and times.
+func (c Catalog) List(ctx context.Context) (*pb.BackupList, error) {
+	points, err := c.points(ctx)
+	list := new(pb.BackupList)
+	for _, p := range points {
+		list.Backups = append(list.Backups, &pb.BackupSummary{Cluster: c.Cluster, Site: c.Site, Name: p.String(), Taken: timestamppb.New(p.taken)})
+	}
+	return list, err
+}
+
+// Delete deletes a backup, and the parts that only it needs. Segments stay, since they are the site's history.
+func (c Catalog) Delete(ctx context.Context, name string) error {
+	points, err := c.points(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(points, func(p point) bool { return p.String() == name })
+	if i < 0 {
+		return fmt.Errorf("%w in %s: %q", ErrNoBackup, c.Store, name)
+	}
+	of := points[i].series
+	if err := c.Store.Delete(ctx, c.folder("points/"+name)); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(slices.Delete(points, i, i+1), func(p point) bool { return p.series == of }) {
+		return nil
+	}
+	return c.deleteParts(ctx, func(s series) bool { return s == of })
+}
+
+// Open begins to read a backup, or the newest sound point if the name is empty. The reader must be closed.
+func (c Catalog) Open(ctx context.Context, name string) (*Reader, error) {
+	points, err := c.points(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if points = slices.DeleteFunc(points, func(p point) bool { return name != "" && p.String() != name }); len(points) == 0 {
+		return nil, fmt.Errorf("%w of site %q in cluster %q in %s", ErrNoBackup, c.Site, c.Cluster, c.Store)
+	}
+	// The site may have been lost between a bad write of its newest point and the next try.
+	var p *pb.BackupProgress
+	for _, newest := range slices.Backward(points) {
+		name = newest.String()
+		if p, err = c.load(ctx, "points/"+name); !archive.IsBad(err) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	parts, stop := c.streamParts(ctx, p)
+	r, err := Open(ctx, parts)
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	r.archive, r.point, r.stop = c.Store, p, stop
+	r.Summary.Name, r.Summary.Taken = name, p.Cut.GetTaken()
+	// This only adds to what a restore says, so its loss must not stop one.
+	if later, _ := c.load(ctx, latestCut(p.SiteId)); later.GetCut().GetTaken().AsTime().After(r.Summary.Taken.AsTime()) {
+		r.Summary.KnownUntil, r.Summary.LostEntries = later.Cut.Taken, entriesOf(later.Cut)-min(entriesOf(later.Cut), entriesOf(p.Cut))
+	}
+	return r, nil
+}
+
+func entriesOf(cut *pb.Cut) (entries uint64) {
+	for _, shard := range cut.GetShards() {
+		entries += shard.Entries
+	}
+	return entries
+}

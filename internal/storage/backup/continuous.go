@@ -1,0 +1,270 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+)
+
+const (
+	// cutEvery leaves most of MostLoss for failovers and a slow archive.
+	cutEvery = 3 * time.Second
+	// MostLoss is the age at which a continuous backup counts as behind.
+	MostLoss = 30 * time.Second
+	// A restore replays a series' log and fetches each of its parts. These bound both, and then a new series begins.
+	// A live state that is larger than seriesLogBytes is copied only as often as the log outgrows it.
+	seriesLogBytes = 1 << 30
+	seriesCuts     = 1200
+	// auditEvery is how often the parts of a series are looked for, and one is read back.
+	auditEvery = 30 * time.Second
+)
+
+// standing is how the continuous backup stands.
+type standing struct {
+	backedUp time.Time
+	failure  error
+}
+
+// Standing gives the time of the continuous backup and why it cannot go on, if this server keeps it.
+func (s *Service) Standing() (backedUp time.Time, failure error) {
+	if now := s.standing.Load(); now != nil {
+		return now.backedUp, now.failure
+	}
+	return time.Time{}, nil
+}
+
+// Later picks the later of two backups' times. One that is well after now came from a wrong clock, and would hide all that follow.
+func Later(a, b, now time.Time) time.Time {
+	if limit := now.Add(MostLoss); a.After(limit) || b.After(a) && !b.After(limit) {
+		return b
+	}
+	return a
+}
+
+// note records a point, if taken is set, and the outcome of the last try.
+func (s *Service) note(taken time.Time, failure error) {
+	for {
+		old := s.standing.Load()
+		next := &standing{Later(old.backedUp, taken, s.Clock.Now()), failure}
+		if !s.standing.CompareAndSwap(old, next) {
+			continue
+		}
+		if failure != nil && old.failure == nil && !errors.Is(failure, context.Canceled) {
+			s.Log.Warn("the continuous backup cannot go on for now", "error", failure)
+		}
+		return
+	}
+}
+
+// KeepContinuous keeps a continuous backup whenever this server leads the first shard. Two servers that do so for
+// a moment do no harm: parts are named by their hashes, and each point lists its own.
+func (s *Service) KeepContinuous(ctx context.Context) {
+	var keeping *syncx.Group
+	stop := func() {
+		if keeping != nil {
+			keeping.Stop()
+			keeping = nil
+			s.standing.Store(nil)
+		}
+	}
+	defer stop()
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		// Any replica may have to stand in for one that dies, and a busy server's disk cannot make up the gap in time.
+		for shard := range uint32(s.Shards) {
+			if r := s.Replicas.Get(shard); r != nil {
+				r.KeepLog()
+			}
+		}
+		view, changed := s.Roster.Watch()
+		if view.Leaders[0].Link.Name != s.Roster.Name() {
+			stop()
+		} else if keeping == nil {
+			s.standing.Store(new(standing))
+			keeping = syncx.NewGroup()
+			keeping.Go(s.keepSeries)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-tick.C:
+		}
+	}
+}
+
+// keepSeries runs one series after another. Each goes on until the next has a point, so no gap opens while the live state is copied.
+func (s *Service) keepSeries(ctx context.Context) {
+	progress, err := s.lastProgress(ctx)
+	for ; err != nil && syncx.Sleep(ctx, time.Second); progress, err = s.lastProgress(ctx) {
+		s.note(time.Time{}, err)
+	}
+	// Copying a large live state may take longer than a server leads. If that progress is lost, the copy only begins again.
+	next, _ := s.catalog().load(ctx, unfinished(s.Map().GetSiteId()))
+	if next.GetBeganUnixMs() <= progress.GetBeganUnixMs() {
+		next = nil
+	} else if progress == nil {
+		progress, next = next, nil
+	}
+	older := syncx.NewGroup()
+	defer func() { older.Stop() }()
+	for ; ctx.Err() == nil; progress, next = next, nil {
+		st, err := s.newStream(progress, 0)
+		if err != nil {
+			s.note(time.Time{}, err)
+			syncx.Sleep(ctx, time.Second)
+			continue
+		}
+		st.progress.Continuous = true
+		c, current := &continuous{stream: st, firstPoint: older.Stop, spent: syncx.NewBell()}, syncx.NewGroup()
+		current.Go(c.run)
+		select {
+		case <-ctx.Done():
+		case <-c.spent:
+		}
+		if c.hasPoint.Load() {
+			older = current
+		} else {
+			current.Stop()
+		}
+	}
+}
+
+// lastProgress returns nil if there is no series to go on with.
+func (s *Service) lastProgress(ctx context.Context) (*pb.BackupProgress, error) {
+	points, err := s.catalog().points(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range slices.Backward(points) {
+		if !p.series.continuous || p.series.siteID != s.Map().GetSiteId() {
+			continue
+		}
+		progress, err := s.catalog().load(ctx, "points/"+p.String())
+		if archive.IsBad(err) {
+			continue
+		}
+		if err == nil {
+			s.note(progress.Cut.GetTaken().AsTime(), nil)
+		}
+		return progress, err
+	}
+	return nil, nil
+}
+
+// continuous is a series that goes on until it is stopped.
+type continuous struct {
+	*stream
+	// firstPoint is called when older series are no longer needed to bridge a gap, and hasPoint is set after that.
+	firstPoint func()
+	hasPoint   atomic.Bool
+	// spent rings when the series should be replaced.
+	spent syncx.Bell
+	// waiting has the cuts whose segments are not yet all in the archive, oldest first.
+	waiting        []*pb.BackupProgress
+	audited, noted time.Duration
+	// broken is set once a part is known to be lost.
+	broken error
+}
+
+// mostWaiting bounds those cuts. The oldest stays, so that a point comes however far the archive lags.
+const mostWaiting = 16
+
+func (c *continuous) run(ctx context.Context) {
+	defer c.hangUp()
+	c.deliver = func(ctx context.Context) error {
+		stored, err := c.storeParts(ctx)
+		if now := c.Clock.Uptime(); stored != nil && !c.hasPoint.Load() && now-c.noted >= cutEvery {
+			var p pb.BackupProgress
+			c.noted, err = now, errors.Join(err, p.UnmarshalVT(stored), c.catalog().save(ctx, unfinished(c.progress.SiteId), &p))
+		}
+		return err
+	}
+	for c.broken == nil && ctx.Err() == nil {
+		began := c.Clock.Uptime()
+		err := c.insist(ctx, c.reachStoredCut)
+		if err == nil {
+			err = c.publish(ctx)
+		}
+		if err == nil && began-c.audited >= auditEvery {
+			c.audited, err = began, c.audit(ctx)
+		}
+		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > seriesCuts+int((p.StateBytes+p.LogBytes)/partBytes) {
+			c.spent.Ring()
+		}
+		c.note(time.Time{}, err)
+		for c.Clock.Uptime()-began < cutEvery && c.unsent.Len() < partBytes && syncx.Sleep(ctx, followEvery) {
+			if c.followLogs(ctx, -1) != nil {
+				c.hangUp()
+			}
+		}
+	}
+	c.spent.Ring()
+}
+
+// publish makes a point of the newest cut whose segments are all in the archive.
+func (c *continuous) publish(ctx context.Context) error {
+	now, shelf := c.saved().CloneVT(), c.catalog()
+	c.waiting = append(c.waiting[:min(len(c.waiting), mostWaiting-1)], now)
+	if err := shelf.save(ctx, latestCut(now.SiteId), &pb.BackupProgress{Cut: now.Cut}); err != nil {
+		return err
+	}
+	ready := 0
+	for ready < len(c.waiting) && unarchived(c.waiting[ready].Cut, now.Cut.Shards) == 0 {
+		ready++
+	}
+	if ready == 0 {
+		if lag := now.Cut.Taken.AsTime().Sub(c.waiting[0].Cut.Taken.AsTime()); lag > MostLoss/2 {
+			return fmt.Errorf("it waits for %d segments to reach the archive", unarchived(c.waiting[0].Cut, now.Cut.Shards))
+		}
+		return nil
+	}
+	p := c.waiting[ready-1]
+	if _, err := shelf.publish(ctx, p, c.Clock.Now()); err != nil {
+		return err
+	}
+	c.waiting = slices.Delete(c.waiting, 0, ready)
+	c.note(p.Cut.Taken.AsTime(), nil)
+	if !c.hasPoint.Load() {
+		c.firstPoint()
+		c.hasPoint.Store(true)
+	}
+	return nil
+}
+
+// audit ends a series that has lost a part, since only a new one can mend that. It also deletes what is no longer kept.
+func (c *continuous) audit(ctx context.Context) error {
+	shelf, of, sizes := c.catalog(), seriesOf(c.progress), map[string]int64{}
+	for object, err := range c.Archive.List(ctx, shelf.folder("parts")) {
+		if err != nil {
+			return err
+		}
+		sizes[object.Name] = object.Size
+	}
+	parts := c.progress.Parts
+	suspect := slices.IndexFunc(parts, func(part *pb.BackupPart) bool { return sizes[partName(of, part)] != part.Bytes })
+	if suspect < 0 {
+		suspect = rand.N(len(parts))
+	}
+	switch err := shelf.readPart(ctx, of, parts[suspect], io.Discard); {
+	case archive.IsBad(err):
+		c.broken = err
+		return fmt.Errorf("it begins anew: %w", err)
+	case err != nil:
+		return err
+	}
+	if !c.hasPoint.Load() {
+		return nil
+	}
+	return shelf.prune(ctx, c.progress, c.Clock.Now())
+}

@@ -1,0 +1,264 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+var errOutOfOrder = fmt.Errorf("%w: a record is out of order", ErrDamaged)
+
+// Reader reads a backup once, by one of its methods.
+type Reader struct {
+	// Summary has the manifest's part at once, and the rest when the backup has been read.
+	Summary *pb.BackupSummary
+	frames  *frameReader
+	// copies is empty from format 3 on.
+	copies []*pb.CopyMark
+	// These are nil for a file.
+	archive archive.Store
+	point   *pb.BackupProgress
+	stop    func()
+}
+
+// Open reads the start of a backup. Reading ends early if ctx does.
+func Open(ctx context.Context, from io.Reader) (*Reader, error) {
+	frames := newFrameReader(endingReader{ctx, from})
+	m, err := frames.begin()
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, frames: frames, copies: m.Copies}, nil
+}
+
+// Close ends the reads from an archive.
+func (r *Reader) Close() {
+	if r.stop != nil {
+		r.stop()
+	}
+}
+
+type endingReader struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (r endingReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(buffer)
+}
+
+func inShard(id uint32, err error) error {
+	if err != nil {
+		return fmt.Errorf("shard %d of the backup: %w", id, err)
+	}
+	return nil
+}
+
+func (r *Reader) next() (*pb.BackupRecord, error) {
+	record := new(pb.BackupRecord)
+	if err := r.frames.receive(record); err != nil {
+		return nil, err
+	}
+	if record.Shard >= r.Summary.Shards {
+		return nil, errOutOfOrder
+	}
+	return record, nil
+}
+
+// untilCut passes on the records before a file's cut, or before the last of those that a point has.
+func (r *Reader) untilCut(use func(*pb.BackupRecord) error) (*pb.Cut, error) {
+	var end uint64
+	for _, part := range r.point.GetParts() {
+		end += uint64(part.Bytes)
+	}
+	for {
+		record, err := r.next()
+		switch cut := record.GetCut(); {
+		case err != nil:
+		case cut == nil:
+			err = use(record)
+		case len(cut.Shards) != int(r.Summary.Shards) || cut.Taken.CheckValid() != nil:
+			err = errOutOfOrder
+		case r.frames.offset >= end:
+			r.Summary.Taken = cut.Taken
+			return cut, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// nextSegment reads one from a file, unchecked.
+func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
+	for data == nil || int64(len(data)) < info.Bytes {
+		record, err := r.next()
+		if err != nil {
+			return info, nil, err
+		}
+		part := record.GetSegment()
+		named, ok := segment.ParseName(part.GetName())
+		if !ok || data != nil && named != info || part.Offset != int64(len(data)) || len(part.Data) == 0 {
+			return info, nil, errOutOfOrder
+		}
+		info, data = named, append(data, part.Data...)
+	}
+	return info, data, nil
+}
+
+// eachSegment gives the files of the segments that a shard lists. A file may hold a few more, from just after its cut.
+func (r *Reader) eachSegment(ctx context.Context, listed []segment.Info, inFile uint64, use func(segment.Info, []byte) error) error {
+	if r.point != nil {
+		inFile = 0
+	}
+	for i := range max(uint64(len(listed)), inFile) {
+		var info segment.Info
+		var data []byte
+		var err error
+		if r.point == nil {
+			info, data, err = r.nextSegment()
+		} else {
+			info = listed[i]
+			err = patiently(ctx, func() (err error) {
+				data = make([]byte, info.Bytes)
+				return archiver.Segments{Store: r.archive, Site: r.Summary.Site}.ReadAt(ctx, info, data, 0)
+			})
+		}
+		switch {
+		case err != nil, i >= uint64(len(listed)):
+		case info != listed[i]:
+			err = errOutOfOrder
+		default:
+			if err = info.Check(data); err == nil {
+				err = use(info, data)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) end() error {
+	if r.point == nil && len(r.copies) == 0 {
+		if record, err := r.next(); err != nil {
+			return err
+		} else if !record.GetEnd() {
+			return errOutOfOrder
+		}
+	}
+	r.Summary.Bytes = r.frames.offset
+	return r.frames.end()
+}
+
+// eachCopy reads a backup of format 1 or 2.
+func (r *Reader) eachCopy(use func(id uint32) error) error {
+	for id := range r.Summary.Shards {
+		err := use(id)
+		// What is wrong with the file comes before what that made of the copy.
+		if broken := r.frames.err; broken != nil && !errors.Is(broken, io.EOF) {
+			return broken
+		}
+		if err != nil {
+			return inShard(id, err)
+		}
+		if err := r.frames.nextSection(); err != nil {
+			return err
+		}
+	}
+	return r.end()
+}
+
+// Skim checks only that a file is whole, by its checksums.
+func (r *Reader) Skim() error {
+	if len(r.copies) > 0 {
+		return r.eachCopy(func(uint32) error { return nil })
+	}
+	cut, err := r.untilCut(func(*pb.BackupRecord) error { return nil })
+	for _, reached := range cut.GetShards() {
+		for i := uint64(0); i < reached.GetSegments() && err == nil; i++ {
+			_, _, err = r.nextSegment()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.end()
+}
+
+// Verify also checks every hash chain. It unpacks the live state into an empty store, and then one shard's segments at a time.
+func (r *Reader) Verify(ctx context.Context, scratch *store.Store) error {
+	return r.unpack(ctx, scratch, nil, func(id uint32) error {
+		for _, info := range scratch.Segments().Of(id) {
+			if err := scratch.Segments().Remove(info); err != nil {
+				return err
+			}
+		}
+		return scratch.Drop(id)
+	})
+}
+
+// unpack fills an empty store, and calls done for each shard in turn. With an archive, the segments go there unless they come
+// from it. Their hashes then vouch for them, and the chains are not read, so that the time does not grow with the history.
+func (r *Reader) unpack(ctx context.Context, into *store.Store, to archive.Store, done func(id uint32) error) error {
+	r.Summary.Verified = to == nil || len(r.copies) > 0
+	finish := func(id uint32, fill func(*store.Shard) error) error {
+		state, err := into.Shard(id)
+		if err == nil {
+			err = fill(state)
+		}
+		if err == nil {
+			err = state.Inspect(func(tables shard.Reader) error { return shard.Census(tables, r.Summary, ctx.Err) })
+		}
+		if err != nil {
+			return err
+		}
+		return done(id)
+	}
+	if len(r.copies) > 0 {
+		return r.eachCopy(func(id uint32) error {
+			return finish(id, func(state *store.Shard) error {
+				return state.Import(store.Mark{Index: r.copies[id].GetIndex(), Term: r.copies[id].GetTerm()}, r.frames)
+			})
+		})
+	}
+	cut, err := r.replay(ctx, into)
+	if err != nil {
+		return err
+	}
+	inPlace := to != nil && to == r.archive
+	if inPlace {
+		if err := r.noteMissing(ctx, into); err != nil {
+			return err
+		}
+	}
+	keep := into.Segments().Install
+	if to != nil {
+		keep = func(info segment.Info, data []byte) error {
+			return patiently(ctx, func() error { return archiver.Segments{Store: to, Site: r.Summary.Site}.Put(ctx, info, data) })
+		}
+	}
+	for id := range r.Summary.Shards {
+		if err := finish(id, func(state *store.Shard) error {
+			if inPlace {
+				return nil
+			}
+			return r.eachSegment(ctx, state.Segments(), cut.Shards[id].GetSegments(), keep)
+		}); err != nil {
+			return inShard(id, err)
+		}
+	}
+	return r.end()
+}

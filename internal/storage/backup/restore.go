@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+)
+
+// clockSlack is by how much the clocks of a backup's site and of its restore may differ.
+const clockSlack = time.Minute
+
+// Restore fills an empty store from the backup, for the site of a map. to is that site's archive, or nil if it has none.
+// now reads the wall clock. After an error the store must be deleted.
+func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Store, site *pb.SiteMap, now func() time.Time) error {
+	if err := r.checkClock(now()); err != nil {
+		return err
+	}
+	if err := r.unpack(ctx, into, to, func(uint32) error { return nil }); err != nil {
+		return err
+	}
+	// A file gives its time only at its cut.
+	if err := r.checkClock(now()); err != nil {
+		return err
+	}
+	restoration := r.restoration(now())
+	r.Summary.EpochFloor = restoration.EpochFloor
+	for id := range r.Summary.Shards {
+		state, err := into.Shard(id)
+		if err != nil {
+			return err
+		}
+		if to != nil {
+			restoration.Archived = uint64(len(state.Segments()))
+		}
+		mark := multiraft.Seed(max(state.Mark().Index, 1)+1, site.Groups[id].Want)
+		if _, err := state.Apply([]*pb.Batch{{Format: shard.BatchFormat, Restore: restoration}}, store.Mark(mark)); err != nil {
+			return err
+		}
+		if err := state.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) checkClock(now time.Time) error {
+	if taken := r.Summary.Taken.AsTime(); now.Add(clockSlack).Before(taken) {
+		return fmt.Errorf("this machine's clock shows %s, and the backup was taken later, at %s", now.UTC().Format(time.RFC3339), taken.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// restoration takes its epoch floor from the clock, since nothing else orders two restores of one
+// backup. No subject begins an epoch each millisecond, so no site's epochs overtake that clock.
+func (r *Reader) restoration(now time.Time) *pb.Restoration {
+	taken := r.Summary.Taken.AsTime().UnixMilli()
+	until := max(now.UnixMilli(), taken)
+	return &pb.Restoration{
+		EpochFloor:  max(uint64(until), r.Summary.HighestEpoch+uint64(until-taken)),
+		TakenUnixMs: taken, UntilUnixMs: until + clockSlack.Milliseconds(),
+	}
+}

@@ -1,0 +1,232 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// DefaultRate is how many MiB a second a backup reads.
+const DefaultRate = 32
+
+const (
+	// stallTime bounds a backup that gets nowhere, or whose reader takes nothing.
+	stallTime  = time.Minute
+	pieceBytes = 1 << 20
+)
+
+// Config is a server, as backups need it.
+type Config struct {
+	Cluster, Site string
+	Shards        int
+	Map           func() *pb.SiteMap
+	Roster        *membership.Roster
+	Replicas      *replica.Set
+	// Dial opens a stream that another server passes to Serve.
+	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
+	// ReadSegment returns a sound copy from wherever there is one.
+	ReadSegment func(context.Context, segment.Info) ([]byte, error)
+	// Archive is nil if the site has none.
+	Archive archive.Store
+	Clock   env.Clock
+	Log     *slog.Logger
+}
+
+// Service takes backups, and gives this server's shards to those that others take.
+type Service struct {
+	Config
+	tasks  *syncx.Group
+	taking atomic.Bool
+	// standing is nil unless this server keeps the continuous backup.
+	standing atomic.Pointer[standing]
+}
+
+// New returns a service, which must be closed.
+func New(cfg Config) *Service { return &Service{Config: cfg, tasks: syncx.NewGroup()} }
+
+// Close ends this server's part in every backup.
+func (s *Service) Close() { s.tasks.Stop() }
+
+// Take takes a backup of the site, or goes on with one. A server takes one at a time.
+func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send func(*tesselv1.BackupPiece) error) error {
+	var progress *pb.BackupProgress
+	if len(req.Resume) > 0 {
+		if progress = new(pb.BackupProgress); progress.UnmarshalVT(req.Resume) != nil || progress.Continuous || req.ToArchive != (len(progress.Parts) > 0) {
+			return errBadResume
+		}
+	}
+	if req.ToArchive && s.Archive == nil {
+		return refusal.New(refusal.Invalid, "this server's settings name no archive")
+	}
+	st, err := s.newStream(progress, req.MibPerSecond)
+	if err != nil {
+		return err
+	}
+	if s.taking.Swap(true) {
+		return refusal.New(refusal.Overloaded, "this server is taking a backup already")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	finish := sync.OnceFunc(func() {
+		cancel()
+		s.taking.Store(false)
+	})
+	defer finish()
+	defer st.hangUp()
+	watched := func(piece *tesselv1.BackupPiece) error {
+		// A write to a reader that has stopped never returns, so the timer makes way for the next backup.
+		defer time.AfterFunc(stallTime, finish).Stop()
+		err := send(piece)
+		if err != nil {
+			cancel()
+		}
+		return err
+	}
+	take := st.toFile
+	if req.ToArchive {
+		take = st.toArchive
+	}
+	switch err := take(ctx, watched); {
+	case errors.Is(err, errLostSegment) && ctx.Err() == nil: // Another server would get no further.
+		return refusal.New(refusal.WrongState, "%v", err)
+	case err != nil:
+		return refusal.New(refusal.Unavailable, "the backup broke off: %v", err)
+	}
+	return nil
+}
+
+func (st *stream) toFile(ctx context.Context, send func(*tesselv1.BackupPiece) error) error {
+	st.deliver = func(ctx context.Context) error {
+		for st.unsent.Len() > 0 && ctx.Err() == nil {
+			piece := &tesselv1.BackupPiece{Data: bytes.Clone(st.unsent.Next(pieceBytes))}
+			if piece.Continued = st.unsent.Len() > 0; !piece.Continued {
+				piece.Resume = pb.Encode(st.saved())
+			}
+			if err := send(piece); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	}
+	if st.progress.Cut == nil {
+		if err := st.insist(ctx, st.reachCut); err != nil {
+			return err
+		}
+	}
+	if err := st.insist(ctx, st.copySegments); err != nil || st.progress.Ended {
+		return err
+	}
+	st.progress.Ended = true
+	return st.write(ctx, &pb.BackupRecord{Record: &pb.BackupRecord_End{End: true}})
+}
+
+// toArchive sends a piece whenever it has got further.
+func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece) error) error {
+	shelf := st.catalog()
+	tell := func() error { return send(&tesselv1.BackupPiece{Resume: pb.Encode(st.saved())}) }
+	st.deliver = func(ctx context.Context) error {
+		stored, err := st.storeParts(ctx)
+		if stored != nil {
+			err = cmp.Or(send(&tesselv1.BackupPiece{Resume: stored}), err)
+		}
+		return err
+	}
+	if st.progress.Cut == nil {
+		if err := st.insist(ctx, st.reachStoredCut); err != nil {
+			return err
+		}
+	}
+	for before := uint64(0); ; {
+		var shards []*pb.ShardReport
+		if err := st.insist(ctx, func(ctx context.Context) (err error) {
+			shards, err = st.askAll(ctx, pb.BackupOrder_REPORT)
+			return err
+		}); err != nil {
+			return err
+		}
+		lacking := unarchived(st.progress.Cut, shards)
+		if lacking == 0 {
+			break
+		}
+		if lacking != before {
+			if err := tell(); err != nil {
+				return err
+			}
+		}
+		if before = lacking; !syncx.Sleep(ctx, followEvery) {
+			return ctx.Err()
+		}
+	}
+	for shard := range uint32(st.Shards) {
+		if err := st.insist(ctx, func(ctx context.Context) error { return st.replaceLost(ctx, shard, tell) }); err != nil {
+			return err
+		}
+	}
+	var name string
+	if err := st.insist(ctx, func(ctx context.Context) (err error) {
+		name, err = shelf.publish(ctx, st.saved(), st.Clock.Now())
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := shelf.prune(ctx, st.progress, st.Clock.Now()); err != nil {
+		st.Log.Warn("could not delete what earlier backups left in the archive", "error", err)
+	}
+	return send(&tesselv1.BackupPiece{Name: name, Taken: st.progress.Cut.Taken})
+}
+
+var errLostSegment = errors.New("the archive has lost a segment, and no server could supply it")
+
+// replaceLost uploads the segments of a shard's cut that its log counts as archived, and the archive's listing lacks.
+func (st *stream) replaceLost(ctx context.Context, shard uint32, tell func() error) error {
+	if st.progress.Cut.Shards[shard].Segments == 0 {
+		return nil
+	}
+	archived := archiver.Segments{Store: st.Archive, Site: st.Site}
+	sizes, err := archived.Sizes(ctx, shard)
+	if err != nil {
+		return err
+	}
+	if err := st.eachSegment(ctx, shard, 0, func(ctx context.Context, info segment.Info) error {
+		if sizes[info.Name()] == info.Bytes {
+			return nil
+		}
+		data, err := st.ReadSegment(ctx, info)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errLostSegment, err)
+		}
+		if err := archived.Put(ctx, info, data); err != nil {
+			return err
+		}
+		st.wroteAt = st.Clock.Uptime()
+		return tell()
+	}); err != nil {
+		return err
+	}
+	return tell()
+}
+
+// unarchived counts the segments of a cut that the archive lacks, by a later report.
+func unarchived(cut *pb.Cut, now []*pb.ShardReport) (segments uint64) {
+	for shard, then := range cut.Shards {
+		segments += then.Segments - min(then.Segments, now[shard].GetArchived())
+	}
+	return segments
+}

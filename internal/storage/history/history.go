@@ -1,0 +1,106 @@
+// Package history keeps a server's segments. It seals its shards' entries behind
+// their writers, fetches the segments that it lacks, serves its own to other
+// servers, and reads them all again from time to time.
+package history
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// lookEvery is how often each shard is looked at. One that has not changed costs a few comparisons.
+const lookEvery = 500 * time.Millisecond
+
+// Archive keeps segments outside the site. Its methods but ReadAt must be quick.
+type Archive interface {
+	segment.Source
+	// Holds says that it has a checked copy, so the site need not have three.
+	Holds(segment.Info) bool
+	// Evicts says that a segment is past the limit on local history, and is not to be fetched.
+	Evicts(segment.Info) bool
+}
+
+// Config is a keeper's server.
+type Config struct {
+	Store    *store.Store
+	Replicas *replica.Set
+	Roster   *membership.Roster
+	// Map returns the newest site map, or nil.
+	Map func() *pb.SiteMap
+	// Dial opens a connection to another server's Serve.
+	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
+	// Full says that the disk is down to its reserve.
+	Full func() bool
+	// Archive is nil unless the site has one.
+	Archive Archive
+	// MostRate bounds the bytes a second that repairs fetch, and that they are sent. Zero leaves that to callers' waits.
+	MostRate int
+	Clock    env.Clock
+	Log      *slog.Logger
+}
+
+// Keeper looks after one server's segments.
+type Keeper struct {
+	Config
+	folder *segment.Folder
+	tasks  *syncx.Group
+	peers  peers
+
+	sealing, fetching, sending throttle
+
+	// mu guards the rest.
+	mu      sync.Mutex
+	surveys map[uint32]*survey
+	repair  repair
+	// disputed has the segments whose entries are not those on this server's tape.
+	disputed map[segment.Info]bool
+	// announced is the last report, which was made at announcedAt.
+	announced   *pb.HistoryReport
+	announcedAt time.Duration
+}
+
+// Start makes the keeper the store's way to segments that are elsewhere.
+func Start(cfg Config) *Keeper {
+	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}}
+	k.peers.init(cfg.Dial)
+	k.repair = repair{under: map[segment.Info]bool{}, failed: map[segment.Info]failure{}, due: syncx.NewBell()}
+	k.sealing.init(cfg.Clock, cfg.Replicas.SavesAreSlow)
+	for _, t := range []*throttle{&k.fetching, &k.sending} {
+		t.init(cfg.Clock, cfg.Replicas.RepairSlowsSaves)
+		most := float64(cmp.Or(cfg.MostRate, mostRate))
+		t.bound(min(leastRepairRate, most), most)
+	}
+	cfg.Store.SetSources(func(info segment.Info) []segment.Source { return k.sources(info, nil) })
+	k.tasks.Go(k.seal)
+	k.tasks.Go(k.watch)
+	k.tasks.Go(k.scrub)
+	for range fetchers {
+		k.tasks.Go(k.fetch)
+	}
+	return k
+}
+
+// Close stops all work, and ends the connections.
+func (k *Keeper) Close() {
+	k.tasks.Stop()
+	k.peers.close()
+}
+
+// shards is how many the site has, or 0 until that is known.
+func shards(m *pb.SiteMap) uint32 { return uint32(max(len(m.GetGroups())-1, 0)) }
+
+func (k *Keeper) archived(info segment.Info) bool { return k.Archive != nil && k.Archive.Holds(info) }
+
+func (k *Keeper) evicted(info segment.Info) bool { return k.Archive != nil && k.Archive.Evicts(info) }

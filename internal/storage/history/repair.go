@@ -1,0 +1,177 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// A repair has no state but the files that have come. So it goes on through any election or restart, and loses at most the files on their way.
+
+const (
+	// fetchers is how many segments are fetched at once.
+	fetchers = 4
+	// queued is more than can be fetched between two surveys.
+	queued = 4096
+	// For part of each restEvery repairs rest, so that the gauge of saves learns what is usual without them.
+	restEvery, restFor = 10 * time.Second, 400 * time.Millisecond
+	// rateMemory is about how far back the reported rate looks.
+	rateMemory = 5 * time.Second
+)
+
+var refetch = syncx.Backoff{First: time.Second, Last: time.Minute}
+
+type repair struct {
+	queue []segment.Info
+	// under has the segments that are on their way.
+	under  map[segment.Info]bool
+	failed map[segment.Info]failure
+	due    syncx.Bell
+
+	// fetched and busy are the bytes and the time of recent work, which fade. countedAt is when they last did.
+	fetched, busy float64
+	countedAt     time.Duration
+}
+
+type failure struct {
+	count     int
+	notBefore time.Duration
+	why       error
+}
+
+// plan queues what should be fetched now, taking from the shards in turn.
+func (k *Keeper) plan(now time.Duration) {
+	r := &k.repair
+	r.age(now)
+	var left [][]segment.Info
+	copying := false
+	for _, shard := range slices.Sorted(maps.Keys(k.surveys)) {
+		s := k.surveys[shard]
+		if copying = copying || s.of.replica.State().Importing(); len(s.absent) > 0 {
+			left = append(left, s.absent)
+		}
+	}
+	maps.DeleteFunc(r.failed, func(info segment.Info, last failure) bool {
+		return k.surveys[info.Shard] == nil || k.folder.Has(info) || now > last.notBefore+refetch.Last
+	})
+	// Live state goes first.
+	if r.queue = nil; copying || k.Full() {
+		return
+	}
+	for len(left) > 0 && len(r.queue) < queued {
+		for i, absent := range left {
+			next := absent[len(absent)-1]
+			if left[i] = absent[:len(absent)-1]; now >= r.failed[next].notBefore {
+				r.queue = append(r.queue, next)
+			}
+		}
+		left = slices.DeleteFunc(left, func(absent []segment.Info) bool { return len(absent) == 0 })
+	}
+	if len(r.queue) > 0 {
+		r.due.Ring()
+	}
+}
+
+func (r *repair) age(now time.Duration) {
+	passed := (now - r.countedAt).Seconds()
+	if r.countedAt = now; len(r.under) == 0 && len(r.queue) == 0 {
+		r.fetched, r.busy = 0, 0
+		return
+	}
+	fade := math.Exp(-passed / rateMemory.Seconds())
+	r.fetched, r.busy = r.fetched*fade, (r.busy+passed)*fade
+}
+
+func (r *repair) report(to *pb.HistoryReport) {
+	if r.busy > 0 {
+		to.BytesPerSecond = int64(r.fetched / r.busy)
+	}
+	for info, last := range r.failed {
+		if obstacle := refusal.Clip(fmt.Sprintf("%v: %v", info, last.why)); to.Obstacle == "" || obstacle < to.Obstacle {
+			to.Obstacle = obstacle
+		}
+	}
+	to.Unavailable = uint32(len(r.failed))
+}
+
+func (k *Keeper) fetch(ctx context.Context) {
+	for ctx.Err() == nil {
+		if info, found := k.take(); found {
+			k.finish(info, k.fetchOne(ctx, info))
+			continue
+		}
+		select {
+		case <-k.repair.due:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (k *Keeper) take() (next segment.Info, found bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for r := &k.repair; len(r.queue) > 0; {
+		if next, r.queue = r.queue[0], r.queue[1:]; !r.under[next] && !k.folder.Has(next) {
+			r.under[next] = true
+			r.due.Ring()
+			return next, true
+		}
+	}
+	return next, false
+}
+
+func (k *Keeper) finish(info segment.Info, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	r := &k.repair
+	if delete(r.under, info); err == nil {
+		r.fetched += float64(info.Bytes)
+		delete(r.failed, info)
+		return
+	}
+	count := r.failed[info].count + 1
+	r.failed[info] = failure{count, k.Clock.Uptime() + refetch.After(count), err}
+}
+
+var errNoHolder = errors.New("no server that may have it is heard")
+
+func (k *Keeper) fetchOne(ctx context.Context, info segment.Info) error {
+	failed, data := errNoHolder, make([]byte, info.Bytes)
+	for i, source := range k.sources(info, &k.fetching) {
+		err := source.ReadAt(ctx, info, data, 0)
+		if err == nil {
+			if err = k.folder.Install(info, data); !errors.Is(err, segment.ErrDamaged) {
+				return err
+			}
+		}
+		if i > 0 {
+			err = fmt.Errorf("%w; %w", failed, err)
+		}
+		failed = err
+	}
+	// An index holds nothing that the segments below it do not.
+	if r := k.Replicas.Get(info.Shard); r != nil && info.Level > 0 {
+		list := r.State().History()
+		if file, err := k.merge(ctx, list, list.Below(info)); err == nil {
+			return k.folder.Install(info, file.Data)
+		}
+	}
+	return failed
+}
+
+// payForRepair keeps both of a server's sides of repairs to their rates, and to their rests.
+func (t *throttle) payForRepair(ctx context.Context, bytes int) error {
+	if into := time.Duration(t.clock.Now().UnixNano()) % restEvery; into < restFor {
+		syncx.Sleep(ctx, restFor-into)
+	}
+	return t.pay(ctx, bytes)
+}

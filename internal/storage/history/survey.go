@@ -1,0 +1,242 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+const (
+	// recountEvery lets a survey follow the archive's choices, which no count shows.
+	recountEvery = 30 * time.Second
+	// progressEvery spaces the reports that only show progress, since each is news to the whole site.
+	progressEvery = time.Second
+	// heldEvery does the same for those that only show new segments.
+	heldEvery = 5 * time.Second
+)
+
+// survey is what this server lacks of one shard's history.
+type survey struct {
+	of inventory
+	at time.Duration
+	// absent has what is to be fetched, the newest last. Loads read the newest.
+	absent []segment.Info
+	// indexes has those that can be made here.
+	indexes []segment.Info
+	// missing counts only the absent ones that are not archived.
+	missing                    uint32
+	missingBytes, waitingBytes int64
+	// held is the last entry before the first segment that is neither here nor archived.
+	held   uint64
+	strays bool
+	// incomplete says that some segment within the limit on local history is elsewhere, archived or not.
+	incomplete bool
+}
+
+// life is short while there is work, which the archive's word may spare.
+func (s *survey) life() time.Duration {
+	if len(s.absent) > 0 {
+		return progressEvery
+	}
+	return recountEvery
+}
+
+// inventory changes whenever a survey may.
+type inventory struct {
+	replica        *replica.Replica
+	segments, held int
+	freed, losses  uint64
+	// waiting is the last entry whose segments are not to be fetched yet.
+	waiting uint64
+}
+
+func (k *Keeper) watch(ctx context.Context) {
+	for syncx.Sleep(ctx, lookEvery) {
+		k.Survey()
+		k.discard()
+		k.peers.closeIdle()
+	}
+}
+
+// Survey finds what is missing, and tells the site. It must follow each start of a replica and each copy, so that none seems whole meanwhile.
+func (k *Keeper) Survey() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	m, now := k.Map(), k.Clock.Uptime()
+	for shard := range shards(m) {
+		r := k.Replicas.Get(shard)
+		if r == nil {
+			delete(k.surveys, shard)
+			continue
+		}
+		found := inventory{r, len(r.State().Segments()), k.folder.Count(shard), r.State().Freed(), k.folder.Losses(), m.Groups[shard].Awaited(m.ID(k.Roster.Name())).GetHeld()}
+		if last := k.surveys[shard]; last == nil || last.of != found || k.Archive != nil && now-last.at >= last.life() {
+			k.surveys[shard] = k.count(found, now)
+		}
+	}
+	k.plan(now)
+	k.announce(k.report(m), now)
+}
+
+func (k *Keeper) count(of inventory, now time.Duration) *survey {
+	s, list, kept := &survey{of: of, at: now}, of.replica.State().History(), of.replica.State().Kept()
+	// elsewhere has the segments that neither are here nor can be made here.
+	elsewhere := map[segment.Info]bool{}
+	for _, info := range list.All() {
+		if info.Level == 0 && info.After == s.held && (k.folder.Has(info) || k.archived(info)) {
+			s.held = info.Through
+		}
+		switch {
+		case k.folder.Has(info):
+			of.held--
+		case info.Through <= kept && k.evicted(info):
+			elsewhere[info] = true
+		case info.Level == 0 && info.After >= max(of.freed, kept):
+		case info.Level > 0 && !slices.ContainsFunc(list.Below(info), func(below segment.Info) bool { return elsewhere[below] }):
+			s.indexes = append(s.indexes, info)
+		default:
+			elsewhere[info] = true
+			s.lack(info, k.archived(info))
+		}
+	}
+	s.strays = of.held > 0
+	return s
+}
+
+func (s *survey) lack(info segment.Info, archived bool) {
+	s.incomplete = true
+	waits := info.Through <= s.of.waiting
+	if !waits {
+		s.absent = append(s.absent, info)
+	}
+	if archived {
+		return
+	}
+	if s.missing, s.missingBytes = s.missing+1, s.missingBytes+info.Bytes; waits {
+		s.waitingBytes += info.Bytes
+	}
+}
+
+func (k *Keeper) unmadeIndexes(shard uint32) []segment.Info {
+	k.Survey()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if s := k.surveys[shard]; s != nil {
+		return s.indexes
+	}
+	return nil
+}
+
+// report leaves out the shards of which there is nothing to say.
+func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
+	report := &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{}}
+	for shard, s := range k.surveys {
+		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held}
+		// This lets former holders delete their copies. Only history past the limit may rest on the archive.
+		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() && !s.incomplete {
+			said.Since = place.Since
+		}
+		if said.SizeVT() > 0 {
+			report.Shards[shard] = said
+		}
+	}
+	for info := range k.disputed {
+		if s := k.surveys[info.Shard]; s == nil || info.After < s.of.freed {
+			delete(k.disputed, info)
+		} else if name := info.String(); report.Disputed == "" || name < report.Disputed {
+			report.Disputed = name
+		}
+	}
+	k.repair.report(report)
+	return report
+}
+
+func (k *Keeper) announce(report *pb.HistoryReport, now time.Duration) {
+	if report.SizeVT() == 0 {
+		report = nil
+	}
+	if proto.Equal(report, k.announced) || now-k.announcedAt < newsAfter(k.announced, report) {
+		return
+	}
+	k.announced, k.announcedAt = report, now
+	k.Roster.Announce(func(p *pb.Presence) { p.History = report })
+}
+
+// newsAfter is how long after the last report another is worth sending.
+func newsAfter(before, after *pb.HistoryReport) time.Duration {
+	pause := heldEvery
+	if after.GetObstacle() != before.GetObstacle() || after.GetDisputed() != before.GetDisputed() {
+		pause = progressEvery
+	}
+	for _, report := range []*pb.HistoryReport{before, after} {
+		for shard := range report.GetShards() {
+			a, b := before.GetShards()[shard], after.GetShards()[shard]
+			if a.GetSince() != b.GetSince() || (a.GetMissing() == 0) != (b.GetMissing() == 0) || b.GetHeld() < a.GetHeld() {
+				return 0
+			}
+			if b.GetMissing() > 0 {
+				pause = progressEvery
+			}
+		}
+	}
+	return pause
+}
+
+// discard deletes the segments of shards that have three whole replicas elsewhere, and files that lost their place in a log to others.
+func (k *Keeper) discard() {
+	m := k.Map()
+	self := m.ID(k.Roster.Name())
+	if self == 0 {
+		return
+	}
+	for _, info := range k.folder.Damaged() {
+		if info.Shard < shards(m) && (!m.Groups[info.Shard].Keeps(self) || k.evicted(info) || k.superseded(info)) {
+			k.remove(info)
+		}
+	}
+	for shard := range shards(m) {
+		gone := !m.Groups[shard].HoldsHistory(self)
+		if !gone && !k.hasStrays(shard) {
+			continue
+		}
+		for _, info := range k.folder.Of(shard) {
+			// The map may give the shard back while thousands of files go.
+			if gone && !k.Map().Groups[shard].HoldsHistory(self) || k.superseded(info) {
+				k.remove(info)
+			}
+		}
+	}
+}
+
+// hasStrays is true once for each survey that found files which are not on the list.
+func (k *Keeper) hasStrays(shard uint32) (has bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if s := k.surveys[shard]; s != nil {
+		has, s.strays = s.strays, false
+	}
+	return has
+}
+
+// superseded is false for a file past the end of the list, which may yet come to name it.
+func (k *Keeper) superseded(info segment.Info) bool {
+	r := k.Replicas.Get(info.Shard)
+	if r == nil {
+		return false
+	}
+	list := r.State().History()
+	return info.After < list.Through(info.Level) && !list.Has(info)
+}
+
+func (k *Keeper) remove(info segment.Info) {
+	if err := k.folder.Remove(info); err != nil {
+		k.Log.Warn("could not delete a segment", "segment", info.Name(), "error", err)
+	}
+}

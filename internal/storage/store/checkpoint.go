@@ -1,0 +1,99 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
+	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
+)
+
+// Durable is the index of the mark that a crash would leave. The log may be trimmed up to there.
+func (s *Shard) Durable() uint64 { return s.durable.Load() }
+
+// Flush makes all that the shard has applied durable.
+func (s *Shard) Flush() error { return s.inTurn(s.flush) }
+
+// inTurn runs work as the only one that changes the shard on disk. If it fails, so does the store.
+func (s *Shard) inTurn(work func() error) error {
+	if err := s.store.enter(); err != nil {
+		return err
+	}
+	defer s.store.leave()
+	return s.awaitTurn(work)
+}
+
+func (s *Shard) awaitTurn(work func() error) error {
+	select {
+	case s.turn <- struct{}{}:
+	case <-s.store.ended.Done():
+		return context.Cause(s.store.ended)
+	}
+	defer func() { <-s.turn }()
+	return s.unlessGone(work)
+}
+
+// flush writes a checkpoint, while Apply goes on in a new table.
+func (s *Shard) flush() error {
+	last, size := s.freeze()
+	if last == nil {
+		return nil
+	}
+	before := s.saved
+	saved, slips, err := s.save(last)
+	if err != nil {
+		return err
+	}
+	s.saved = saved
+	s.durable.Store(last.mark.Index)
+	s.change(func(next *state) { next.frozen, next.slips = memtable.View{}, slips })
+	last.active.Table.Release()
+	s.store.memory.free(size)
+	if saved.slips.edition != before.slips.edition {
+		return s.slipTape(before).Delete()
+	}
+	return nil
+}
+
+// freeze sets aside what was applied since the last checkpoint, if anything was,
+// and returns the last state in which that was active.
+func (s *Shard) freeze() (last *state, size int64) {
+	successor := s.state.Load().active.Table.Successor()
+	s.change(func(next *state) {
+		if s.unsaved {
+			last, size, s.unsaved = s.state.Load(), s.activeBytes.Swap(0), false
+			next.frozen, next.active, next.beforeActive = last.active, successor.View(), last.count()
+		}
+	})
+	return last, size
+}
+
+// save puts the active table's entries on the tape and its amendments on a slip, and then all else in the database, at once.
+func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err error) {
+	saved = s.saved
+	w := &saver{shard: s.id, old: s.store.diskOf(last), tape: last.tape.Extend(saved.tape.end), draft: s.store.newDraft()}
+	runs := w.runs(last.runs, last.active.Table)
+	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active))
+	if err == nil {
+		w.order(last.beforeActive, saved.tape.end)
+		err = w.rows(last.active.Table)
+	}
+	var small smallTables
+	if err == nil {
+		small, err = w.small(last.active)
+	}
+	if err = errors.Join(err, w.tape.Close(), w.old.close()); err != nil {
+		return checkpoint{}, nil, errors.Join(err, w.draft.abandon())
+	}
+	saved.mark, saved.tape.end = last.mark, w.tape.End()
+	w.draft.set(markArea.of(nil, s.id), saved.encode())
+	err = s.ingest(w.draft, w.replaced, runs)
+	s.change(func(next *state) { next.small = small })
+	// This frees the disk at once, where a deletion would wait for a merge. What a crash leaves goes with the next.
+	for _, span := range w.discarded {
+		if err == nil {
+			err = errors.Join(s.store.db.Excise(context.Background(), span), s.store.failure())
+		}
+	}
+	return saved, slips, err
+}

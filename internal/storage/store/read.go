@@ -1,0 +1,234 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
+)
+
+// pin returns the shard as it stands. The caller must unpin it.
+func (s *Shard) pin() (*state, *disk, error) {
+	s.switching.RLock()
+	defer s.switching.RUnlock()
+	if s.dropped {
+		return nil, nil, ErrClosed
+	}
+	if err := s.store.enter(); err != nil {
+		return nil, nil, err
+	}
+	now := s.state.Load()
+	d := s.store.diskOf(now)
+	if err := d.hold(); err != nil {
+		s.store.leave()
+		return nil, nil, err
+	}
+	now.eachTable((*memtable.Table).Retain)
+	return now, d, nil
+}
+
+// unpin returns how the read ended. If it showed damage the store fails, which no segment can make it do.
+func (s *Shard) unpin(now *state, d *disk, outcome error) error {
+	defer s.store.leave()
+	now.eachTable((*memtable.Table).Release)
+	failed := d.release()
+	if sealed, ok := errors.AsType[*shard.SealedError](outcome); ok && failed == nil {
+		return refusal.New(refusal.Unavailable, "%v", sealed)
+	}
+	if err := errors.Join(outcome, failed); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func (s *state) eachTable(do func(*memtable.Table)) {
+	do(s.active.Table)
+	if s.frozen.Table != nil {
+		do(s.frozen.Table)
+	}
+}
+
+// readLive runs look on the shard as it stands, without its segments. If that shows damage, the store fails.
+func (s *Shard) readLive(look func(shard.Reader, *disk) error) error {
+	now, d, err := s.pin()
+	if err != nil {
+		return err
+	}
+	return s.unpin(now, d, look(now.active.Over(now.frozen.Over(d)), d))
+}
+
+// read runs ask on the shard as it stands. Entries in a segment that cannot be reached make it refuse as unavailable.
+func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (T, error) {
+	return readWithin(s.store.ended, s, ask)
+}
+
+func readWithin[T any](ctx context.Context, s *Shard, ask func(shard.Reader) (T, error)) (answer T, _ error) {
+	if err := s.readLive(func(tables shard.Reader, d *disk) (err error) {
+		d.ctx = ctx
+		answer, err = ask(tables)
+		return err
+	}); err != nil {
+		return *new(T), err
+	}
+	return answer, nil
+}
+
+// describeTime is how long a description waits for recent entries that are not on this server. It can do without them.
+const describeTime = 250 * time.Millisecond
+
+// Excerpt reads what a command lacked.
+func (s *Shard) Excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
+	return readWithin(ctx, s, func(r shard.Reader) (*pb.Excerpt, error) { return shard.Excerpt(r, lack) })
+}
+
+// Query answers from what has been applied, whatever relaxed and wait_ms say.
+// A store that has failed or closed refuses as unavailable, since another replica may answer.
+func (s *Shard) Query(q *pb.Query) *pb.Answer {
+	// These are what a successor asks, thousands at a time.
+	if q.GetLoad().GetAfter() != 0 || q.GetOutcome().GetSequence() != 0 {
+		if cached := recall(s, func(m *shard.Machine) *pb.Answer { return m.CachedQuery(q) }); cached != nil {
+			return cached
+		}
+	}
+	if asked := q.GetOutcome(); asked != nil && asked.Sequence == 0 {
+		if answer := s.outcomeFromMemory(q); answer != nil {
+			return answer
+		}
+	}
+	ctx := s.store.ended
+	if q.GetDescribe() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, describeTime)
+		defer cancel()
+	}
+	answer, err := s.query(ctx, q, s.unpin)
+	if refusal.Is(err, refusal.Unavailable) {
+		return shard.Refused(refusal.From(err))
+	}
+	if err != nil {
+		return shard.Refused(refusal.New(refusal.Unavailable, "%v", err))
+	}
+	if description := answer.GetDescription(); description != nil {
+		description.Shard = s.id
+	}
+	return answer
+}
+
+// outcomeFromMemory answers for a chosen id from the cached head and the filters, or returns nil. A host asks
+// this for each such request, and most are new. It waits for nothing.
+func (s *Shard) outcomeFromMemory(q *pb.Query) *pb.Answer {
+	if !s.writing.TryLock() {
+		return nil
+	}
+	defer s.writing.Unlock()
+	if !s.usable() {
+		return nil
+	}
+	now := s.state.Load()
+	d := s.store.diskOf(now)
+	d.unread = true
+	return s.machine.QuickQuery(now.active.Over(now.frozen.Over(d)).Get, q)
+}
+
+// Peek is Query for one who can do without an answer, and gets nil instead of a refusal. Damage that it meets does not fail
+// the store: every follower would meet the same, and stop a shard that its leader still serves.
+func (s *Shard) Peek(q *pb.Query) *pb.Answer {
+	ctx, cancel := context.WithTimeout(s.store.ended, describeTime)
+	defer cancel()
+	answer, _ := s.query(ctx, q, func(now *state, d *disk, outcome error) error { return errors.Join(outcome, s.unpin(now, d, nil)) })
+	return answer
+}
+
+// query ends its read with unpin.
+func (s *Shard) query(ctx context.Context, q *pb.Query, unpin func(*state, *disk, error) error) (*pb.Answer, error) {
+	now, d, err := s.pin()
+	if err != nil {
+		return nil, err
+	}
+	d.ctx, d.paged = ctx, q.GetJournal() != nil
+	answer, err := now.memo.Query(now.active.Over(now.frozen.Over(d)), q)
+	if err = unpin(now, d, err); err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// Authority says who may write a subject's journal.
+func (s *Shard) Authority(subject string) (*pb.Authority, error) {
+	if cached := recall(s, func(m *shard.Machine) *pb.Authority { return m.CachedAuthority(subject) }); cached != nil {
+		return cached, nil
+	}
+	return read(s, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
+}
+
+// CachedAuthority is Authority for a subject that is in memory, and otherwise nil. It never waits.
+func (s *Shard) CachedAuthority(subject string) *pb.Authority {
+	if !s.writing.TryLock() {
+		return nil
+	}
+	defer s.writing.Unlock()
+	if !s.usable() {
+		return nil
+	}
+	return s.machine.CachedAuthority(subject)
+}
+
+func (s *Shard) usable() bool {
+	return !s.dropped && !s.store.failed.Load() && s.store.ended.Err() == nil
+}
+
+// recall asks the machine between two calls of Apply. It returns nil if the answer is not in memory.
+func recall[T any](s *Shard, ask func(*shard.Machine) *T) *T {
+	s.recalling.Lock()
+	defer s.recalling.Unlock()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.usable() {
+		return nil
+	}
+	return ask(s.machine)
+}
+
+// Pending lists up to limit subjects that have inbox items or unsettled
+// commitments, in order, after the given one.
+func (s *Shard) Pending(after string, limit int) ([]string, error) {
+	return read(s, func(r shard.Reader) ([]string, error) { return shard.Pending(r, after, limit) })
+}
+
+// Sweep is shard.Sweep.
+func (s *Shard) Sweep(after string, limit int, inboxes bool) ([]shard.PendingSubject, error) {
+	return read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit, inboxes) })
+}
+
+// DueByPresence is shard.DueByPresence.
+func (s *Shard) DueByPresence(wallUnixMS int64, holds func(*tesselv1.TractorPresence) bool) ([]*pb.Command, error) {
+	return read(s, func(r shard.Reader) ([]*pb.Command, error) { return shard.DueByPresence(r, wallUnixMS, holds) })
+}
+
+// Outgoing returns the front of each queue that is not empty, for at most limit
+// queues after the given one, or from the first if that is nil. Only an empty
+// list means that there are no more.
+func (s *Shard) Outgoing(after *pb.Parcels, limit int) ([]*pb.Parcels, error) {
+	return read(s, func(r shard.Reader) ([]*pb.Parcels, error) { return shard.Outgoing(r, after, limit) })
+}
+
+// Queues lists all the outgoing queues that are not empty.
+func (s *Shard) Queues() ([]shard.Queue, error) { return read(s, shard.Queues) }
+
+// Front returns the first parcels of a queue, or nil if it is empty.
+func (s *Shard) Front(q shard.Queue) (*pb.Parcels, error) {
+	return read(s, func(r shard.Reader) (*pb.Parcels, error) { return shard.Front(r, q) })
+}
+
+// CountDue is shard.CountDue.
+func (s *Shard) CountDue(fromUnixMS, toUnixMS int64, most int) (int, error) {
+	return read(s, func(r shard.Reader) (int, error) { return shard.CountDue(r, fromUnixMS, toUnixMS, most) })
+}
+
+// Stalled counts what is parked or set aside.
+func (s *Shard) Stalled() (*tesselv1.Stalled, error) { return read(s, shard.Stalled) }

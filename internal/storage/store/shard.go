@@ -1,0 +1,225 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
+	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+	"github.com/tessel-freight/tessel/internal/storage/store/tape"
+	"github.com/tessel-freight/tessel/internal/storage/store/tier"
+)
+
+// Applied is what some batches did.
+type Applied = shard.Applied
+
+// Shard is one replica's state. It is safe for concurrent use: readers see
+// whole calls of Apply only, and never hold one up.
+type Shard struct {
+	store *Store
+	id    uint32
+
+	// turn is held to change the shard on disk, and guards saved. The locks are
+	// taken in this order: turn, writing, switching.
+	turn  chan struct{}
+	saved checkpoint
+	// tailsSweptTo is where the next sweep of kept tails begins. The turn guards it too.
+	tailsSweptTo []byte
+
+	// writing guards the machine and the active table, and is held to replace the state.
+	writing diskLock
+	machine *shard.Machine
+	unsaved bool
+	// recalling lets one reader at a time wait for writing, so that Apply never queues behind many.
+	recalling diskLock
+
+	// switching keeps the tables and the tape from being replaced while a reader pins them.
+	switching diskLock
+	state     atomic.Pointer[state]
+	// dropped is set under all three locks.
+	dropped bool
+
+	durable     atomic.Uint64
+	activeBytes atomic.Int64
+	claimed     atomic.Bool
+	merging     atomic.Bool
+	importing   atomic.Bool
+}
+
+// state is a shard at one moment.
+type state struct {
+	mark      Mark
+	clock     uint64
+	rules     uint32
+	live      []*pb.Run
+	nextDue   int64
+	nextRetry uint64
+	archived  uint64
+	memo      shard.Memo
+	anyDue    bool
+	// headBytes is what the machine's cached heads take.
+	headBytes int
+
+	// active lies over frozen, which lies over the disk. Frozen is there while its
+	// checkpoint is written, and it makes no difference whether the disk has it yet.
+	active, frozen memtable.View
+	tape           *tape.Tape
+	slips          indexdelta.Stack
+	front          front
+	history        segment.List
+	runs           tier.Set
+	small          smallTables
+	// still, if set, is read in place of the database.
+	still *still
+	// beforeActive counts the entries that are older than the active table.
+	beforeActive uint64
+}
+
+func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
+	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1)}
+	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.tape.edition}, saved.front.Front), new(state)
+	if err := s.start(first, saved, t); err != nil {
+		return nil, errors.Join(err, t.Release())
+	}
+	s.state.Store(first)
+	return s, nil
+}
+
+// start makes the shard what the disk holds.
+func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
+	slips, err := s.readSlips(saved)
+	if err != nil {
+		return err
+	}
+	d := &disk{store: s.store, tape: t, slips: slips, front: saved.front}
+	if d.runs, err = tier.Load(d, runArea.of(nil, s.id), rowArea.of(nil, s.id)); err != nil {
+		return errors.Join(err, d.close())
+	}
+	if d.small, err = d.loadSmall(); err != nil {
+		return errors.Join(err, d.close())
+	}
+	machine, err := shard.Open(d)
+	count, _, failed := d.lastOrder()
+	segments, unlisted := shard.Segments(d)
+	if err = errors.Join(err, failed, unlisted, d.close()); err != nil {
+		return err
+	}
+	s.machine, s.saved, s.unsaved = machine, saved, false
+	s.durable.Store(saved.mark.Index)
+	next.active, next.tape, next.slips, next.beforeActive = memtable.New(&s.store.pool).View(), t, slips, count
+	next.runs, next.small = d.runs, d.small
+	next.front, next.history = saved.front, withSegments(segment.List{}, s.id, segments)
+	s.summarize(next, saved.mark)
+	return nil
+}
+
+func (s *Shard) summarize(next *state, mark Mark) {
+	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
+	next.rules, next.memo = s.machine.Rules(), s.machine.Memo()
+	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
+	next.nextDue, next.anyDue = s.machine.NextDue()
+	next.nextRetry = s.machine.NextRetry()
+	next.archived = s.machine.Archived()
+	next.headBytes = s.machine.HeadBytes()
+}
+
+// change replaces the state between two calls of Apply, while no reader is pinning it.
+func (s *Shard) change(edit func(next *state)) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.switching.Lock()
+	defer s.switching.Unlock()
+	next := *s.state.Load()
+	edit(&next)
+	s.state.Store(&next)
+}
+
+// forget gives up what was applied since the last checkpoint.
+func (s *Shard) forget(old *state) {
+	old.active.Table.Release()
+	s.store.memory.free(s.activeBytes.Swap(0))
+}
+
+// unlessGone runs work, under the turn or writing. If it fails, so does the store.
+func (s *Shard) unlessGone(work func() error) error {
+	if s.dropped {
+		return ErrClosed
+	}
+	if err := s.store.failure(); err != nil {
+		return err
+	}
+	if err := work(); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func (s *Shard) fail(err error) error { return s.store.fail(fmt.Errorf("shard %d: %w", s.id, err)) }
+
+// tables is the state machine's view of a shard while it applies.
+type tables struct {
+	memtable.Reader
+	*memtable.Table
+}
+
+// Apply applies batches, which take the shard's log up to through. It keeps
+// nothing that points into them. It waits only if the disk has fallen far behind.
+func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err error) {
+	s.store.memory.awaitRoom(s.store.ended)
+	if err := s.store.enter(); err != nil {
+		return Applied{}, err
+	}
+	defer s.store.leave()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	err = s.unlessGone(func() error {
+		next := *s.state.Load()
+		d, active := s.store.diskOf(&next), next.active.Table
+		result, err := s.machine.Apply(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(s.store.headRoom()))
+		if err = errors.Join(err, d.close()); err != nil {
+			return err
+		}
+		next.active = active.View()
+		next.history = withSegments(next.history, s.id, result.Sealed)
+		s.summarize(&next, through)
+		s.state.Store(&next)
+		size := int64(active.Bytes())
+		// A table that shrinks is counted at its largest.
+		if more := size - s.activeBytes.Load(); more > 0 {
+			s.activeBytes.Store(size)
+			s.store.memory.take(more, size)
+		}
+		applied, s.unsaved = result, true
+		return nil
+	})
+	return applied, err
+}
+
+// Mark says how much of its log the shard has applied. A read that starts later sees all of that.
+func (s *Shard) Mark() Mark { return s.state.Load().mark }
+
+// Clock is the shard's clock, in milliseconds.
+func (s *Shard) Clock() uint64 { return s.state.Load().clock }
+
+// Rules is the newest format of batch that the shard has applied.
+func (s *Shard) Rules() uint32 { return s.state.Load().rules }
+
+// Archived is how many of the shard's first segments have been read back from the archive.
+func (s *Shard) Archived() uint64 { return s.state.Load().archived }
+
+// Runs lists the runs that have not ended, by id. The list must not be changed.
+func (s *Shard) Runs() []*pb.Run { return s.state.Load().live }
+
+// NextRetry returns a reading of the shard's clock before which no retry is due.
+func (s *Shard) NextRetry() uint64 { return s.state.Load().nextRetry }
+
+// NextDue returns the time of the first timer or deadline that has not fired.
+func (s *Shard) NextDue() (unixMS int64, ok bool) {
+	now := s.state.Load()
+	return now.nextDue, now.anyDue
+}

@@ -1,0 +1,302 @@
+// Package store keeps the state of all of a server's shards. Apply writes only to
+// memory. Now and then a shard writes a checkpoint: its new entries go to the end of
+// its tape, their index onto a slip, and its rows into a Pebble database that all
+// shards share. Slips are filed in that database once they have gathered. The Raft
+// log is the only log: after a crash a shard is as it was at its last checkpoint,
+// and is replayed from that Mark.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+	"github.com/tessel-freight/tessel/internal/storage/store/tape"
+)
+
+// ErrClosed is the error of a store that was closed, or of a shard that was dropped.
+var ErrClosed = errors.New("store: closed")
+
+// ErrStuck says that Open or Close gave up. Only the end of the process frees the store.
+var ErrStuck = errors.New("store: left open, since a write is stuck")
+
+const (
+	recentBytes = 112 << 20
+	cacheBytes  = 120 << 20
+	slipBytes   = 48 << 20
+	// leastFilterBytes holds the filters of 25 million keys.
+	leastFilterBytes = 64 << 20
+)
+
+// stuckWait is how long Close waits for a write that a failed disk may hold for ever.
+const stuckWait = 5 * time.Second
+
+// Config says where a store lives and whom it tells of trouble.
+type Config struct {
+	FS vfs.FS
+	// Site is recorded in a new store. One of another site is refused.
+	Dir, Site string
+	// CacheBytes bounds the heads, lanes and slips that are kept in memory. Zero means 120 MiB.
+	// The filters of sorted runs may take half as much again, or 64 MiB if that is more.
+	CacheBytes int64
+	// SegmentDir holds the sealed history. It is in Dir unless this is set.
+	SegmentDir string
+	// SegmentBytes is how many bytes of entries make a segment. Zero means 8 to 32 MiB, the more the fewer shards the store has.
+	SegmentBytes int64
+	Log          *slog.Logger
+	// Fatal is called once if the disk fails or is damaged, after which every
+	// call fails. It must not block or call the store.
+	Fatal func(error)
+}
+
+// Store holds all of a server's shards. It is safe for concurrent use.
+type Store struct {
+	config Config
+	bounds bounds
+
+	db           *pebble.DB
+	tableOptions sstable.WriterOptions
+	// small says that the database is within smallBytes.
+	small        atomic.Bool
+	tapes, slips tape.Folder
+	sealed       segment.Reader
+	// serial numbers drafts and the editions of tapes.
+	serial atomic.Uint64
+
+	pool   memtable.Pool
+	memory memory
+	// mergeDue rings when a shard's runs have changed.
+	mergeDue syncx.Bell
+
+	// ended is cancelled, with the reason, once the store fails or closes.
+	ended  context.Context
+	end    context.CancelCauseFunc
+	failed atomic.Bool
+
+	// gate orders the start of a call against Close, which waits for users.
+	gate                    sync.RWMutex
+	closing, skipsLastFlush atomic.Bool
+	users                   sync.WaitGroup
+
+	// opening is held to open or drop a shard, and guards found, which has the
+	// checkpoints of shards that are not yet open.
+	opening chan struct{}
+	found   map[uint32]checkpoint
+
+	mu     sync.Mutex
+	shards map[uint32]*Shard
+	count  atomic.Int64
+}
+
+// Open opens the store in a folder, or makes one there.
+func Open(config Config) (*Store, error) {
+	cache := cmp.Or(config.CacheBytes, cacheBytes)
+	return openWithin(config, bounds{
+		recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2),
+		tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes, smallTable: smallTableBytes,
+	})
+}
+
+func openWithin(config Config, b bounds) (*Store, error) {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{
+		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
+		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile, Spares: new(tape.Spares)},
+		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.slipFile},
+		memory: memory{bound: b.recent, crowded: syncx.NewBell()},
+
+		mergeDue: syncx.NewBell(),
+	}
+	s.ended, s.end = context.WithCancelCause(context.Background())
+	options := s.options()
+	var err error
+	if s.db, err = s.openDatabase(options); err != nil {
+		return nil, fmt.Errorf("store: open %s: %w", config.Dir, err)
+	}
+	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
+	if err := s.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("store: open %s: %w", config.Dir, err), s.db.Close())
+	}
+	s.measure()
+	for range checkpointers {
+		s.users.Go(s.checkpointWhenCrowded)
+	}
+	for range mergers {
+		s.users.Go(s.mergeWhenDue)
+	}
+	return s, nil
+}
+
+// Shard returns a shard, which is empty if the store has none of that id.
+// Until Drop, each call returns the same one.
+func (s *Store) Shard(id uint32) (opened *Shard, err error) {
+	err = s.withShard(id, func(found *Shard) error {
+		opened = found
+		return nil
+	})
+	return opened, err
+}
+
+// withShard opens a shard if need be, and runs use while no other is opened or dropped.
+func (s *Store) withShard(id uint32, use func(*Shard) error) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	s.opening <- struct{}{}
+	defer func() { <-s.opening }()
+	if opened := s.shards[id]; opened != nil {
+		return use(opened)
+	}
+	saved, found := s.found[id]
+	if !found {
+		saved = s.newEdition()
+	}
+	opened, err := openShard(s, id, saved)
+	if err != nil {
+		return s.fail(fmt.Errorf("open shard %d: %w", id, err))
+	}
+	delete(s.found, id)
+	s.list(func() { s.shards[id] = opened })
+	s.mergeDue.Ring()
+	return use(opened)
+}
+
+func (s *Store) list(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	s.count.Store(int64(len(s.shards)))
+}
+
+// Drop deletes a shard for good, but for its segments. Its *Shard fails from then on.
+func (s *Store) Drop(id uint32) error {
+	return s.withShard(id, func(doomed *Shard) error {
+		return doomed.inTurn(func() error {
+			doomed.change(func(last *state) {
+				doomed.dropped, doomed.machine = true, nil
+				doomed.forget(last)
+			})
+			s.list(func() { delete(s.shards, id) })
+			if err := errors.Join(s.db.Excise(context.Background(), shardSpan(id)), s.failure()); err != nil {
+				return err
+			}
+			return errors.Join(doomed.state.Load().tape.Delete(), doomed.slipTape(doomed.saved).Delete())
+		})
+	})
+}
+
+// SkipLastFlush makes Close leave each shard at its last checkpoint, as a crash does.
+func (s *Store) SkipLastFlush() { s.skipsLastFlush.Store(true) }
+
+// Close flushes, ends all exports, and waits for the calls under way.
+func (s *Store) Close() error {
+	s.gate.Lock()
+	again := s.closing.Swap(true)
+	s.gate.Unlock()
+	if again {
+		return nil
+	}
+	var err error
+	if !s.failed.Load() && !s.skipsLastFlush.Load() {
+		err = s.flushAll()
+	}
+	s.end(ErrClosed)
+	if !s.awaitUsers() {
+		return fmt.Errorf("%w: %w", ErrStuck, context.Cause(s.ended))
+	}
+	for _, opened := range s.shards {
+		err = errors.Join(err, opened.state.Load().tape.Release())
+	}
+	return errors.Join(err, s.db.Close())
+}
+
+func (s *Store) flushAll() error {
+	s.mu.Lock()
+	shards := slices.Collect(maps.Values(s.shards))
+	s.mu.Unlock()
+	var flushes errgroup.Group
+	flushes.SetLimit(checkpointers)
+	for _, opened := range shards {
+		flushes.Go(func() error {
+			if err := opened.awaitTurn(opened.flush); !errors.Is(err, ErrClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	return flushes.Wait()
+}
+
+func (s *Store) awaitUsers() bool {
+	idle := make(chan struct{})
+	go func() {
+		s.users.Wait()
+		close(idle)
+	}()
+	for {
+		select {
+		case <-idle:
+			return true
+		case <-time.After(stuckWait):
+			if s.failed.Load() {
+				return false
+			}
+		}
+	}
+}
+
+// enter admits a call, which must leave. Pebble panics if it is used once closed.
+func (s *Store) enter() error {
+	s.gate.RLock()
+	defer s.gate.RUnlock()
+	if s.closing.Load() {
+		return ErrClosed
+	}
+	if err := s.failure(); err != nil {
+		return err
+	}
+	s.users.Add(1)
+	return nil
+}
+
+func (s *Store) leave() { s.users.Done() }
+
+// fail stops the store for good, since what it holds can no longer be trusted.
+func (s *Store) fail(cause error) error {
+	err := fmt.Errorf("store %s failed: %w", s.config.Dir, cause)
+	if s.failed.CompareAndSwap(false, true) {
+		s.config.Log.Error("store failed", "dir", s.config.Dir, "error", cause)
+		if s.config.Fatal != nil {
+			s.config.Fatal(err)
+		}
+		s.end(err)
+	}
+	return err
+}
+
+// failure is why the store has failed, or nil.
+func (s *Store) failure() error {
+	if !s.failed.Load() {
+		return nil
+	}
+	<-s.ended.Done()
+	return context.Cause(s.ended)
+}
