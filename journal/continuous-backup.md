@@ -46,4 +46,4 @@ It is the live state plus the log since that was copied. A new series begins aft
 the backup would age for as long as the copy took. A restore from the site's own archive reads no segment, so it checks hashes and not chains.
 
 The target of a minute was met with 0.8 GB of live state (25 s), and missed with 2.5 GB (89 s). Of those, 56 s went on copying from the one founder, whose copies share 64 MiB/s although no caller can be served yet.
-Lifting that cap until a shard has its second copy, or having each founder restore its own shards, was not built.
+That cap was [lifted later](urgent-copies.md), until a shard has its second copy.
