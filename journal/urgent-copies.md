@@ -2,7 +2,7 @@
 
 A site that loses all its disks should serve again within a minute. On three machines of four cores it took 25 s with 0.8 GB of live state, 89 s with 2.5 GB, and 147 s with 1.6 GB while callers' backlog pressed.
 `restore` itself took only 7, 33 and 17 s of those. The founder then sent every shard to both other servers, at 64 MiB/s in all. That rate is there to spare callers' steps, but a shard with one copy has none to spare.
-And half of it went on third copies, while other shards still had no second.
+And third copies shared it, while other shards still had no second.
 
 ## Options
 
@@ -40,11 +40,11 @@ The shards that are back take their backlog on the same cores, which is the like
 
 ## What is left
 
-- The time still follows the live state, and over half of it is now `restore` on one founder. Beyond about 8 GB on that machine, each founder would have to restore its own shards.
+- The time still follows the live state, and with no load over half of it is now `restore` on one founder. Beyond about 8 GB on that machine, each founder would have to restore its own shards.
 - These runs crossed no network, and read no S3 server. The runs on separate machines were not repeated.
 - Under load, status was well only after 115 and 121 s, and 164 s before the change. In the run that was looked into, it waited for the site's first continuous backup, which reads the live state at 32 MiB/s. A second loss in that time would go back to the earlier site's backup.
 
 ## Missing segments
 
 A restore from the site's own archive reads no segment, so one that was gone showed only once the site ran. `restore` now lists each shard's folder, up to 32 at once, and compares names and sizes.
-It reports what is missing and still succeeds, since a refusal would keep a site down for a gap in old history. The listing is one call for each thousand segments. It was not timed on a long history.
+It reports what is missing and still succeeds, since a refusal would keep a site down for a gap in old history. The listing grows with the history, and was not timed on a long one.
