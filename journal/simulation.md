@@ -117,3 +117,14 @@ checker as they ended, where it was measured.
 
 So the four seeds of the ordinary tests prove little, and even 400 may miss a bug that needs a power cut within one flush. The last bug needs
 that and a lost disk as well, and `internal/raft/multiraft` has a scripted test for it.
+
+## Days that hung
+
+Fake time stands still while a goroutine spins or waits for a plain lock. Sweeps of the new store met four such hangs, and none lost a step.
+
+| Cause | How often | Change |
+| --- | --- | --- |
+| Pebble retried a damaged table's statistics with no pause | 1 day in 60 | They are off. On a real server this took a core. |
+| Pebble retried that table's compaction in the same way | Once in 1,800 | A failed store pauses before it refuses to open a file. |
+| A reader waited for a lock that an import held across a stalled disk | 1 day in 90, and once in 5,000 for a second lock | Those locks now wait on a condition. |
+| Pebble's disk in memory takes its clone lock twice in `Link` | Once in 10,000 | The simulator keeps its clones away from that call. |

@@ -69,3 +69,9 @@ takes that time from a peer. The seed then passed 128 runs of 128.
 
 Another site's status lacked its tractors, because a guest does not hear their reports. The first fix asked a shard's leader for the status, and its test
 failed: a guest joins a site on the first call for it, and so knows no leader yet. It now waits for one.
+
+## A dead server's clock
+
+Seed 20120152 fired a timer 1.9 s early, in 12 runs of 12. A server had died while its clock was a minute ahead, and its last answer still made up the vote of three.
+Seven seconds later a second server's clock jumped a minute ahead, and the two outvoted the third. Only one running server was wrong, so this was the product's fault.
+A silent server now votes with the agreed time that it last had, and with its own clock only if it had none. The seed then passed 12 runs of 12.

@@ -199,7 +199,8 @@ func (k *Keeper) update() {
 	}
 	slices.SortFunc(silent, func(a, b reading) int { return cmp.Compare(b.at, a.at) })
 	for _, r := range silent[:min(len(silent), max(fewestOthers-len(others), 0))] {
-		others = append(others, r.bounds)
+		// Its clock may have been put right since, so an agreed time that it had counts in place of that clock.
+		others = append(others, *cmp.Or(r.site, &r.bounds))
 	}
 	if len(others) == 0 {
 		return

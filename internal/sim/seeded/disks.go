@@ -42,6 +42,8 @@ func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
 	if disk == nil {
 		return vfs.NewCrashableMem()
 	}
+	cloning.Lock()
+	defer cloning.Unlock()
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newDice(m.dice.Uint64(), 0).Rand})
 }
 

@@ -19,9 +19,9 @@ type drive struct {
 }
 
 func newDrive(memory *vfs.MemFS, badSectors bool) drive {
-	var platter vfs.FS = memory
+	var platter vfs.FS = clonable{memory}
 	if badSectors {
-		platter = fault.BadSectors{FS: memory}
+		platter = fault.BadSectors{FS: platter}
 	}
 	room := fault.NewSmallDisk(platter)
 	return drive{fault.NewSlowDisk(room), room, memory}

@@ -84,6 +84,14 @@ func TestOneSeed(t *testing.T) {
 	})
 }
 
+// In this day a server dies while its clock is a minute ahead, and another's later jumps as far.
+func TestADeadServersWrongClockHelpsNoOtherToFireATimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := seeded.Run(t.Context(), seeded.Draw(20120152, seeded.Extras), slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+	})
+}
+
 func TestASeedAlwaysDrawsTheSameValidDay(t *testing.T) {
 	for number := range uint64(500) {
 		day := seeded.Draw(number, seeded.Extras)
