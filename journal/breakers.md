@@ -42,3 +42,5 @@ One five-minute outage by 429 had raised the bystanders' p99 from 8 to 55 ms, wh
 Two more runs on virtual machines of 8 cores, with `vmstat` beside them, gave 21 ms calm and 12 in the outage, and 24 and 20. Their hosts withheld up to 35% of the CPU for seconds at a time, and 10% in the calm minute.
 So the p99 on those machines follows the host more than the product. The first run had no such record, and we only infer that the same happened there.
 On a quiet machine all three outages gave 4.7 to 4.8 ms, against 6.0 to 6.4 calm. Catching up gave 11.8 to 12.5 ms, just under twice the calm figure.
+A later build gave 12.4 to 12.8 ms against 5.6 to 6.0, which is 2.1 to 2.2 times. It caught up in 85 s in place of 98: some 7,000 waiting commitments a second on top of the 2,000 new ones.
+The pace goes by the mean time of a save, and so lets the tail rise further than the mean. A slower pace would trade the backlog's time away for that, and was not tried again.

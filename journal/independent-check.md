@@ -332,3 +332,20 @@ All 85 changed or deleted files of tests and judges were compared with f748e4a, 
 | The seeded days' `look` | It watches the replicas for 2.5 s more. | As strict, since a follower still has 1 s to catch up. |
 
 No run here skewed a clock, damaged a disk or an archive's object, added or removed a server, or used segments of the usual size.
+
+## On the regrouped code
+
+No rule was broken on ab660d6. The runs on one machine also passed their restore, and noticed all 86 forgeries.
+
+| Run | Steps | Commitments | Faults and moves |
+| --- | --- | --- | --- |
+| One machine, seed 91 | 68,138 | 8,924 | 627 |
+| Seed 92, ballast 300 | 53,311 | 6,872 | 585 |
+| Seed 93, ballast 1,000 | 49,781 | 6,531 | 573 |
+| Separate machines with TLS and an S3 archive, seed 94 | 160,458 | 20,416 | 566, and seven power cuts, three partitions, and old and empty disks |
+
+Three things that cost only time are open:
+
+- In seed 92, with the archive away, a moved subject could not load for 7 s. The likely cause, not reproduced, is that a load checks its standby's position in a dropped segment, and fails where it could use the snapshot.
+- In three runs a server restarted as a possible second copy. The one that was traced followed an empty disk and a kill.
+- With default segments in SeaweedFS, the closing reads and lookups took 11 minutes, against under one with no archive.
