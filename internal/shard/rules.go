@@ -32,6 +32,9 @@ var knownSince = func() (since [256]uint32) {
 	for _, number := range []int{30, 40, 50, 51} {
 		since[number] = 2
 	}
+	for _, number := range []int{170, 171} {
+		since[number] = 3
+	}
 	return since
 }()
 

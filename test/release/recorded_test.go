@@ -104,7 +104,7 @@ func (s *memorySite) requireWhole(kept *recording) {
 
 // forEachRelease names the recordings in testdata.
 func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release string)) {
-	for _, release := range []string{"first", "second"} {
+	for _, release := range []string{"first", "second", "third"} {
 		t.Run(release, func(t *testing.T) {
 			inMemory(t, func(t *testing.T, s *memorySite) { test(t, s, release) })
 		})

@@ -9,7 +9,7 @@ const (
 	First = 1
 	// Current is this release's. Raise it with any change to a verdict, a stored
 	// row or a message that the last release would misread.
-	Current = 3
+	Current = 4
 )
 
 // Of turns a message's field into a version.
@@ -23,13 +23,13 @@ type Range struct {
 
 // What this release speaks.
 var (
-	// Peers is for servers and workers, of any site. Earlier versions
-	// replicate and copy shards in other ways, so they cannot be among them.
-	Peers = Range{3, Current}
+	// Peers is for servers and workers, of any site. Earlier versions lack
+	// safeguards that hold only if every peer keeps them, so they cannot be among them.
+	Peers = Range{4, Current}
 	// WithTractors is a server's end of a tractor's link.
 	WithTractors = Range{First, Current}
 	// WithServers is the tractor's end. An earlier server would reject its steps.
-	WithServers = Range{3, Current}
+	WithServers = Range{4, Current}
 )
 
 // Agree returns the newest version that both ends speak, if there is one.

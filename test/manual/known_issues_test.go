@@ -1,0 +1,19 @@
+package manual
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	var marked []string
+	for _, path := range files(t, "_test.go") {
+		marked = append(marked, matches(`(?m)^func (Test\w+)\(t \*testing\.T\) \{\n(?:\tt\.Parallel\(\)\n)?\tknownbug\.Expect\(`, read(t, path))...)
+	}
+	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	assert.True(t, found)
+	section, _, _ = strings.Cut(section, "\n## ")
+	assert.ElementsMatch(t, marked, matches("`(?:\\w+\\.)?(Test[A-Z]\\w*)`", section))
+}
