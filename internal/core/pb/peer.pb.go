@@ -75,12 +75,13 @@ type Presence struct {
 	ReplacedBoots []uint64 `protobuf:"fixed64,35,rep,packed,name=replaced_boots,json=replacedBoots,proto3" json:"replaced_boots,omitempty"`
 	// It has settled earlier_boots. Until then nobody believes it.
 	Introduced bool `protobuf:"varint,36,opt,name=introduced,proto3" json:"introduced,omitempty"`
-	// Lifetimes of this server that others knew of before it was introduced.
+	// Lifetimes that came before it was introduced: this server's, and others that were replaced.
 	EarlierBoots []uint64 `protobuf:"fixed64,37,rep,packed,name=earlier_boots,json=earlierBoots,proto3" json:"earlier_boots,omitempty"`
 	// The actions that it can carry out, each as KIND/ACTION.
 	Actions []string `protobuf:"bytes,60,rep,name=actions,proto3" json:"actions,omitempty"`
 	// That of its site map.
-	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Era     uint64   `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -334,6 +335,13 @@ func (x *Presence) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Presence) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 func (x *Presence) GetUnusedDisk() uint64 {
@@ -922,11 +930,90 @@ func (x *Inquiry) GetAtWork() bool {
 	return false
 }
 
+// Lifetimes is what a server keeps on its disk of its own lifetimes and of other servers'. The lists end with the latest.
+type Lifetimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Own   []uint64               `protobuf:"fixed64,1,rep,packed,name=own,proto3" json:"own,omitempty"`
+	// The one of each other server that it met last, and another whose order with that one is in doubt.
+	Latest   map[string]uint64 `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Rivals   map[string]uint64 `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Replaced []uint64          `protobuf:"fixed64,4,rep,packed,name=replaced,proto3" json:"replaced,omitempty"`
+	// Those that it saw replaced itself.
+	Witnessed     []uint64 `protobuf:"fixed64,5,rep,packed,name=witnessed,proto3" json:"witnessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lifetimes) Reset() {
+	*x = Lifetimes{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lifetimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lifetimes) ProtoMessage() {}
+
+func (x *Lifetimes) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lifetimes.ProtoReflect.Descriptor instead.
+func (*Lifetimes) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Lifetimes) GetOwn() []uint64 {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Lifetimes) GetLatest() map[string]uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *Lifetimes) GetRivals() map[string]uint64 {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+func (x *Lifetimes) GetReplaced() []uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Lifetimes) GetWitnessed() []uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
+}
+
 var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xdb\f\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8f\r\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -963,7 +1050,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"introduced\x12#\n" +
 	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x18\n" +
 	"\aactions\x18< \x03(\tR\aactions\x12\x10\n" +
-	"\x03era\x18( \x01(\x04R\x03era\x12\x1f\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x122\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
@@ -1026,7 +1114,19 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x03 \x01(\tR\n" +
 	"commitment\x12\x17\n" +
-	"\aat_work\x18\x04 \x01(\bR\x06atWorkB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\aat_work\x18\x04 \x01(\bR\x06atWork\"\xcb\x02\n" +
+	"\tLifetimes\x12\x10\n" +
+	"\x03own\x18\x01 \x03(\x06R\x03own\x12=\n" +
+	"\x06latest\x18\x02 \x03(\v2%.tessel.cluster.Lifetimes.LatestEntryR\x06latest\x12=\n" +
+	"\x06rivals\x18\x03 \x03(\v2%.tessel.cluster.Lifetimes.RivalsEntryR\x06rivals\x12\x1a\n" +
+	"\breplaced\x18\x04 \x03(\x06R\breplaced\x12\x1c\n" +
+	"\twitnessed\x18\x05 \x03(\x06R\twitnessed\x1a9\n" +
+	"\vLatestEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a9\n" +
+	"\vRivalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_peer_proto_rawDescOnce sync.Once
@@ -1040,7 +1140,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*Ask)(nil),                    // 1: tessel.cluster.Ask
@@ -1051,51 +1151,58 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Rescue)(nil),                 // 6: tessel.cluster.Rescue
 	(*RescueReport)(nil),           // 7: tessel.cluster.RescueReport
 	(*Inquiry)(nil),                // 8: tessel.cluster.Inquiry
-	nil,                            // 9: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 10: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 11: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 12: tessel.cluster.Presence.BootsEntry
-	(tesselv1.HostClass)(0),        // 13: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 14: tessel.v1.HostStatus
-	(*tesselv1.Code)(nil),          // 15: tessel.v1.Code
-	(*HistoryReport)(nil),          // 16: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 17: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 18: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 19: tessel.cluster.Query
-	(*Result)(nil),                 // 20: tessel.cluster.Result
-	(*Answer)(nil),                 // 21: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 22: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 23: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 24: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 25: tessel.cluster.GroupReport
+	(*Lifetimes)(nil),              // 9: tessel.cluster.Lifetimes
+	nil,                            // 10: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 11: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 12: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 13: tessel.cluster.Presence.BootsEntry
+	nil,                            // 14: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 15: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 16: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 17: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 18: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 19: tessel.v1.Code
+	(*HistoryReport)(nil),          // 20: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 21: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 22: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 23: tessel.cluster.Query
+	(*Result)(nil),                 // 24: tessel.cluster.Result
+	(*Answer)(nil),                 // 25: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 26: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 27: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 28: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 29: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	13, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	9,  // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	10, // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	14, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	11, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	12, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	15, // 6: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	16, // 7: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	17, // 8: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	18, // 9: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	2,  // 10: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	19, // 11: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 12: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	20, // 13: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	21, // 14: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 15: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	22, // 16: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 17: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	23, // 18: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	24, // 19: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	25, // 20: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	10, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	11, // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	17, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	12, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	13, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	18, // 6: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	19, // 7: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	20, // 8: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	21, // 9: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	22, // 10: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	2,  // 11: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	23, // 12: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 13: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	24, // 14: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	25, // 15: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 16: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	26, // 17: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 18: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	27, // 19: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	28, // 20: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	14, // 21: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	15, // 22: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	29, // 23: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1113,7 +1220,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,7 +36,9 @@ type SiteMap struct {
 	// The epoch floor of the restore that began the site, or 0. A later restore has a higher one.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// When the backup of that restore was taken.
-	BackupUnixMs  int64 `protobuf:"varint,170,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	BackupUnixMs int64 `protobuf:"varint,170,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	// Absent until version 4 has planned a map.
+	Lineage       *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,77 @@ func (x *SiteMap) GetBackupUnixMs() int64 {
 	return 0
 }
 
+func (x *SiteMap) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage tells a map from one of another history of the same site. Its times are those of the servers
+// that planned the maps, but each map's is after that of the one before.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the site was founded or restored. 0 if that was before version 4.
+	FoundedUnixMs int64 `protobuf:"varint,1,opt,name=founded_unix_ms,json=foundedUnixMs,proto3" json:"founded_unix_ms,omitempty"`
+	PlannedUnixMs int64 `protobuf:"varint,2,opt,name=planned_unix_ms,json=plannedUnixMs,proto3" json:"planned_unix_ms,omitempty"`
+	// For each of the map's servers, the planned_unix_ms of the map that added it. 0 for founders, and before version 4.
+	JoinedUnixMs  []int64 `protobuf:"varint,3,rep,packed,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_tessel_cluster_site_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_site_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetFoundedUnixMs() int64 {
+	if x != nil {
+		return x.FoundedUnixMs
+	}
+	return 0
+}
+
+func (x *Lineage) GetPlannedUnixMs() int64 {
+	if x != nil {
+		return x.PlannedUnixMs
+	}
+	return 0
+}
+
+func (x *Lineage) GetJoinedUnixMs() []int64 {
+	if x != nil {
+		return x.JoinedUnixMs
+	}
+	return nil
+}
+
 type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -135,7 +208,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[1]
+	mi := &file_tessel_cluster_site_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +220,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[1]
+	mi := &file_tessel_cluster_site_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +233,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Server) GetName() string {
@@ -218,7 +291,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[2]
+	mi := &file_tessel_cluster_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +303,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[2]
+	mi := &file_tessel_cluster_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +316,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tokens) GetLatest() uint64 {
@@ -281,7 +354,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[3]
+	mi := &file_tessel_cluster_site_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +366,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[3]
+	mi := &file_tessel_cluster_site_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +379,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetWant() []uint64 {
@@ -365,7 +438,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	mi := &file_tessel_cluster_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +450,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[4]
+	mi := &file_tessel_cluster_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +463,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Former) GetServer() uint64 {
@@ -427,7 +500,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[5]
+	mi := &file_tessel_cluster_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +512,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[5]
+	mi := &file_tessel_cluster_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +525,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControlState) GetIndex() uint64 {
@@ -495,7 +568,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[6]
+	mi := &file_tessel_cluster_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +580,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[6]
+	mi := &file_tessel_cluster_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +593,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -562,7 +635,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_tessel_cluster_site_proto_msgTypes[7]
+	mi := &file_tessel_cluster_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +647,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_site_proto_msgTypes[7]
+	mi := &file_tessel_cluster_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +660,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupReport) GetReached() uint64 {
@@ -629,7 +702,7 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\"\xf2\x01\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\"\xa6\x02\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
@@ -637,7 +710,12 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\aservers\x18\x04 \x03(\v2\x16.tessel.cluster.ServerR\aservers\x121\n" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12%\n" +
-	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\"\xcd\x01\n" +
+	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\x122\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\x7f\n" +
+	"\aLineage\x12&\n" +
+	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
+	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +
+	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\"\xcd\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -691,31 +769,33 @@ func file_tessel_cluster_site_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_site_proto_rawDescData
 }
 
-var file_tessel_cluster_site_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tessel_cluster_site_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tessel_cluster_site_proto_goTypes = []any{
 	(*SiteMap)(nil),           // 0: tessel.cluster.SiteMap
-	(*Server)(nil),            // 1: tessel.cluster.Server
-	(*Tokens)(nil),            // 2: tessel.cluster.Tokens
-	(*Placement)(nil),         // 3: tessel.cluster.Placement
-	(*Former)(nil),            // 4: tessel.cluster.Former
-	(*ControlState)(nil),      // 5: tessel.cluster.ControlState
-	(*SetServerState)(nil),    // 6: tessel.cluster.SetServerState
-	(*GroupReport)(nil),       // 7: tessel.cluster.GroupReport
-	(tesselv1.ServerState)(0), // 8: tessel.v1.ServerState
+	(*Lineage)(nil),           // 1: tessel.cluster.Lineage
+	(*Server)(nil),            // 2: tessel.cluster.Server
+	(*Tokens)(nil),            // 3: tessel.cluster.Tokens
+	(*Placement)(nil),         // 4: tessel.cluster.Placement
+	(*Former)(nil),            // 5: tessel.cluster.Former
+	(*ControlState)(nil),      // 6: tessel.cluster.ControlState
+	(*SetServerState)(nil),    // 7: tessel.cluster.SetServerState
+	(*GroupReport)(nil),       // 8: tessel.cluster.GroupReport
+	(tesselv1.ServerState)(0), // 9: tessel.v1.ServerState
 }
 var file_tessel_cluster_site_proto_depIdxs = []int32{
-	1, // 0: tessel.cluster.SiteMap.servers:type_name -> tessel.cluster.Server
-	3, // 1: tessel.cluster.SiteMap.groups:type_name -> tessel.cluster.Placement
-	8, // 2: tessel.cluster.Server.state:type_name -> tessel.v1.ServerState
-	2, // 3: tessel.cluster.Server.tokens:type_name -> tessel.cluster.Tokens
-	4, // 4: tessel.cluster.Placement.formers:type_name -> tessel.cluster.Former
-	0, // 5: tessel.cluster.ControlState.map:type_name -> tessel.cluster.SiteMap
-	8, // 6: tessel.cluster.SetServerState.state:type_name -> tessel.v1.ServerState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 0: tessel.cluster.SiteMap.servers:type_name -> tessel.cluster.Server
+	4, // 1: tessel.cluster.SiteMap.groups:type_name -> tessel.cluster.Placement
+	1, // 2: tessel.cluster.SiteMap.lineage:type_name -> tessel.cluster.Lineage
+	9, // 3: tessel.cluster.Server.state:type_name -> tessel.v1.ServerState
+	3, // 4: tessel.cluster.Server.tokens:type_name -> tessel.cluster.Tokens
+	5, // 5: tessel.cluster.Placement.formers:type_name -> tessel.cluster.Former
+	0, // 6: tessel.cluster.ControlState.map:type_name -> tessel.cluster.SiteMap
+	9, // 7: tessel.cluster.SetServerState.state:type_name -> tessel.v1.ServerState
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_site_proto_init() }
@@ -729,7 +809,7 @@ func file_tessel_cluster_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_site_proto_rawDesc), len(file_tessel_cluster_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
