@@ -308,6 +308,8 @@ type Commitment struct {
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
 	PendingRuling *Settlement `protobuf:"bytes,30,opt,name=pending_ruling,json=pendingRuling,proto3" json:"pending_ruling,omitempty"`
+	// The outside system answered its last call by asking for none before this time.
+	NotBefore     *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,13 @@ func (x *Commitment) GetReopened() bool {
 func (x *Commitment) GetPendingRuling() *Settlement {
 	if x != nil {
 		return x.PendingRuling
+	}
+	return nil
+}
+
+func (x *Commitment) GetNotBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotBefore
 	}
 	return nil
 }
@@ -818,7 +827,9 @@ type CommitmentChange struct {
 	// so that the step lacks its decision and it will run again. It says why.
 	HandlerFailure string `protobuf:"bytes,11,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
 	// With cancel_requested: who asked.
-	By            string `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
+	By string `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
+	// With hand_back, doubt or fresh_key: the outside system asked for no further call before this time.
+	NotBefore     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +991,13 @@ func (x *CommitmentChange) GetBy() string {
 	return ""
 }
 
+func (x *CommitmentChange) GetNotBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotBefore
+	}
+	return nil
+}
+
 type isCommitmentChange_Change interface {
 	isCommitmentChange_Change()
 }
@@ -1129,7 +1147,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x06\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x06\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1156,7 +1174,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
 	"\breopened\x18) \x01(\bR\breopened\x12<\n" +
-	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\"\xfa\x01\n" +
+	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
+	"\n" +
+	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\"\xfa\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1190,7 +1210,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\x97\x04\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xd2\x04\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1209,7 +1229,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
 	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12\x0e\n" +
-	"\x02by\x18\f \x01(\tR\x02byB\b\n" +
+	"\x02by\x18\f \x01(\tR\x02by\x129\n" +
+	"\n" +
+	"not_before\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tnotBeforeB\b\n" +
 	"\x06change\"|\n" +
 	"\bFreshKey\x12\x17\n" +
 	"\aold_key\x18\x01 \x01(\tR\x06oldKey\x12\x17\n" +
@@ -1274,21 +1296,23 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	8,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
 	6,  // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
 	8,  // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	11, // 7: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 8: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	3,  // 9: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	0,  // 10: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	2,  // 11: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	5,  // 12: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	8,  // 13: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	8,  // 14: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	10, // 15: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	2,  // 16: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 7: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
+	11, // 8: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 9: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	3,  // 10: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	0,  // 11: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	2,  // 12: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	5,  // 13: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	8,  // 14: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	8,  // 15: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	10, // 16: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	11, // 17: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	2,  // 18: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }

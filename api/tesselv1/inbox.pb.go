@@ -657,7 +657,9 @@ type Report struct {
 	//	*Report_Settled
 	//	*Report_Unknown
 	//	*Report_Unstarted
-	Outcome       isReport_Outcome `protobuf_oneof:"outcome"`
+	Outcome isReport_Outcome `protobuf_oneof:"outcome"`
+	// The outside system asked for no further call before this time.
+	NotBefore     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *Report) GetUnstarted() bool {
 		}
 	}
 	return false
+}
+
+func (x *Report) GetNotBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotBefore
+	}
+	return nil
 }
 
 type isReport_Outcome interface {
@@ -1116,7 +1125,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
-	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\xd0\x01\n" +
+	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\x8b\x02\n" +
 	"\x06Report\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1124,7 +1133,9 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x121\n" +
 	"\asettled\x18\x03 \x01(\v2\x15.tessel.v1.SettlementH\x00R\asettled\x12\x1a\n" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x1e\n" +
-	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstartedB\t\n" +
+	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstarted\x129\n" +
+	"\n" +
+	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBeforeB\t\n" +
 	"\aoutcome\"\x88\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +
@@ -1207,13 +1218,14 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	15, // 13: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
 	16, // 14: tessel.v1.Report.release:type_name -> tessel.v1.Release
 	17, // 15: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	17, // 16: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	18, // 17: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 16: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	17, // 17: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	18, // 18: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }

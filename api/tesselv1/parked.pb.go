@@ -615,6 +615,8 @@ type Stalled struct {
 	HungHandlers uint64 `protobuf:"varint,5,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
 	// Subjects that were wanted in the last 30 s, and have no host for their kind or an event that their code fails on. Each host counts up to 1,000.
 	NotRunning uint64 `protobuf:"varint,20,opt,name=not_running,json=notRunning,proto3" json:"not_running,omitempty"`
+	// Subjects that in the last 30 s owed an action for which their host has no target or performer. Each host counts up to 1,000.
+	NoPerformer uint64 `protobuf:"varint,22,opt,name=no_performer,json=noPerformer,proto3" json:"no_performer,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
@@ -622,6 +624,7 @@ type Stalled struct {
 	StuckQueueExample    string `protobuf:"bytes,9,opt,name=stuck_queue_example,json=stuckQueueExample,proto3" json:"stuck_queue_example,omitempty"`
 	HungHandlerExample   string `protobuf:"bytes,10,opt,name=hung_handler_example,json=hungHandlerExample,proto3" json:"hung_handler_example,omitempty"`
 	NotRunningExample    string `protobuf:"bytes,21,opt,name=not_running_example,json=notRunningExample,proto3" json:"not_running_example,omitempty"`
+	NoPerformerExample   string `protobuf:"bytes,23,opt,name=no_performer_example,json=noPerformerExample,proto3" json:"no_performer_example,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -698,6 +701,13 @@ func (x *Stalled) GetNotRunning() uint64 {
 	return 0
 }
 
+func (x *Stalled) GetNoPerformer() uint64 {
+	if x != nil {
+		return x.NoPerformer
+	}
+	return 0
+}
+
 func (x *Stalled) GetParkedExample() string {
 	if x != nil {
 		return x.ParkedExample
@@ -736,6 +746,13 @@ func (x *Stalled) GetHungHandlerExample() string {
 func (x *Stalled) GetNotRunningExample() string {
 	if x != nil {
 		return x.NotRunningExample
+	}
+	return ""
+}
+
+func (x *Stalled) GetNoPerformerExample() string {
+	if x != nil {
+		return x.NoPerformerExample
 	}
 	return ""
 }
@@ -786,7 +803,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\xeb\x03\n" +
+	"\vdestination\"\xc0\x04\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -794,14 +811,16 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\fstuck_queues\x18\x04 \x01(\x04R\vstuckQueues\x12#\n" +
 	"\rhung_handlers\x18\x05 \x01(\x04R\fhungHandlers\x12\x1f\n" +
 	"\vnot_running\x18\x14 \x01(\x04R\n" +
-	"notRunning\x12%\n" +
+	"notRunning\x12!\n" +
+	"\fno_performer\x18\x16 \x01(\x04R\vnoPerformer\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +
 	"\x13stuck_queue_example\x18\t \x01(\tR\x11stuckQueueExample\x120\n" +
 	"\x14hung_handler_example\x18\n" +
 	" \x01(\tR\x12hungHandlerExample\x12.\n" +
-	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExample\x120\n" +
+	"\x14no_performer_example\x18\x17 \x01(\tR\x12noPerformerExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_parked_proto_rawDescOnce sync.Once

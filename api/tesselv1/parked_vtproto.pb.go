@@ -218,12 +218,14 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.StuckQueues = m.StuckQueues
 	r.HungHandlers = m.HungHandlers
 	r.NotRunning = m.NotRunning
+	r.NoPerformer = m.NoPerformer
 	r.ParkedExample = m.ParkedExample
 	r.FailedHandlerExample = m.FailedHandlerExample
 	r.SetAsideExample = m.SetAsideExample
 	r.StuckQueueExample = m.StuckQueueExample
 	r.HungHandlerExample = m.HungHandlerExample
 	r.NotRunningExample = m.NotRunningExample
+	r.NoPerformerExample = m.NoPerformerExample
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -762,6 +764,22 @@ func (m *Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NoPerformerExample) > 0 {
+		i -= len(m.NoPerformerExample)
+		copy(dAtA[i:], m.NoPerformerExample)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NoPerformerExample)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.NoPerformer != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoPerformer))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.NotRunningExample) > 0 {
 		i -= len(m.NotRunningExample)
 		copy(dAtA[i:], m.NotRunningExample)
@@ -1091,6 +1109,13 @@ func (m *Stalled) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotRunning))
 	}
 	l = len(m.NotRunningExample)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NoPerformer != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NoPerformer))
+	}
+	l = len(m.NoPerformerExample)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2660,6 +2685,57 @@ func (m *Stalled) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NotRunningExample = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoPerformer", wireType)
+			}
+			m.NoPerformer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoPerformer |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoPerformerExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NoPerformerExample = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4325,6 +4401,61 @@ func (m *Stalled) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.NotRunningExample = stringValue
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoPerformer", wireType)
+			}
+			m.NoPerformer = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoPerformer |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoPerformerExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.NoPerformerExample = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -12,6 +12,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		HungHandlers:         s.GetHungHandlers() + more.GetHungHandlers(),
 		NotRunning:           s.GetNotRunning() + more.GetNotRunning(),
 		NotRunningExample:    cmp.Or(s.GetNotRunningExample(), more.GetNotRunningExample()),
+		NoPerformer:          s.GetNoPerformer() + more.GetNoPerformer(),
+		NoPerformerExample:   cmp.Or(s.GetNoPerformerExample(), more.GetNoPerformerExample()),
 		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
 		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
 		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),

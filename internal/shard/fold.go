@@ -95,5 +95,6 @@ func copyCommitment(to, c *tesselv1.Commitment) {
 		Repeats:         c.Repeats,
 		EchoMs:          c.EchoMs,
 		Reopened:        c.Reopened,
+		NotBefore:       c.NotBefore,
 	}
 }

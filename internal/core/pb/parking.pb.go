@@ -31,6 +31,8 @@ const (
 	TrialInput_CHECK_INPUT   TrialInput = 2
 	// The snapshot and the events from which the state is rebuilt.
 	TrialInput_JOURNAL_INPUT TrialInput = 3
+	// The end of a call, or the cancelling of a commitment that waits.
+	TrialInput_OUTCOME_INPUT TrialInput = 4
 )
 
 // Enum value maps for TrialInput.
@@ -40,12 +42,14 @@ var (
 		1: "REQUEST_INPUT",
 		2: "CHECK_INPUT",
 		3: "JOURNAL_INPUT",
+		4: "OUTCOME_INPUT",
 	}
 	TrialInput_value = map[string]int32{
 		"INBOX_INPUT":   0,
 		"REQUEST_INPUT": 1,
 		"CHECK_INPUT":   2,
 		"JOURNAL_INPUT": 3,
+		"OUTCOME_INPUT": 4,
 	}
 )
 
@@ -147,9 +151,11 @@ type Trial struct {
 	// The boots of those that keep a mark on their disk while the handlers run. The shard adds the earlier ones here too.
 	Marking []uint64 `protobuf:"fixed64,10,rep,packed,name=marking,proto3" json:"marking,omitempty"`
 	// Those that came back without the mark. The leader finds them, and the next trial keeps them for when that server is away again.
-	Alibis        []uint64 `protobuf:"fixed64,11,rep,packed,name=alibis,proto3" json:"alibis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Alibis []uint64 `protobuf:"fixed64,11,rep,packed,name=alibis,proto3" json:"alibis,omitempty"`
+	// When the subject was set aside, by its host's wall clock.
+	SetAsideUnixMs int64 `protobuf:"varint,12,opt,name=set_aside_unix_ms,json=setAsideUnixMs,proto3" json:"set_aside_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
@@ -259,11 +265,18 @@ func (x *Trial) GetAlibis() []uint64 {
 	return nil
 }
 
+func (x *Trial) GetSetAsideUnixMs() int64 {
+	if x != nil {
+		return x.SetAsideUnixMs
+	}
+	return 0
+}
+
 var File_tessel_cluster_parking_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\xdb\x02\n" +
+	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\x86\x03\n" +
 	"\x05Trial\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x120\n" +
 	"\x05input\x18\x02 \x01(\x0e2\x1a.tessel.cluster.TrialInputR\x05input\x12\x0e\n" +
@@ -277,13 +290,15 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\tsurvivors\x18\t \x01(\rR\tsurvivors\x12\x18\n" +
 	"\amarking\x18\n" +
 	" \x03(\x06R\amarking\x12\x16\n" +
-	"\x06alibis\x18\v \x03(\x06R\x06alibis*T\n" +
+	"\x06alibis\x18\v \x03(\x06R\x06alibis\x12)\n" +
+	"\x11set_aside_unix_ms\x18\f \x01(\x03R\x0esetAsideUnixMs*g\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +
 	"\rREQUEST_INPUT\x10\x01\x12\x0f\n" +
 	"\vCHECK_INPUT\x10\x02\x12\x11\n" +
-	"\rJOURNAL_INPUT\x10\x03*C\n" +
+	"\rJOURNAL_INPUT\x10\x03\x12\x11\n" +
+	"\rOUTCOME_INPUT\x10\x04*C\n" +
 	"\n" +
 	"TrialStage\x12\x0f\n" +
 	"\vTRIAL_BEGUN\x10\x00\x12\x0f\n" +

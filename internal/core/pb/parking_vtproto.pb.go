@@ -34,6 +34,7 @@ func (m *Trial) CloneVT() *Trial {
 	r.Stage = m.Stage
 	r.InboxFloor = m.InboxFloor
 	r.Survivors = m.Survivors
+	r.SetAsideUnixMs = m.SetAsideUnixMs
 	if rhs := m.Builds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -100,6 +101,11 @@ func (m *Trial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SetAsideUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAsideUnixMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Alibis) > 0 {
 		for iNdEx := len(m.Alibis) - 1; iNdEx >= 0; iNdEx-- {
@@ -244,6 +250,9 @@ func (m *Trial) SizeVT() (n int) {
 	}
 	if len(m.Alibis) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Alibis)*8)) + len(m.Alibis)*8
+	}
+	if m.SetAsideUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetAsideUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -592,6 +601,25 @@ func (m *Trial) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alibis", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideUnixMs", wireType)
+			}
+			m.SetAsideUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetAsideUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -966,6 +994,25 @@ func (m *Trial) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alibis", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideUnixMs", wireType)
+			}
+			m.SetAsideUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetAsideUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -863,11 +863,14 @@ func (x *RescueReport) GetUptimeMs() uint64 {
 
 // Inquiry asks a host whether it is still at work on a commitment's action. The answer is a copy, with at_work set if it is.
 type Inquiry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	Commitment    string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	AtWork        bool                   `protobuf:"varint,4,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Nonce      uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Subject    string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Commitment string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	AtWork     bool                   `protobuf:"varint,4,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
+	// The host that is asked, and the one that asks. A server passes both ways between two that have no link.
+	Asked         string `protobuf:"bytes,5,opt,name=asked,proto3" json:"asked,omitempty"`
+	Asker         string `protobuf:"bytes,6,opt,name=asker,proto3" json:"asker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +931,20 @@ func (x *Inquiry) GetAtWork() bool {
 		return x.AtWork
 	}
 	return false
+}
+
+func (x *Inquiry) GetAsked() string {
+	if x != nil {
+		return x.Asked
+	}
+	return ""
+}
+
+func (x *Inquiry) GetAsker() string {
+	if x != nil {
+		return x.Asker
+	}
+	return ""
 }
 
 // Lifetimes is what a server keeps on its disk of its own lifetimes and of other servers'. The lists end with the latest.
@@ -1107,14 +1124,16 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
-	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"r\n" +
+	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"\x9e\x01\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x03 \x01(\tR\n" +
 	"commitment\x12\x17\n" +
-	"\aat_work\x18\x04 \x01(\bR\x06atWork\"\xcb\x02\n" +
+	"\aat_work\x18\x04 \x01(\bR\x06atWork\x12\x14\n" +
+	"\x05asked\x18\x05 \x01(\tR\x05asked\x12\x14\n" +
+	"\x05asker\x18\x06 \x01(\tR\x05asker\"\xcb\x02\n" +
 	"\tLifetimes\x12\x10\n" +
 	"\x03own\x18\x01 \x03(\x06R\x03own\x12=\n" +
 	"\x06latest\x18\x02 \x03(\v2%.tessel.cluster.Lifetimes.LatestEntryR\x06latest\x12=\n" +
