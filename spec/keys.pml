@@ -1,5 +1,6 @@
 /* Two commitments of different subjects claim one chosen key (internal/shard/keys.go, internal/shard/replica/courier.go).
  * A grant reaches its subject through the inbox, or straight from the courier in the step that records it.
+ * A claim on a key that is taken is denied only on the word of the holder's shard, which may instead bring the holder's unclaim.
  * Every message may be repeated, and come at any later time. A backup holds the couriers, and copies one shard at a time. */
 
 #include "bugs.h"
@@ -21,11 +22,16 @@ bit denied[2];
 bit claimSent[2], unclaimSent[2], wonSent[2], deniedSent[2], freedSent[2];
 /* What the courier has passed on: a Delivered, or a grant for the host. */
 bit wonPassed[2], deniedPassed[2], freedPassed[2], grantPassed[2];
+/* The holder's word: asked for, as its shard gave it, and as the courier sent it on with the claim. */
+bit contested[2], keepsHeard[2], gaveUpHeard[2], keepsSent[2], gaveUpSent[2];
+/* The other had given the key up before this one was opened. */
+bit openedAfter[2];
 
 /* The backup. */
 bit held, keyCopied, subjectCopied[2], hadGrant[2];
 byte ownerInCopy;
 
+#define RIVAL (1 - me)
 #define MAY_ACT(i) (state[i] == GRANTED || state[i] == STARTED)
 
 inline check() {
@@ -35,12 +41,28 @@ inline check() {
 	/* A key that its owner has given up is free, once the queue is empty. */
 	assert(owner != me || state[me] != FREED || unclaimQueued[me]);
 	assert(!keyCopied || !hadGrant[me] || ownerInCopy == me);
+	assert(!openedAfter[me] || state[me] != AWAITING || inbox[me] != DENIED);
 }
+
+/* The key's shard gets a claim, with the holder's word that it keeps the key or without. */
+inline claim(confirmed) {
+	if
+	:: denied[me] && !BUG_LATE_CLAIM_WINS -> deniedSent[me] = 1
+	:: else ->
+		if
+		:: owner == NOBODY || owner == me -> owner = me; wonSent[me] = 1
+		:: owner == RIVAL && (confirmed || BUG_DENIED_UNASKED) -> denied[me] = 1; deniedSent[me] = 1
+		:: else -> contested[me] = 1
+		fi
+	fi
+}
+
+inline unclaim(who) { denied[who] = 1; owner = (owner == who -> NOBODY : owner) }
 
 active [2] proctype subject() {
 	bit me = _pid;
 	do
-	:: atomic { state[me] == UNOPENED -> state[me] = AWAITING; claimQueued[me] = 1; check() }
+	:: atomic { state[me] == UNOPENED -> state[me] = AWAITING; claimQueued[me] = 1; openedAfter[me] = (state[RIVAL] == FREED); check() }
 	/* It is cancelled before it starts, or its one call is refused. */
 	:: atomic { state[me] == AWAITING || MAY_ACT(me) -> state[me] = FREED; unclaimQueued[me] = 1; check() }
 	:: atomic { state[me] == GRANTED -> state[me] = STARTED; check() }
@@ -50,16 +72,19 @@ active [2] proctype subject() {
 	:: atomic { !held && unclaimQueued[me] -> unclaimSent[me] = 1 }
 
 	/* The key's shard. */
-	:: atomic { claimSent[me] ->
+	:: atomic { claimSent[me] -> claim(false); check() }
+	:: atomic { keepsSent[me] -> claim(true); check() }
+	:: atomic { gaveUpSent[me] -> unclaim(RIVAL); claim(false); check() }
+	:: atomic { unclaimSent[me] -> unclaim(me); freedSent[me] = 1; check() }
+
+	/* The holder's shard answers by its queue alone, and the courier sends that on. */
+	:: atomic { contested[me] ->
 		if
-		:: denied[me] && !BUG_LATE_CLAIM_WINS -> deniedSent[me] = 1
-		:: else ->
-			if
-			:: owner == NOBODY || owner == me -> owner = me; wonSent[me] = 1
-			:: else -> denied[me] = 1; deniedSent[me] = 1
-			fi
-		fi; check() }
-	:: atomic { unclaimSent[me] -> denied[me] = 1; owner = (owner == me -> NOBODY : owner); freedSent[me] = 1; check() }
+		:: unclaimQueued[RIVAL] || BUG_UNSTARTED_HOLDER_LOSES && state[RIVAL] != STARTED -> gaveUpHeard[me] = 1
+		:: else -> keepsHeard[me] = 1
+		fi }
+	:: atomic { !held && keepsHeard[me] -> keepsSent[me] = 1 }
+	:: atomic { (!held || BUG_WORD_IGNORES_HOLD) && gaveUpHeard[me] -> gaveUpSent[me] = 1 }
 
 	/* The courier takes an answer. */
 	:: atomic { !held && wonSent[me] -> wonPassed[me] = 1 }

@@ -123,10 +123,10 @@ func (c *cluster) submit(command *pb.Command) *pb.Result {
 	return result
 }
 
-// deliver reports whether any queue moved. One stays if its receiver's inbox is full.
+// deliver reports whether any queue moved. One stays if its receiver's inbox is full, or its key's holder is being cancelled.
 func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
 	for _, parcels := range queues {
-		delivered := c.apply(&pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}).Delivered
+		delivered := shard.DeliverHere(parcels, c.apply, c.shard.Query)
 		if first := parcels.Parcels[0]; delivered.GetPosition() > first.Position || delivered.GetPosition() == first.Position && delivered.GetIndex() >= first.Index {
 			c.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
 			moved = true

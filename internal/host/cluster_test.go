@@ -128,8 +128,9 @@ func (s *site) lead() {
 			queues, err := s.shard.Outgoing(nil, 100)
 			assert.NoError(s.t, err)
 			for _, parcels := range queues {
-				delivered := s.apply(&pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}})[0].Delivered
-				s.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
+				if delivered := shard.DeliverHere(parcels, func(c *pb.Command) *pb.Result { return s.apply(c)[0] }, s.shard.Query); delivered != nil {
+					s.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
+				}
 			}
 		}
 		if tick%10 == 0 {

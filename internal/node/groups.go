@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
@@ -91,6 +92,9 @@ func (g *groups) open() error {
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
 		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Grant: n.host.Grant, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Imported: g.history.Survey,
+		Ask: func(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+			return n.router.Query(ctx, subject.Shard(q.Subject(), cfg.Shards), q)
+		},
 		AskClock: func(to multiraft.NodeID, frame []byte) bool {
 			return n.mesh.Send(g.transport().name(to), membership.ShardClockChannel, frame)
 		},

@@ -7,12 +7,16 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	q := queueOf(front)
 	if refused := cmp.Or(q.check(), checkParcels(q, front.Parcels)); refused != nil {
 		return refuse(refused)
+	}
+	if holder := front.Holder.GetOf(); front.Holder != nil && (checkHolder(holder) != nil || holder.Key != front.GetKey()) {
+		return refuse(invalid("the holder's word is not about this key"))
 	}
 	if front.ToEra != 0 && front.ToEra != m.era() {
 		return refuse(wrongState("the site has been restored, and the sender has yet to hear of that"))
@@ -21,7 +25,13 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	taken := front.Parcels
 	if q.kind == toKey {
 		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
-		receipt.Verdicts = m.decideClaims(q, taken)
+		verdicts, count, contested := m.decideClaims(q, front)
+		if count == 0 {
+			result := refuse(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, has yet to confirm that it keeps it", contested.Commitment, contested.Subject))
+			result.Contested = contested
+			return result
+		}
+		receipt.Verdicts, taken = verdicts, taken[:count]
 	} else {
 		receipt.Destination = &pb.Delivered_To{To: strings.Clone(q.to)}
 		count, full := m.takeMessages(q, taken)

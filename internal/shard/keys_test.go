@@ -6,6 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -40,4 +43,69 @@ func TestAfterADoubtOnlyARefusalOfItsOneCallFreesAKey(t *testing.T) {
 			require.Equal(t, test.free, r.inbox(other)[0].GetVerdict().Granted)
 		})
 	}
+}
+
+func (r *rig) verdict(subject, id string) *tesselv1.KeyVerdict {
+	for _, item := range r.inbox(subject) {
+		if item.GetVerdict().GetCommitment() == id {
+			return item.GetVerdict()
+		}
+	}
+	return nil
+}
+
+func holding(r *rig) {
+	claiming(r)
+	r.carry()
+	r.ok(r.take(job, st.Grant("c")))
+}
+
+func TestAClaimThatOvertakesTheHoldersUnclaimGetsTheKey(t *testing.T) {
+	r := newRig(t)
+	holding(r)
+	r.ok(r.change(job, st.Release("c"), st.Settle("c", cancelled, byReport)))
+	r.ok(r.begin(other, runB, keyed("d", "k")))
+	r.deliver(r.fronts()[1])
+	require.True(t, r.verdict(other, "d").Granted)
+
+	r.carry()
+	r.ok(r.change(job, keyed("e", "k")))
+	r.carry()
+	require.Equal(t, "d", r.verdict(job, "e").HolderCommitment, "the late unclaim freed the key again")
+}
+
+func TestAStepMayOweAKeyBeforeItCancelsTheHolder(t *testing.T) {
+	r := newRig(t)
+	holding(r)
+	r.ok(r.change(job, keyed("d", "k"), st.Settle("c", cancelled, unstarted)))
+	r.carry()
+	require.True(t, r.verdict(job, "d").Granted)
+}
+
+func TestAClaimWaitsWhileItsHolderIsBeingCancelled(t *testing.T) {
+	for basis, free := range map[tesselv1.Basis]bool{unstarted: true, byReport: false} {
+		r := newRig(t)
+		holding(r)
+		wish := &st.Change{Id: "c", By: "h", Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}}
+		r.ok(r.change(job, st.Release("c"), keyed("d", "k"), wish))
+		require.Nil(t, shard.DeliverHere(r.fronts()[0], r.do, r.Query))
+		r.ok(r.change(job, st.Settle("c", map[bool]tesselv1.CommitmentState{true: cancelled, false: fulfilled}[free], basis)))
+		r.carry()
+		require.Equal(t, free, r.verdict(job, "d").Granted)
+	}
+}
+
+func TestAHoldersWordCountsOnlyWhileItHasTheKey(t *testing.T) {
+	r := newRig(t)
+	holding(r)
+	r.ok(r.begin(other, runB, keyed("d", "k")))
+	front := r.fronts()[0]
+	holder := r.refused(refusal.Unavailable, st.Deliver(front)).Contested
+	front.Holder = r.Query(&pb.Query{Query: &pb.Query_Holder{Holder: holder}}).GetHolder()
+
+	r.ok(r.change(job, st.Settle("c", cancelled, unstarted), keyed("e", "k")))
+	r.deliver(r.fronts()[0])
+	require.Equal(t, "e", r.refused(refusal.Unavailable, st.Deliver(front)).Contested.Commitment)
+	front.Holder.Of.Key = "another"
+	r.refused(refusal.Invalid, st.Deliver(front))
 }

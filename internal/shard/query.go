@@ -61,6 +61,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return ask(v, q.Base, v.base)
 	case *pb.Query_Needs:
 		return ask(v, q.Needs, v.needs)
+	case *pb.Query_Holder:
+		return ask(v, q.Holder, v.holderWord)
 	case *pb.Query_Recall:
 		return ask(v, q.Recall, v.recallIDs)
 	case *pb.Query_Commitments:

@@ -210,8 +210,14 @@ func (r *rig) fronts() []*pb.Parcels {
 // carry delivers the front of every queue.
 func (r *rig) carry() {
 	for _, front := range r.fronts() {
-		r.ok(st.Delivered(r.ok(st.Deliver(front)).Delivered))
+		r.deliver(front)
 	}
+}
+
+func (r *rig) deliver(front *pb.Parcels) {
+	delivered := shard.DeliverHere(front, r.do, r.Query)
+	require.NotNil(r, delivered)
+	r.ok(st.Delivered(delivered))
 }
 
 func plain(id string) *st.Change { return st.Open(id, &tesselv1.Promise{Action: "act"}) }

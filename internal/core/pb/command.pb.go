@@ -1421,7 +1421,9 @@ type Parcels struct {
 	Destination isParcels_Destination `protobuf_oneof:"destination"`
 	Parcels     []*Parcel             `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
 	// To another site: the era that the sender believes it to be in. A site of any other takes nothing.
-	ToEra         uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
+	ToEra uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
+	// For a key: what its holder's shard has said, since these parcels were saved. No claim is denied without it.
+	Holder        *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1504,13 @@ func (x *Parcels) GetToEra() uint64 {
 	return 0
 }
 
+func (x *Parcels) GetHolder() *HolderWord {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
 type isParcels_Destination interface {
 	isParcels_Destination()
 }
@@ -1517,6 +1526,121 @@ type Parcels_Key struct {
 func (*Parcels_To) isParcels_Destination() {}
 
 func (*Parcels_Key) isParcels_Destination() {}
+
+// KeyHolder names the commitment that a key's shard takes for its holder.
+type KeyHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Commitment    string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHolder) Reset() {
+	*x = KeyHolder{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHolder) ProtoMessage() {}
+
+func (x *KeyHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
+func (*KeyHolder) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeyHolder) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *KeyHolder) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *KeyHolder) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+// HolderWord is the answer of a holder's own shard.
+type HolderWord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Of    *KeyHolder             `protobuf:"bytes,1,opt,name=of,proto3" json:"of,omitempty"`
+	// Its unclaim is saved, and waits in its outbox.
+	GaveUp        bool `protobuf:"varint,2,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderWord) Reset() {
+	*x = HolderWord{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderWord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderWord) ProtoMessage() {}
+
+func (x *HolderWord) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
+func (*HolderWord) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HolderWord) GetOf() *KeyHolder {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *HolderWord) GetGaveUp() bool {
+	if x != nil {
+		return x.GaveUp
+	}
+	return false
+}
 
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1541,7 +1665,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1677,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1690,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1683,7 +1807,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1819,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1832,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1800,6 +1924,8 @@ type Result struct {
 	Receipt *tesselv1.Receipt `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// For Parcels: what to tell the shard that sent them.
 	Delivered *Delivered `protobuf:"bytes,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// For Parcels that are refused: the first is a claim, which needs this holder's word.
+	Contested *KeyHolder `protobuf:"bytes,200,opt,name=contested,proto3" json:"contested,omitempty"`
 	// For a step that begins an epoch: how long it must start no outside action.
 	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// For such a step: the subject is pinned to its writer.
@@ -1825,7 +1951,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1963,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1976,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -1891,6 +2017,13 @@ func (x *Result) GetReceipt() *tesselv1.Receipt {
 func (x *Result) GetDelivered() *Delivered {
 	if x != nil {
 		return x.Delivered
+	}
+	return nil
+}
+
+func (x *Result) GetContested() *KeyHolder {
+	if x != nil {
+		return x.Contested
 	}
 	return nil
 }
@@ -1974,7 +2107,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2119,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2132,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sending) GetSite() string {
@@ -2155,14 +2288,25 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"ifAwaiting\x12\x14\n" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x18\n" +
 	"\acurrent\x18\b \x01(\bR\acurrent\x12\x18\n" +
-	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\x9c\x01\n" +
+	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\xd1\x01\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
 	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x120\n" +
 	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcels\x12\x16\n" +
-	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xf9\x01\n" +
+	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x123\n" +
+	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holderB\r\n" +
+	"\vdestination\"W\n" +
+	"\tKeyHolder\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x03 \x01(\tR\n" +
+	"commitment\"P\n" +
+	"\n" +
+	"HolderWord\x12)\n" +
+	"\x02of\x18\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\x02of\x12\x17\n" +
+	"\agave_up\x18\x02 \x01(\bR\x06gaveUp\"\xf9\x01\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -2181,14 +2325,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xa9\x04\n" +
+	"\vdestination\"\xe3\x04\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12,\n" +
 	"\areceipt\x18\x05 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x127\n" +
-	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x12\x19\n" +
+	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x128\n" +
+	"\tcontested\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\tcontested\x12\x19\n" +
 	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x16\n" +
 	"\x06pinned\x18< \x01(\bR\x06pinned\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
@@ -2228,7 +2373,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -2245,31 +2390,33 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*FireTimer)(nil),                     // 12: tessel.cluster.FireTimer
 	(*Takeover)(nil),                      // 13: tessel.cluster.Takeover
 	(*Parcels)(nil),                       // 14: tessel.cluster.Parcels
-	(*Parcel)(nil),                        // 15: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 16: tessel.cluster.Delivered
-	(*Result)(nil),                        // 17: tessel.cluster.Result
-	(*Sending)(nil),                       // 18: tessel.cluster.Sending
-	(*Slice)(nil),                         // 19: tessel.cluster.Slice
-	(*Segment)(nil),                       // 20: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 21: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 22: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 23: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 24: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),             // 25: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 26: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 27: tessel.v1.InboxItem
-	(*tesselv1.Refusal)(nil),              // 28: tessel.v1.Refusal
-	(*tesselv1.FiredTimer)(nil),           // 29: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 30: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 31: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 32: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 33: tessel.v1.DecisionToken
+	(*KeyHolder)(nil),                     // 15: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                    // 16: tessel.cluster.HolderWord
+	(*Parcel)(nil),                        // 17: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 18: tessel.cluster.Delivered
+	(*Result)(nil),                        // 19: tessel.cluster.Result
+	(*Sending)(nil),                       // 20: tessel.cluster.Sending
+	(*Slice)(nil),                         // 21: tessel.cluster.Slice
+	(*Segment)(nil),                       // 22: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 23: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 24: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 25: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 26: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),             // 27: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 28: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 29: tessel.v1.InboxItem
+	(*tesselv1.Refusal)(nil),              // 30: tessel.v1.Refusal
+	(*tesselv1.FiredTimer)(nil),           // 31: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 32: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 33: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 34: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 35: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	19, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	21, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	20, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	21, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	22, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	23, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	4,  // 4: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 5: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 6: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
@@ -2277,37 +2424,40 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	11, // 8: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
 	13, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
 	14, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	16, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	22, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	18, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	24, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 13: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	23, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	25, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
 	8,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	24, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	26, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	12, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	18, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	20, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
 	9,  // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	25, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	26, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	25, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	27, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	27, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	28, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	27, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	29, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
 	9,  // 24: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	28, // 25: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	30, // 25: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
 	9,  // 26: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	29, // 27: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	15, // 28: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	30, // 29: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	31, // 30: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 31: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	28, // 32: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	32, // 33: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	16, // 34: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	33, // 35: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	21, // 36: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	31, // 27: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	17, // 28: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	16, // 29: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	15, // 30: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	32, // 31: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	33, // 32: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 33: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	30, // 34: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	34, // 35: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	18, // 36: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	15, // 37: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	35, // 38: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	23, // 39: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -2342,12 +2492,12 @@ func file_tessel_cluster_command_proto_init() {
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[14].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[15].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[17].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -2357,7 +2507,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,7 @@ type Query struct {
 	//	*Query_Subjects
 	//	*Query_Feed
 	//	*Query_Needs
+	//	*Query_Holder
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_SiteStatus
@@ -229,6 +230,15 @@ func (x *Query) GetNeeds() *GetNeeds {
 	return nil
 }
 
+func (x *Query) GetHolder() *KeyHolder {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Holder); ok {
+			return x.Holder
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -343,6 +353,10 @@ type Query_Needs struct {
 	Needs *GetNeeds `protobuf:"bytes,77,opt,name=needs,proto3,oneof"`
 }
 
+type Query_Holder struct {
+	Holder *KeyHolder `protobuf:"bytes,200,opt,name=holder,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -388,6 +402,8 @@ func (*Query_Feed) isQuery_Query() {}
 
 func (*Query_Needs) isQuery_Query() {}
 
+func (*Query_Holder) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -414,6 +430,7 @@ type Answer struct {
 	//	*Answer_Subjects
 	//	*Answer_Feed
 	//	*Answer_Needs
+	//	*Answer_Holder
 	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_SiteStatus
@@ -605,6 +622,15 @@ func (x *Answer) GetNeeds() *Needs {
 	return nil
 }
 
+func (x *Answer) GetHolder() *HolderWord {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Holder); ok {
+			return x.Holder
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetParked() *tesselv1.ParkedPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Parked); ok {
@@ -707,6 +733,10 @@ type Answer_Needs struct {
 	Needs *Needs `protobuf:"bytes,77,opt,name=needs,proto3,oneof"`
 }
 
+type Answer_Holder struct {
+	Holder *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3,oneof"`
+}
+
 type Answer_Parked struct {
 	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
 }
@@ -750,6 +780,8 @@ func (*Answer_Subjects) isAnswer_Answer() {}
 func (*Answer_Feed) isAnswer_Answer() {}
 
 func (*Answer_Needs) isAnswer_Answer() {}
+
+func (*Answer_Holder) isAnswer_Answer() {}
 
 func (*Answer_Parked) isAnswer_Answer() {}
 
@@ -2085,7 +2117,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x9b\b\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xd1\b\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2103,7 +2135,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06recall\x18\x17 \x01(\v2\x16.tessel.cluster.RecallH\x00R\x06recall\x12<\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x120\n" +
-	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x126\n" +
+	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x124\n" +
+	"\x06holder\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderH\x00R\x06holder\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
@@ -2111,7 +2144,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidityB\a\n" +
-	"\x05query\"\x9b\b\n" +
+	"\x05query\"\xd2\b\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2130,7 +2163,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\brecalled\x18\x17 \x01(\v2\x18.tessel.cluster.RecalledH\x00R\brecalled\x124\n" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12-\n" +
-	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x12/\n" +
+	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x125\n" +
+	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordH\x00R\x06holder\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
@@ -2291,27 +2325,29 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.ListRejectedRequest)(nil),    // 25: tessel.v1.ListRejectedRequest
 	(*tesselv1.ListSubjectsRequest)(nil),    // 26: tessel.v1.ListSubjectsRequest
 	(*ReadFeed)(nil),                        // 27: tessel.cluster.ReadFeed
-	(*tesselv1.ListParkedRequest)(nil),      // 28: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 29: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 30: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 31: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 32: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 33: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 34: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 35: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 36: tessel.cluster.FeedPart
-	(*tesselv1.ParkedPage)(nil),             // 37: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 38: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 39: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 40: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 41: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 42: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 43: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 44: tessel.v1.Host
-	(*Trial)(nil),                           // 45: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 46: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 47: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 48: tessel.v1.RequestID
+	(*KeyHolder)(nil),                       // 28: tessel.cluster.KeyHolder
+	(*tesselv1.ListParkedRequest)(nil),      // 29: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 30: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 31: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 32: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 33: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 34: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 35: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 36: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 37: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 38: tessel.cluster.HolderWord
+	(*tesselv1.ParkedPage)(nil),             // 39: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 40: tessel.v1.SiteStatus
+	(*Validity)(nil),                        // 41: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 42: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 43: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 44: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 45: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 46: tessel.v1.Host
+	(*Trial)(nil),                           // 47: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 48: tessel.v1.Form
+	(*tesselv1.InboxItem)(nil),              // 49: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 50: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -2329,58 +2365,60 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
 	27, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
-	28, // 15: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	29, // 16: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	30, // 17: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	31, // 18: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 19: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	32, // 20: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	33, // 21: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 22: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 23: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 24: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	34, // 25: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 26: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 27: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 28: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	35, // 29: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	36, // 30: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 31: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	37, // 32: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 33: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	38, // 34: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	39, // 35: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	40, // 36: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	29, // 37: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 38: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	41, // 39: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	42, // 40: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	32, // 41: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	43, // 42: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 43: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	44, // 44: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	45, // 45: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	46, // 46: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 47: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	44, // 48: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	47, // 49: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 50: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 51: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	32, // 52: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 53: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	46, // 54: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 55: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 56: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 57: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	48, // 58: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 59: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	48, // 60: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	40, // 61: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	28, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
+	29, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	30, // 17: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	31, // 18: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	32, // 19: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 20: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	33, // 21: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	34, // 22: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 23: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 24: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 25: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	35, // 26: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 27: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 28: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 29: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	36, // 30: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	37, // 31: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 32: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	38, // 33: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	39, // 34: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 35: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	40, // 36: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	41, // 37: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	42, // 38: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	30, // 39: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 40: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	43, // 41: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	44, // 42: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	33, // 43: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	45, // 44: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 45: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	46, // 46: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	47, // 47: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	48, // 48: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 49: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	46, // 50: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	49, // 51: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 52: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 53: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	33, // 54: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 55: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	48, // 56: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 57: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 58: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 59: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	50, // 60: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 61: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	50, // 62: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	42, // 63: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2407,6 +2445,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Subjects)(nil),
 		(*Query_Feed)(nil),
 		(*Query_Needs)(nil),
+		(*Query_Holder)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_SiteStatus)(nil),
@@ -2428,6 +2467,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Subjects)(nil),
 		(*Answer_Feed)(nil),
 		(*Answer_Needs)(nil),
+		(*Answer_Holder)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_SiteStatus)(nil),

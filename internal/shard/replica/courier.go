@@ -19,9 +19,12 @@ const (
 	courierRetry = 500 * time.Millisecond
 	// maxTripBytes bounds the parcels that one shard has on their way to one site, so that a site which is slow or gone holds up no other.
 	maxTripBytes = 16 << 20
+	// A shard asks this many holders of keys at once, each for this long.
+	maxAsking  = 256
+	holderTime = 2 * time.Second
 )
 
-// refusedBackoff spaces the trips to a full inbox, each of which goes through the receiver's log.
+// refusedBackoff spaces the trips to a full inbox or a contested key, each of which goes through the receiver's log.
 var refusedBackoff = syncx.Backoff{First: courierRetry, Last: 4 * time.Second}
 
 // courier carries the parcels in a shard's outboxes to the shards that they are
@@ -30,6 +33,7 @@ var refusedBackoff = syncx.Backoff{First: courierRetry, Last: 4 * time.Second}
 type courier struct {
 	*Replica
 	tenure *tenure
+	asking chan struct{}
 
 	mu sync.Mutex
 	// Each of the queues is ready, on a trip or resting.
@@ -59,7 +63,7 @@ type outgoing struct {
 }
 
 func newCourier(r *Replica, t *tenure) *courier {
-	return &courier{Replica: r, tenure: t, queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
+	return &courier{Replica: r, tenure: t, asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
 }
 
 func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
@@ -156,6 +160,8 @@ type trip struct {
 	moved, empty bool
 	// why is set if the queue must rest.
 	why *tesselv1.Refusal
+	// refused says that it cost the destination an entry of its log.
+	refused bool
 }
 
 func (c *courier) carry(q *outgoing) {
@@ -181,18 +187,57 @@ func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
 	c.mu.Lock()
 	c.routeOf(q).tripBytes += bytes
 	c.mu.Unlock()
+	c.deliver(q, parcels, bytes)
+}
+
+func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
 	c.Deliver(parcels, func(delivery *pb.Result) {
 		switch {
 		case delivery == nil:
 			c.end(q, trip{bytes: bytes, why: errNoAnswer})
+		case delivery.Contested != nil:
+			c.askHolder(q, parcels, bytes, delivery.Contested)
 		case delivery.Delivered == nil:
-			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason())})
+			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason()), refused: true})
 		case c.held():
 			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
 		case len(parcels.Parcels) > 1 || !c.offerGrant(q, bytes, delivery.Delivered):
 			c.record(q, bytes, delivery.Delivered)
 		}
 	})
+}
+
+// askHolder goes on with a trip whose first claim met a holder, and brings that one's word.
+func (c *courier) askHolder(q *outgoing, parcels *pb.Parcels, bytes int, holder *pb.KeyHolder) {
+	started := c.tasks.Go(func(ctx context.Context) {
+		word, err := c.holderWord(ctx, holder)
+		switch {
+		case err != nil:
+			c.end(q, trip{bytes: bytes, why: refusal.From(err), refused: true})
+		case c.held(): // The word may be newer than a backup's copy of the holder's shard.
+			c.end(q, trip{bytes: bytes})
+		default:
+			again := parcels.CloneVT()
+			again.Holder = word
+			c.deliver(q, again, bytes)
+		}
+	})
+	if !started {
+		c.end(q, trip{bytes: bytes, why: errNoAnswer})
+	}
+}
+
+func (c *courier) holderWord(ctx context.Context, holder *pb.KeyHolder) (*pb.HolderWord, error) {
+	ctx, cancel := context.WithTimeout(ctx, holderTime)
+	defer cancel()
+	select {
+	case c.asking <- struct{}{}:
+		defer func() { <-c.asking }()
+	case <-ctx.Done():
+		return nil, errNoAnswer
+	}
+	answer, err := c.Ask(ctx, &pb.Query{Query: &pb.Query_Holder{Holder: holder}})
+	return answer.GetHolder(), err
 }
 
 // offerGrant gives a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
@@ -243,7 +288,7 @@ func (c *courier) end(q *outgoing, t trip) {
 	switch {
 	case t.why != nil:
 		q.why, q.restUntil = t.why.Reason, now
-		if refusal.Is(t.why, refusal.InboxFull) {
+		if t.refused {
 			q.refusals++
 			q.restUntil += refusedBackoff.After(q.refusals) - courierRetry
 		}

@@ -53,6 +53,8 @@ type Config struct {
 	EraOf func(site string) uint64
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
+	// Ask puts a query to the shard of its subject, which is of this site.
+	Ask func(context.Context, *pb.Query) (*pb.Answer, error)
 }
 
 // Set is a server's replicas. A worker's is empty.

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // Shard is a shard under test.
@@ -56,8 +57,14 @@ func (w *World) Run(moves int) {
 
 // Drain delivers what is under way, and checks that each message arrived once, in order.
 func (w *World) Drain() {
-	for fronts := w.fronts(); len(fronts) > 0; fronts = w.fronts() {
-		w.do(Delivered(w.do(Deliver(fronts[0])).Delivered))
+	for moved := true; moved; {
+		moved = false
+		for _, front := range w.fronts() {
+			if delivered := shard.DeliverHere(front, w.do, w.shard.Query); delivered != nil {
+				w.do(Delivered(delivered))
+				moved = true
+			}
+		}
 	}
 	require.Equal(w.t, w.model.sent, w.model.received)
 }
@@ -99,8 +106,11 @@ func (w *World) carry() {
 	if len(fronts) == 0 {
 		return
 	}
-	answer := Delivered(w.do(Deliver(pick(w, fronts...))).Delivered)
-	if w.oneIn(4) {
+	delivered := shard.DeliverHere(pick(w, fronts...), w.do, w.shard.Query)
+	if delivered == nil {
+		return
+	}
+	if answer := Delivered(delivered); w.oneIn(4) {
 		w.late = append(w.late, answer)
 	} else {
 		w.do(answer)

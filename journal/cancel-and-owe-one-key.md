@@ -1,0 +1,14 @@
+# Cancelling a commitment and owing its key again cancelled both
+
+**Found** by a model's test run on real processes, with no fault. A handler cancelled a waiting commitment and owed the same key. The new one lost the key to the old.
+
+**Cause.** An entry has its opens before its cancels, so the claim was queued before the unclaim.
+
+**Fix.** [The holder's word](freed-key-denied.md) brings the unclaim from behind the claim. Putting cancels first would have dropped the cancel of a commitment that the same decision opens.
+
+If the old one is released, the cancel is only a wish, and the key is freed a moment later or never. So a holder's shard gives no word while the holder is open
+and asked to cancel, and the claim waits until it is settled or in doubt.
+
+**Cost.** Such a claim is tried again after 0.5 to 4 s. Behind a holder on an offline tractor it can wait as long as the lease.
+
+**Tests.** `shard.TestAStepMayOweAKeyBeforeItCancelsTheHolder`, `shard.TestAClaimWaitsWhileItsHolderIsBeingCancelled`.
