@@ -1938,6 +1938,8 @@ type Result struct {
 	Listed bool `protobuf:"varint,13,opt,name=listed,proto3" json:"listed,omitempty"`
 	// For an Upload that is denied: it only has to wait for room in its subject's outbox.
 	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// For an Upload: the positions of saved failures that are not their requests' results, since a copy was queued.
+	Spared []uint64 `protobuf:"varint,201,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	// For a Post of a request that was not known before: its sequence in the inbox.
 	// For a discard: that of a try which is under way, and may yet succeed.
 	QueuedAs uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
@@ -2068,6 +2070,13 @@ func (x *Result) GetHeldBack() bool {
 		return x.HeldBack
 	}
 	return false
+}
+
+func (x *Result) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 func (x *Result) GetQueuedAs() uint64 {
@@ -2325,7 +2334,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xe3\x04\n" +
+	"\vdestination\"\xfc\x04\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -2340,7 +2349,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"mapVersion\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
 	"\x06listed\x18\r \x01(\bR\x06listed\x12\x1b\n" +
-	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x1b\n" +
+	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x17\n" +
+	"\x06spared\x18\xc9\x01 \x03(\x04R\x06spared\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
 	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\"\x85\x01\n" +

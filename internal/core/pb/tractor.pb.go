@@ -637,6 +637,7 @@ type SpoolRecord struct {
 	//	*SpoolRecord_Loss
 	//	*SpoolRecord_Progress
 	//	*SpoolRecord_Restored
+	//	*SpoolRecord_Spared
 	Record        isSpoolRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -751,6 +752,15 @@ func (x *SpoolRecord) GetRestored() bool {
 	return false
 }
 
+func (x *SpoolRecord) GetSpared() *Remembered {
+	if x != nil {
+		if x, ok := x.Record.(*SpoolRecord_Spared); ok {
+			return x.Spared
+		}
+	}
+	return nil
+}
+
 type isSpoolRecord_Record interface {
 	isSpoolRecord_Record()
 }
@@ -789,6 +799,11 @@ type SpoolRecord_Restored struct {
 	Restored bool `protobuf:"varint,8,opt,name=restored,proto3,oneof"`
 }
 
+type SpoolRecord_Spared struct {
+	// A saved failure that is not its request's result; see Result.spared. It has only an id and a position.
+	Spared *Remembered `protobuf:"bytes,200,opt,name=spared,proto3,oneof"`
+}
+
 func (*SpoolRecord_Step) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Snapshot) isSpoolRecord_Record() {}
@@ -804,6 +819,8 @@ func (*SpoolRecord_Loss) isSpoolRecord_Record() {}
 func (*SpoolRecord_Progress) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Restored) isSpoolRecord_Record() {}
+
+func (*SpoolRecord_Spared) isSpoolRecord_Record() {}
 
 type SpooledStep struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1322,7 +1339,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +
 	"\aSpooled\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\x87\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xbe\x03\n" +
 	"\vSpoolRecord\x121\n" +
 	"\x04step\x18\x01 \x01(\v2\x1b.tessel.cluster.SpooledStepH\x00R\x04step\x121\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotH\x00R\bsnapshot\x12+\n" +
@@ -1331,7 +1348,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04base\x18\x05 \x01(\v2\x14.tessel.cluster.BaseH\x00R\x04base\x12*\n" +
 	"\x04loss\x18\x06 \x01(\v2\x14.tessel.cluster.LossH\x00R\x04loss\x126\n" +
 	"\bprogress\x18\a \x01(\v2\x18.tessel.cluster.ProgressH\x00R\bprogress\x12\x1c\n" +
-	"\brestored\x18\b \x01(\bH\x00R\brestoredB\b\n" +
+	"\brestored\x18\b \x01(\bH\x00R\brestored\x125\n" +
+	"\x06spared\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\x06sparedB\b\n" +
 	"\x06record\"d\n" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
@@ -1409,9 +1427,10 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*tesselv1.Snapshot)(nil),    // 21: tessel.v1.Snapshot
 	(*tesselv1.Report)(nil),      // 22: tessel.v1.Report
 	(*Base)(nil),                 // 23: tessel.cluster.Base
-	(*tesselv1.InboxItem)(nil),   // 24: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 25: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 26: tessel.v1.RequestID
+	(*Remembered)(nil),           // 24: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 25: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 26: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 27: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	3,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
@@ -1433,18 +1452,19 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	23, // 16: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
 	9,  // 17: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	10, // 18: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	24, // 19: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	25, // 20: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	10, // 21: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	23, // 22: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	8,  // 23: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	12, // 24: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	26, // 25: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	24, // 19: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	25, // 20: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	26, // 21: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	10, // 22: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	23, // 23: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	8,  // 24: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	12, // 25: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	27, // 26: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1468,6 +1488,7 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*SpoolRecord_Loss)(nil),
 		(*SpoolRecord_Progress)(nil),
 		(*SpoolRecord_Restored)(nil),
+		(*SpoolRecord_Spared)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
