@@ -85,6 +85,7 @@ var limitSources = map[string]string{
 	"One call of its handler": "host.giveUpAfter",
 	"Processes that die in a row, once its handlers are suspected":   "core/limits.Trials",
 	"Messages that it has yet to deliver":                            "core/limits.OutboxItems core/limits.OutboxBytes",
+	"Holders of contested keys that its shard asks at once":          "shard/replica.maxAsking shard/replica.holderTime",
 	"Messages on their way from its shard to one site":               "shard/replica.maxTripBytes",
 	"Requests that wait for it on its host":                          "host.subjectQueueWeight",
 	"Its actions under way":                                          "host.subjectActions",
