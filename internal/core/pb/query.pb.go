@@ -803,9 +803,11 @@ type Outcome struct {
 	// It is in the inbox, but a failure may yet refuse it, so nobody may be told that it is queued.
 	Refusable bool `protobuf:"varint,51,opt,name=refusable,proto3" json:"refusable,omitempty"`
 	// Other content may yet prove to have the id, since a tractor has steps that are not saved, or may have.
-	Undecided     bool `protobuf:"varint,200,opt,name=undecided,proto3" json:"undecided,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undecided bool `protobuf:"varint,200,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// The subject's tractor runs the first release.
+	FirstReleaseTractor bool `protobuf:"varint,201,opt,name=first_release_tractor,json=firstReleaseTractor,proto3" json:"first_release_tractor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -883,6 +885,13 @@ func (x *Outcome) GetRefusable() bool {
 func (x *Outcome) GetUndecided() bool {
 	if x != nil {
 		return x.Undecided
+	}
+	return false
+}
+
+func (x *Outcome) GetFirstReleaseTractor() bool {
+	if x != nil {
+		return x.FirstReleaseTractor
 	}
 	return false
 }
@@ -2179,7 +2188,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
-	"\x06answer\"\xf8\x01\n" +
+	"\x06answer\"\xad\x02\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +
@@ -2189,7 +2198,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tcontested\x18( \x01(\bR\tcontested\x12,\n" +
 	"\afailure\x182 \x01(\v2\x12.tessel.v1.RefusalR\afailure\x12\x1c\n" +
 	"\trefusable\x183 \x01(\bR\trefusable\x12\x1d\n" +
-	"\tundecided\x18\xc8\x01 \x01(\bR\tundecided\"\x9f\x01\n" +
+	"\tundecided\x18\xc8\x01 \x01(\bR\tundecided\x123\n" +
+	"\x15first_release_tractor\x18\xc9\x01 \x01(\bR\x13firstReleaseTractor\"\x9f\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
 	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +

@@ -599,7 +599,9 @@ type CommitmentRow struct {
 	// If set, why the run that has the release lost it.
 	Orphaned string `protobuf:"bytes,3,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	// When its handler is to run again, by the leader's wall clock, if that has failed.
-	RetryUnixMs   int64 `protobuf:"varint,4,opt,name=retry_unix_ms,json=retryUnixMs,proto3" json:"retry_unix_ms,omitempty"`
+	RetryUnixMs int64 `protobuf:"varint,4,opt,name=retry_unix_ms,json=retryUnixMs,proto3" json:"retry_unix_ms,omitempty"`
+	// The position of a saved release that its tractor has gone on from, in a step that was rejected.
+	PassedRelease uint64 `protobuf:"varint,200,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *CommitmentRow) GetOrphaned() string {
 func (x *CommitmentRow) GetRetryUnixMs() int64 {
 	if x != nil {
 		return x.RetryUnixMs
+	}
+	return 0
+}
+
+func (x *CommitmentRow) GetPassedRelease() uint64 {
+	if x != nil {
+		return x.PassedRelease
 	}
 	return 0
 }
@@ -924,14 +933,15 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xa0\x01\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xc8\x01\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1a\n" +
 	"\borphaned\x18\x03 \x01(\tR\borphaned\x12\"\n" +
-	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\"\x94\x01\n" +
+	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\x12&\n" +
+	"\x0epassed_release\x18\xc8\x01 \x01(\x04R\rpassedRelease\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +

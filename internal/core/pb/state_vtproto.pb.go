@@ -175,6 +175,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.Ordinal = m.Ordinal
 	r.Orphaned = m.Orphaned
 	r.RetryUnixMs = m.RetryUnixMs
+	r.PassedRelease = m.PassedRelease
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -800,6 +801,13 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedRelease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedRelease))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RetryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryUnixMs))
 		i--
@@ -1250,6 +1258,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.RetryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryUnixMs))
+	}
+	if m.PassedRelease != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedRelease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2760,6 +2771,25 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)
+			}
+			m.PassedRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedRelease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4612,6 +4642,25 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)
+			}
+			m.PassedRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedRelease |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
