@@ -1,16 +1,21 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 func TestRulingOnManyDoubts(t *testing.T) {
@@ -44,11 +49,15 @@ func TestRulingOnManyDoubts(t *testing.T) {
 
 	byFilter := []string{"resolve-many", "cancelled", "--prefix", "K-", "--older-than", between, "--by", "kim", "--reason", "the crane was off"}
 	tessel(2, byFilter...)
-	tessel(2, "resolve-many", "cancelled", "--reason", "no filter", "--yes")
-	tessel(2, "resolve-many", "cancelled", "--reason", "an empty filter", "--kind", "log", "--prefix", "", "--yes")
-	require.Contains(t, tessel(0, append(byFilter, "--dry-run")...), "2 planned.")
+	tessel(2, "resolve-many", "cancelled", "--reason", "no filter", "--dry-run")
+	for _, flag := range []string{"--prefix", "--subject", "--site", "--file"} {
+		require.Contains(t, tessel(2, "resolve-many", "cancelled", "--reason", "an unset variable", "--kind", "log", flag, "", "--dry-run"), flag+" is empty")
+	}
+	plan := filepath.Join(t.TempDir(), "plan.csv")
+	require.Contains(t, tessel(0, append(byFilter, "--dry-run", "--save", plan)...), "2 planned.")
+	require.Contains(t, tessel(2, append(byFilter, "--yes")...), "--yes rules only on what a file lists")
 	require.Equal(t, 6, strings.Count(tessel(0, "list", "--state", "in-doubt"), "yard/log/"))
-	tessel(0, append(byFilter, "--yes")...)
+	tessel(0, "resolve-many", "--file", plan, "--by", "kim", "--yes")
 	for _, name := range []string{"K-1", "K-2"} {
 		require.Equal(t, "CANCELLED kim the crane was off", fmt.Sprint(settlement(name).State, " ", settlement(name).By, " ", settlement(name).Reason))
 	}
@@ -72,6 +81,80 @@ func TestRulingOnManyDoubts(t *testing.T) {
 	require.Equal(t, "CANCELLED still on the tractor", fmt.Sprint(settlement("T-2").State, " ", settlement("T-2").Reason))
 	require.Contains(t, fromFile(3, file), "2 unchanged, 2 failed.")
 
-	require.Equal(t, 2, strings.Count(tessel(0, "resolve-many", "fulfilled", "--all", "--reason", "all are on their cranes", "--yes", "--json"), `"ruling":"FULFILLED"`))
+	plan = filepath.Join(t.TempDir(), "plan.csv")
+	tessel(0, "resolve-many", "fulfilled", "--all", "--reason", "all are on their cranes", "--dry-run", "--save", plan)
+	jam("unseen")
+	require.Equal(t, 2, strings.Count(tessel(0, "resolve-many", "--file", plan, "--yes", "--json"), `"ruling":"FULFILLED"`))
 	require.Equal(t, tesselv1.CommitmentState_FULFILLED, settlement("T-3").State)
+	require.Contains(t, tessel(0, "list", "--state", "in-doubt"), "yard/log/unseen")
+}
+
+func TestARulingLandsOnlyOnTheKeyThatItWasMadeOn(t *testing.T) {
+	const subject = "yard/log/a"
+	// The target never answers a call. It closes each first key when it is asked, and the test says what became of the others.
+	var laterKeys atomic.Value
+	laterKeys.Store("")
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		state := laterKeys.Load().(string)
+		if !strings.Contains(r.Header.Get("Idempotency-Key"), ".") {
+			state = "closed"
+		}
+		if r.URL.Path != "/check" || state == "" {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		fmt.Fprintf(w, `{"outcome":%q}`, state)
+	}))
+	defer target.Close()
+	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, CheckURL: target.URL + "/check"}})
+	tessel := func(exit int, args ...string) string {
+		t.Helper()
+		return run(t, exit, append(append([]string{"commitment"}, args...), "--reason", "I looked", "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")...)
+	}
+	doubtUnderFreshKey := func() (id, first string) {
+		id = s.append(subject, `{"commitments":[{"target":"crane"}]}`).Commitments[0]
+		await(t, "it is in doubt under a fresh key", func() bool {
+			c := s.awaitCommitment(subject, id, inDoubt)
+			return c.FreshKeys == 1
+		})
+		return id, "yard/c/" + id
+	}
+
+	id, first := doubtUnderFreshKey()
+	for _, text := range []string{"key\n" + first, "subject,id,key\n" + subject + "," + id + "," + first, "subject,id\n" + subject + "," + id} {
+		path := filepath.Join(t.TempDir(), "rulings.csv")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		for _, mode := range []string{"--dry-run", "--yes"} {
+			require.Contains(t, tessel(3, "resolve-many", "cancelled", "--file", path, mode), first+".1")
+		}
+	}
+	require.Contains(t, tessel(3, "resolve", subject, id, "cancelled"), "has gone on under the fresh key")
+	tessel(0, "resolve", subject, id, "fulfilled", "--key", first+".1")
+
+	id, first = doubtUnderFreshKey()
+	laterKeys.Store("done")
+	s.awaitCommitment(subject, id, tesselv1.CommitmentState.Settled)
+	require.Contains(t, tessel(3, "resolve", subject, id, "fulfilled", "--key", first), "the ruling is on another")
+}
+
+func TestAFileThatRulesOnAReusedKeyCanBeRunAgain(t *testing.T) {
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var status int
+		_ = json.NewDecoder(r.Body).Decode(&status) // The test sends it.
+		w.WriteHeader(status)
+	}))
+	defer target.Close()
+	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL}})
+	for _, call := range []struct {
+		status int
+		ends   func(tesselv1.CommitmentState) bool
+	}{{400, tesselv1.CommitmentState.Settled}, {500, inDoubt}} {
+		id := s.append("yard/log/a", fmt.Sprintf(`{"commitments":[{"target":"crane","key":"K","data":%d}]}`, call.status)).Commitments[0]
+		s.awaitCommitment("yard/log/a", id, call.ends)
+	}
+	path := filepath.Join(t.TempDir(), "rulings.csv")
+	require.NoError(t, os.WriteFile(path, []byte("key,ruling,reason\nK,fulfilled,seen\n"), 0o600))
+	args := []string{"commitment", "resolve-many", "--file", path, "--yes", "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m"}
+	run(t, 0, args...)
+	require.Contains(t, run(t, 0, args...), "1 unchanged")
 }

@@ -48,6 +48,11 @@ func feedCommand() *cobra.Command {
 		if f.request.Cursor, err = readCursor(f.cursorFile); err != nil {
 			return err
 		}
+		if f.request.Cursor != "" { // The cursor is behind any line that an earlier run left unfinished.
+			if err := dropTornLine(f.out); err != nil {
+				return err
+			}
+		}
 		return f.run(ctx)
 	})
 }
@@ -95,7 +100,7 @@ func (f *feedPrinter) run(ctx context.Context) error {
 }
 
 func (f *feedPrinter) print(entries []*tesselv1.FeedEntry) error {
-	out := bufio.NewWriter(f.out)
+	out := lineWriter{bufio.NewWriter(f.out)}
 	if f.cloudEvents {
 		for event := range cloudevents.Of(entries...) {
 			line, err := cloudevents.Marshal(event)
@@ -128,10 +133,8 @@ func (f *feedPrinter) keep(cursor string) error {
 
 // flushIfFile keeps a power cut from leaving the cursor ahead of the output.
 func flushIfFile(out io.Writer) error {
-	if file, ok := out.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return file.Sync()
-		}
+	if file, _ := regularFile(out); file != nil {
+		return file.Sync()
 	}
 	return nil
 }

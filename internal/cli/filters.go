@@ -23,12 +23,6 @@ func commitmentFilters(cmd *cobra.Command, request *tesselv1.ListCommitmentsRequ
 	olderThan := flags.String("older-than", "", "only those that were opened before this RFC 3339 time, or over this span ago, such as 2h")
 	reopened := flags.Bool("reopened", false, "only those that were opened again after a restore; with =false, only the others")
 	return func() (err error) {
-		// A script's empty variable must not widen a selection.
-		for _, name := range []string{"key", "action", "kind", "prefix", "due-before", "older-than"} {
-			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
-				return fmt.Errorf("--%s is empty", name)
-			}
-		}
 		if flags.Changed("reopened") {
 			request.Reopened = reopened
 		}

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
@@ -74,11 +76,19 @@ func findHeader(text string) (*csv.Reader, []string, error) {
 	for _, separator := range ",;\t|" {
 		table := csv.NewReader(strings.NewReader(text))
 		table.Comma, table.FieldsPerRecord, table.TrimLeadingSpace = separator, -1, separator != '\t'
+		var titles []title
 		for range maxTitleLines {
-			cells, _ := table.Read() // A title need not be CSV.
+			cells, err := table.Read() // A title need not be CSV.
 			header := columnNames(cells)
 			if !slices.Contains(header, "key") && (!slices.Contains(header, "subject") || !slices.Contains(header, "id")) {
+				if err == nil {
+					line, _ := table.FieldPos(0)
+					titles = append(titles, title{line, cells})
+				}
 				continue
+			}
+			if err := checkTitles(titles, header); err != nil {
+				return nil, nil, err
 			}
 			for _, name := range []string{"subject", "id", "key", "ruling", "reason"} {
 				if i := slices.Index(header, name); i >= 0 && slices.Contains(header[i+1:], name) {
@@ -90,6 +100,35 @@ func findHeader(text string) (*csv.Reader, []string, error) {
 		}
 	}
 	return nil, nil, errors.New("line 1: there is no header; begin with a row of column names such as subject,id,ruling,reason or key,ruling,reason, and save it as CSV in UTF-8")
+}
+
+// title is a line above the header.
+type title struct {
+	line  int
+	cells []string
+}
+
+// checkTitles refuses one that may be a ruling, as in a sheet that was sorted with its header. A title fills one cell at most.
+func checkTitles(titles []title, header []string) error {
+	for _, t := range titles {
+		filled := slices.DeleteFunc(t.cells, func(cell string) bool { return strings.TrimSpace(cell) == "" })
+		hint := len(filled) == 1 && strings.HasPrefix(filled[0], "sep=")
+		if !hint && len(filled) >= min(2, len(header)) {
+			return fmt.Errorf("line %d: it is above the header, and may be a ruling; move the header to the top, or delete this line", t.line)
+		}
+	}
+	return nil
+}
+
+// writeRulings writes the planned rulings so that readRulings gives them back.
+func writeRulings(out io.Writer, plan []*ruling) error {
+	rows := [][]string{{"subject", "id", "key", "ruling", "reason"}}
+	for _, r := range plan {
+		if c := r.commitment; r.progress == planned {
+			rows = append(rows, []string{c.Subject, c.Id, c.IdempotencyKey, render.State(r.state), r.reason})
+		}
+	}
+	return csv.NewWriter(out).WriteAll(rows)
 }
 
 func columnNames(cells []string) []string {
@@ -136,6 +175,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, fmt.Errorf("its column %s says %s; if that is the ruling, name the column ruling", header[other], cells[other])
 	case row.reason == "":
 		return row, errors.New("it has no reason; fill in a column named reason, or give --reason")
+	case len(row.reason) > limits.ReasonBytes:
+		return row, fmt.Errorf("its reason has %d bytes; the limit is %d", len(row.reason), limits.ReasonBytes)
 	case row.subject != "":
 		_, err := subject.Parse(row.subject)
 		return row, err

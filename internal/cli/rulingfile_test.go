@@ -28,19 +28,21 @@ func TestFilesOfRulingsAreReadAsPeopleSaveThem(t *testing.T) {
 
 func TestAMistakeInAFileOfRulingsIsNamedWithItsLine(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                                "line 1: there is no header",
-		"yard/log/a,1,cancelled\n":        "line 1: there is no header",
-		"key,ruling,ruling\n":             "line 1: two columns are named ruling",
-		"key,ruling\n\nK-1,\n":            "line 3: its ruling is empty",
-		"key,ruling\nK-1,open\n":          `line 2: the ruling must be fulfilled or cancelled, not "open"`,
-		"key,ruling\nK-1,fulfilled\n":     "line 2: it says fulfilled, and the command line says otherwise",
-		"key,state\nK-1,fulfilled\n":      "line 2: its column state says fulfilled",
-		"key,reason\nK-1,K\xf6ln\n":       "line 2: it is not UTF-8",
-		"key,reason\nK-1,gate 4, north\n": "line 2: it has 3 cells, and the header 2",
-		"key,reason\nK-1,\"open\nK-2,a\n": "line 2: extraneous or missing",
-		"key\nK-1\n":                      "line 2: it has no reason",
-		"subject,id\nyard/log/a,\n":       "line 2: it needs a subject and an id, or a key",
-		"subject,id,reason\na,1,b\n":      "line 2: ",
+		"":                                             "line 1: there is no header",
+		"yard/log/a,1,cancelled\n":                     "line 1: there is no header",
+		"key,ruling,ruling\n":                          "line 1: two columns are named ruling",
+		"key,ruling\n\nK-1,\n":                         "line 3: its ruling is empty",
+		"key,ruling\nK-1,open\n":                       `line 2: the ruling must be fulfilled or cancelled, not "open"`,
+		"key,ruling\nK-1,fulfilled\n":                  "line 2: it says fulfilled, and the command line says otherwise",
+		"key,state\nK-1,fulfilled\n":                   "line 2: its column state says fulfilled",
+		"key,reason\nK-1,K\xf6ln\n":                    "line 2: it is not UTF-8",
+		"key,reason\nK-1,gate 4, north\n":              "line 2: it has 3 cells, and the header 2",
+		"key,reason\nK-1,\"open\nK-2,a\n":              "line 2: extraneous or missing",
+		"key\nK-1\n":                                   "line 2: it has no reason",
+		"subject,id\nyard/log/a,\n":                    "line 2: it needs a subject and an id, or a key",
+		"K-1,seen\nkey,reason\nK-2,seen\n":             "line 1: it is above the header",
+		"key,reason\nK-1," + strings.Repeat("x", 9000): "line 2: its reason has 9000 bytes",
+		"subject,id,reason\na,1,b\n":                   "line 2: ",
 	} {
 		_, err := readRulings(strings.NewReader(text), rulingRow{state: tesselv1.CommitmentState_CANCELLED})
 		require.ErrorContains(t, err, want, text)

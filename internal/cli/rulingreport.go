@@ -33,7 +33,7 @@ func (r *remote) tellRulings(cmd *cobra.Command, plan []*ruling) error {
 	}
 	cmd.PrintErrln(cmp.Or(strings.Join(summary, ", "), "No commitments") + ".")
 	if counts[planned] > 0 {
-		cmd.PrintErrln("Nothing was changed. Give --yes in place of --dry-run to rule, for good.")
+		cmd.PrintErrln("Nothing was changed. To rule, for good, give --file and --yes. A dry run writes that file with --save.")
 	}
 	if worst != nil {
 		return refusal.New(refusal.Code(worst.Code), "%d of %d could not be ruled; running the command again is safe", counts[failed], len(plan))
@@ -48,7 +48,7 @@ func (r *remote) tellRuling(one *ruling) error {
 		line += fmt.Sprintf("  line %d", one.line)
 	}
 	if c != nil {
-		line += "  " + render.CommitmentName(c)
+		line += "  " + render.CommitmentName(c) + "  key " + render.Text(c.IdempotencyKey)
 	}
 	if one.why != nil {
 		line += "  " + render.Text(one.why.Error())

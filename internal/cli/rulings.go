@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"io"
 	"strings"
 	"sync"
 
@@ -17,6 +17,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // rulingsAtOnce is high because a ruling for a tractor that is offline takes a second to be called pending.
@@ -25,8 +27,8 @@ const rulingsAtOnce = 256
 func resolveManyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "resolve-many [fulfilled|cancelled] --dry-run|--yes", Args: cobra.MaximumNArgs(1),
-		Short: "Rule, for good, on all the commitments in doubt that pass some filters, or that a CSV file lists",
-		Example: "  tessel commitment resolve-many cancelled --action crane --older-than 2h --reason \"crane 14 was off\" --dry-run\n" +
+		Short: "Rule, for good, on the commitments in doubt that a CSV file lists, or make that file by filters",
+		Example: "  tessel commitment resolve-many cancelled --action crane --older-than 2h --reason \"crane 14 was off\" --dry-run --save rulings.csv\n" +
 			"  tessel commitment resolve-many --file rulings.csv --yes   # columns: subject,id,ruling,reason or key,ruling,reason",
 	}
 	var filter tesselv1.ListCommitmentsRequest
@@ -37,7 +39,8 @@ func resolveManyCommand() *cobra.Command {
 	all := flags.Bool("all", false, "every commitment in doubt on the site")
 	file := flags.String("file", "", "a CSV file that lists the commitments, or - for standard input")
 	dryRun := flags.Bool("dry-run", false, "only show what would be ruled")
-	yes := flags.Bool("yes", false, "make the rulings, which are final")
+	save := flags.String("save", "", "with --dry-run: write what would be ruled to this new file, for --file")
+	yes := flags.Bool("yes", false, "with --file: make the rulings, which are final")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if err := readFilters(); err != nil {
 			return err
@@ -56,6 +59,9 @@ func resolveManyCommand() *cobra.Command {
 			return errors.New("choose the commitments in one way: by filters, with --file, or with --all")
 		case *file == "" && (len(args) == 0 || strings.TrimSpace(defaults.reason) == ""):
 			return errors.New("give the ruling, fulfilled or cancelled, and --reason")
+		case *yes && (*file == "" || *save != ""):
+			// Filters would also take what has come into doubt since anyone looked.
+			return errors.New("--yes rules only on what a file lists: give --dry-run --save FILE, and then --file FILE --yes")
 		}
 		return nil
 	}
@@ -65,6 +71,9 @@ func resolveManyCommand() *cobra.Command {
 			plan, err = r.planByFilter(ctx, &filter, defaults)
 		} else {
 			plan, err = r.planFromFile(ctx, *file, filter.Site, defaults)
+		}
+		if err == nil && *save != "" {
+			err = atomicfile.Create(*save, ordinaryFile, func(out io.Writer) error { return writeRulings(out, plan) })
 		}
 		if err != nil {
 			return err
@@ -100,7 +109,9 @@ func (r *ruling) fail(err error) { r.progress, r.why = failed, refusal.From(err)
 // plan says what a ruling would do to its commitment.
 func (r *ruling) plan(c *tesselv1.Commitment) {
 	r.commitment = c
-	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
+	switch first, otherKey := cmp.Or(c.Settlement, c.PendingRuling), shard.CheckRuledKey(c, r.key); {
+	case otherKey != nil:
+		r.fail(otherKey)
 	case first.GetState() == r.state:
 		r.progress = already
 	case first != nil:
@@ -120,6 +131,7 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 			return nil, err
 		}
 		next := &ruling{rulingRow: row}
+		next.key = c.IdempotencyKey
 		next.plan(c)
 		plan = append(plan, next)
 	}
@@ -163,10 +175,11 @@ func (r *remote) planFromFile(ctx context.Context, path, site string, defaults r
 
 // find returns the one commitment that a row names.
 func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv1.Commitment, error) {
-	if row.key == "" {
+	if row.subject != "" && row.id != "" {
 		return paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: row.subject, Id: row.id})
 	}
-	var all, unsettled []*tesselv1.Commitment
+	var holder *tesselv1.Commitment
+	var doubted []*tesselv1.Commitment
 	for c, err := range r.Commitments(ctx, &tesselv1.ListCommitmentsRequest{Site: site, Subject: row.subject, Key: row.key}) {
 		if err != nil {
 			return nil, err
@@ -174,23 +187,23 @@ func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv
 		if cmp.Or(row.id, c.Id) != c.Id {
 			continue
 		}
-		all = append(all, c)
-		if !c.State.Settled() {
-			unsettled = append(unsettled, c)
+		// A chosen key can pass from one commitment to another. The row is about one that is or was in doubt.
+		if c.Doubt != "" {
+			doubted = append(doubted, c)
+		}
+		if holder == nil || holder.State == tesselv1.CommitmentState_CANCELLED {
+			holder = c
 		}
 	}
-	if len(unsettled) == 0 { // Claims that lost the key do not matter.
-		unsettled = slices.DeleteFunc(all, func(c *tesselv1.Commitment) bool {
-			return len(all) > 1 && c.Settlement.GetBasis() == tesselv1.Basis_UNSTARTED
-		})
-	}
-	switch len(unsettled) {
-	case 0:
+	switch {
+	case holder == nil:
 		return nil, refusal.New(refusal.NotFound, "no commitment matches the key %q", row.key)
-	case 1:
-		return unsettled[0], nil
+	case len(doubted) == 0:
+		return holder, nil
+	case len(doubted) == 1:
+		return doubted[0], nil
 	}
-	return nil, refusal.New(refusal.Invalid, "%d commitments have the key %q; name one by its subject and id", len(unsettled), row.key)
+	return nil, refusal.New(refusal.Invalid, "%d commitments have been in doubt under the key %q; name one by its subject and id", len(doubted), row.key)
 }
 
 // withoutRepeats keeps the first row for each commitment, and fails if a later one disagrees with it.
@@ -226,7 +239,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 				return
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
-			request.IdempotencyKey = next.commitment.IdempotencyKey
+			request.IdempotencyKey = next.key
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)

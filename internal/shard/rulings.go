@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"strings"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // withRuling adds to a commitment, as it is shown, the ruling on it that waits in the inbox.
@@ -27,6 +30,21 @@ func CheckFirstRuling(c *tesselv1.Commitment, ruling *tesselv1.Settlement) *tess
 		return nil
 	}
 	return wrongState("%s has ruled commitment %s %s already: %s", first.By, c.Id, first.State, first.Reason)
+}
+
+// CheckRuledKey refuses a ruling that was made on another key than the commitment has now. No key stands for its first.
+// A commitment that has a ruling passes: a tractor may have taken a fresh key while that ruling waited for it.
+func CheckRuledKey(c *tesselv1.Commitment, key string) *tesselv1.Refusal {
+	site, _, _ := strings.Cut(c.Subject, "/")
+	switch {
+	case c.PendingRuling != nil, c.Settlement.GetBasis() == tesselv1.Basis_RULING:
+		return nil
+	case key == "" && c.FreshKeys > 0:
+		return wrongState("commitment %s has gone on under the fresh key %q; find out what became of that one, and name it in the ruling", c.Id, c.IdempotencyKey)
+	case key != "" && subject.FullKey(site, key) != c.IdempotencyKey:
+		return wrongState("commitment %s is %s under the key %q, and the ruling is on another", c.Id, c.State, c.IdempotencyKey)
+	}
+	return nil
 }
 
 // judgeRuling says whether a ruling is new.

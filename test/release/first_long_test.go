@@ -33,12 +33,14 @@ func upgradeSite(t *testing.T, old release) {
 	}
 	// The first release gives up some commitments when a host stops, so this load opens none.
 	l := s.startLoad("order", names, 20*time.Millisecond, func(order *depot.Order) { order.Lift = false })
+	_, err := s.client.API().ListCommitments(t.Context(), &tesselv1.ListCommitmentsRequest{Action: "no such action"})
+	require.ErrorContains(t, err, "does not know these filters")
 	s.addTractor("early", "1")
-	s.awaitLog("early", "the tractor's link has version 3, and this server speaks version 1")
+	s.awaitLog("early", "the tractor's link has version 4, and this server speaks version 1")
 
 	s.hosts["s3"].Kill()
 	s.start("1", "s3")
-	s.awaitLog("s3", "the other end speaks version 1, and this process version 3")
+	s.awaitLog("s3", "the other end speaks version 1, and this process version 4")
 	s.awaitLog("s1", "the other end speaks version 2, and this process version 1")
 	beside := depot.Order{Note: "beside a new server", Lift: true}
 	s.sendVia(s.dial(s.Servers[0].API, s.Servers[1].API), request("box0", beside))

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,7 +36,9 @@ func (s *service) CancelCommitment(ctx context.Context, req *tesselv1.CancelComm
 	wish := &tesselv1.CancelWish{Commitment: req.Id, By: req.By, Reason: req.Reason}
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
-		item:  &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: wish}},
+		item: func(*tesselv1.Commitment) *tesselv1.InboxItem {
+			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: wish}}
+		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
 			if c.State == tesselv1.CommitmentState_FULFILLED {
 				return false, wrongState(c, "it is too late to cancel it")
@@ -50,16 +53,17 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	if refused := checkRuling(req); refused != nil {
 		return nil, refused
 	}
-	ruling := &tesselv1.Ruling{
-		Commitment: req.Id, IdempotencyKey: req.IdempotencyKey,
-		Settlement: &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason},
-	}
+	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason}
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
-		item:  &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}},
+		item: func(seen *tesselv1.Commitment) *tesselv1.InboxItem {
+			// The shard checks the key again, since it may change while the ruling is on its way.
+			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, Settlement: settlement}
+			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}
+		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
-			if second := rules.CheckFirstRuling(c, ruling.Settlement); second != nil {
-				return false, second
+			if refused := cmp.Or(rules.CheckFirstRuling(c, settlement), rules.CheckRuledKey(c, req.IdempotencyKey)); refused != nil {
+				return false, refused
 			}
 			if c.PendingRuling == nil && c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {
 				return false, wrongState(c, "only a commitment in doubt takes a ruling")
@@ -76,7 +80,7 @@ func wrongState(c *tesselv1.Commitment, why string) error {
 // decision is something about a commitment that only its subject's holder can apply.
 type decision struct {
 	about *tesselv1.GetCommitmentRequest
-	item  *tesselv1.InboxItem
+	item  func(seen *tesselv1.Commitment) *tesselv1.InboxItem
 	// applied reports whether the commitment is as decided, or fails if it cannot become so.
 	applied func(*tesselv1.Commitment) (bool, error)
 }
@@ -91,7 +95,7 @@ func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, er
 		return decided, err
 	}
 	// If the commitment changed since the first look, perhaps by an earlier attempt, its new state gives the answer.
-	post := &pb.Post{Subject: d.about.Subject, Item: d.item, Validity: validity}
+	post := &pb.Post{Subject: d.about.Subject, Item: d.item(c), Validity: validity}
 	posted := s.command(ctx, post.Subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	if posted != nil && !refusal.Is(posted, refusal.WrongState) {
 		return nil, posted

@@ -17,7 +17,7 @@ export const askForRuling = c => askForDecision(() => ({
   question: 'How do you know?',
   confirmation: ({ state }) => ({ heading: `Record it as ${word(state)}?`, label: `Record as ${word(state)}` }),
   async send(finding) {
-    const { pending } = await post('v1/commitments/resolve', { subject: c.subject, id: c.id, ...finding });
+    const { pending } = await post('v1/commitments/resolve', { subject: c.subject, id: c.id, idempotency_key: c.idempotency_key, ...finding });
     return pending ? 'The ruling is saved, and waits for the subject’s host to apply it.' : `The commitment is ${word(finding.state)}.`;
   },
 }));

@@ -1,0 +1,48 @@
+package test
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/cli"
+)
+
+// lineEnds fails its test on a write that ends in the middle of a line.
+type lineEnds struct{ t *testing.T }
+
+func (l lineEnds) Write(p []byte) (int, error) {
+	require.True(l.t, strings.HasSuffix(string(p), "\n"), "a kill after this write would tear a line")
+	return len(p), nil
+}
+
+func TestAFeedsFileHasOnlyWholeLinesAfterAKill(t *testing.T) {
+	s, dir := startSite(t), t.TempDir()
+	feed := func(out io.Writer, args ...string) {
+		args = append(args, "--cloudevents", "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")
+		require.Zero(t, cli.Run(t.Context(), append([]string{"feed"}, args...), nil, out, t.Output()))
+	}
+	file, err := os.OpenFile(filepath.Join(dir, "yard.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	defer file.Close()
+
+	const events = 100
+	for _, torn := range []string{`{"specversion":"1.0","id":"35-6`, ""} {
+		s.append("yard/log/a", `{"events":[`+strings.Repeat(`{"type":"moved"},`, events-1)+`{"type":"moved"}]}`)
+		feed(file, "--cursor-file", filepath.Join(dir, "yard.cursor"))
+		_, err = file.WriteString(torn)
+		require.NoError(t, err)
+	}
+	text, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	for line := range strings.Lines(string(text)) {
+		require.True(t, json.Valid([]byte(line)), line)
+	}
+	require.Equal(t, 2*events, strings.Count(string(text), "\n"))
+	feed(lineEnds{t})
+}
