@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -97,6 +98,52 @@ func TestASuccessorMakesNoCheckWhileItHearsTheHostThatIsAtWork(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, tesselv1.Basis_LOOKUP, owed().Settlement.GetBasis())
 	})
+}
+
+func TestAWorkerMakesNoCheckWhileAnotherWorkerIsAtWork(t *testing.T) {
+	t.Parallel()
+	for _, dies := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var checks atomic.Int32
+			code := porches(t, tessel.Performer[int]{
+				Do: func(ctx context.Context, _ tessel.Call[int]) ([]byte, error) {
+					syncx.Sleep(ctx, 20*time.Second)
+					return nil, ctx.Err()
+				},
+				Check: func(context.Context, tessel.Call[int]) ([]byte, error) {
+					checks.Add(1)
+					return nil, nil
+				},
+			})
+			site := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3)
+			site.Adjust = func(cfg *node.Config) {
+				if strings.HasPrefix(cfg.Name, "w") {
+					cfg.DataDir, cfg.Kinds = "", code
+				}
+			}
+			c := site.Found().Client()
+			site.Start("w1")
+			time.Sleep(time.Second)
+			receipt, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: porch, Command: "visit", Data: []byte("1")})
+			require.NoError(t, err)
+			site.Start("w2")
+			time.Sleep(time.Second)
+			_, err = c.Admin().TakeOverSubject(t.Context(), &tesselv1.TakeOverSubjectRequest{Subject: porch, To: "w2", Reason: "a drill"})
+			require.NoError(t, err)
+			time.Sleep(10 * time.Second)
+			require.Zero(t, checks.Load())
+
+			basis := tesselv1.Basis_REPORT
+			if dies {
+				site.Kill("w1")
+				basis = tesselv1.Basis_LOOKUP
+			}
+			time.Sleep(time.Minute)
+			owed, err := c.API().GetCommitment(t.Context(), &tesselv1.GetCommitmentRequest{Subject: porch, Id: receipt.Commitments[0]})
+			require.NoError(t, err)
+			require.Equal(t, basis, owed.Settlement.GetBasis())
+		})
+	}
 }
 
 func TestActionsGoOnWhileEveryFlushIsSlow(t *testing.T) {

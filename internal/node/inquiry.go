@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -20,44 +22,66 @@ type inquiries struct {
 	open sync.Map
 }
 
-// listen starts to answer, once the node has its host.
+// listen starts to answer, once the node has its host. Workers and guests have links only to servers, which pass their inquiries on.
 func (q *inquiries) listen() {
 	n := q.node
 	n.mesh.Handle(membership.InquiryChannel, func(from string, data []byte) {
-		if inquiry := new(pb.Inquiry); inquiry.UnmarshalVT(data) == nil {
+		inquiry := new(pb.Inquiry)
+		switch {
+		case inquiry.UnmarshalVT(data) != nil:
+		case inquiry.Asked == n.roster.Name():
 			n.host.AtWork(inquiry.Subject, inquiry.Commitment, func(atWork bool) {
 				inquiry.AtWork = atWork
 				n.mesh.Send(from, membership.InquiryAnswerChannel, pb.Encode(inquiry))
 			})
+		case inquiry.Asker == from:
+			n.mesh.Send(inquiry.Asked, membership.InquiryChannel, pb.Encode(inquiry))
 		}
 	})
-	n.mesh.Handle(membership.InquiryAnswerChannel, func(_ string, data []byte) {
-		if answer := new(pb.Inquiry); answer.UnmarshalVT(data) == nil {
+	n.mesh.Handle(membership.InquiryAnswerChannel, func(from string, data []byte) {
+		answer := new(pb.Inquiry)
+		switch {
+		case answer.UnmarshalVT(data) != nil:
+		case answer.Asker == n.roster.Name():
 			if asker, waits := q.open.LoadAndDelete(answer.Nonce); waits {
 				asker.(chan bool) <- answer.AtWork
 			}
+		case answer.Asked == from:
+			n.mesh.Send(answer.Asker, membership.InquiryAnswerChannel, pb.Encode(answer))
 		}
 	})
 }
 
-// ask is host.Config.Inquire. A host that is heard and does not answer may be at work.
-func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) bool {
-	heard := func() bool {
-		_, heard := q.node.roster.View().Heard[host]
-		return heard
+// wayTo returns the host itself if it is heard, or else any server that hears it, or "".
+func (q *inquiries) wayTo(host string) string {
+	heard := q.node.roster.View().Heard
+	if _, direct := heard[host]; direct {
+		return host
 	}
-	if !heard() {
+	for name, member := range heard {
+		if member.Class == tesselv1.HostClass_SERVER && slices.Contains(member.Hears, host) {
+			return name
+		}
+	}
+	return ""
+}
+
+// ask is host.Config.Inquire. A host that is heard, here or by a server, and does not answer may be at work.
+func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) bool {
+	way := q.wayTo(host)
+	if way == "" {
 		return false
 	}
 	nonce, answer := rand.Uint64(), make(chan bool, 1)
 	q.open.Store(nonce, answer)
 	defer q.open.Delete(nonce)
-	q.node.mesh.Send(host, membership.InquiryChannel, pb.Encode(&pb.Inquiry{Nonce: nonce, Subject: subject, Commitment: commitment}))
+	inquiry := &pb.Inquiry{Nonce: nonce, Subject: subject, Commitment: commitment, Asked: host, Asker: q.node.roster.Name()}
+	q.node.mesh.Send(way, membership.InquiryChannel, pb.Encode(inquiry))
 	select {
 	case atWork := <-answer:
 		return atWork
 	case <-time.After(inquiryTime):
 	case <-ctx.Done():
 	}
-	return heard()
+	return q.wayTo(host) != ""
 }
