@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -21,6 +23,11 @@ const (
 	readerBytes = 4 << 10
 	unlimited   = math.MaxInt64
 )
+
+// The alerts with which a server refuses a client that has no certificate.
+const badCertificate, certificateRequired tls.AlertError = 42, 116
+
+var deliveryBackoff = syncx.Backoff{First: time.Millisecond, Last: 50 * time.Millisecond}
 
 // network is looked up once, since Real reads many files.
 var network = sync.OnceValue(func() env.Network { return env.Real().Net })
@@ -50,6 +57,8 @@ type conn struct {
 	request []byte
 	// idleSince is zero until it has carried a call.
 	idleSince time.Time
+	// challenged means that the target's handshake asked for a certificate.
+	challenged bool
 }
 
 func (p *conns) open(address string, secure, reuse bool) {
@@ -72,7 +81,12 @@ func (p *conns) take(ctx context.Context, deadline time.Time) (*conn, error) {
 	}
 	c := &conn{Conn: socket, socket: socket}
 	if p.tls != nil {
-		secure := tls.Client(socket, p.tls)
+		config := p.tls.Clone()
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			c.challenged = true
+			return new(tls.Certificate), nil
+		}
+		secure := tls.Client(socket, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			c.abort()
 			return nil, err
@@ -101,6 +115,26 @@ func (c *conn) sound() bool {
 	}
 	// Anything that a server sends unasked is a goodbye: the end of the stream, a TLS alert or a 408.
 	return time.Since(c.idleSince) < maxIdle && c.reader.Buffered() == 0 && !env.Readable(c.socket)
+}
+
+// turnedAway reports whether a call's error is the target's refusal of the handshake. In TLS 1.3 the client speaks last,
+// so that comes in place of the first reply. Only these alerts prove it: a close may be a proxy's, after it passed the call on.
+func (c *conn) turnedAway(err error) bool {
+	failed, _ := errors.AsType[*net.OpError](err)
+	// Package tls gives an alert that it has read only as text.
+	is := func(alert tls.AlertError) bool { return failed.Err.Error() == alert.Error() }
+	first := c.idleSince.IsZero() && c.limit.N == replyBytes
+	return c.challenged && first && failed != nil && failed.Op == "remote error" && (is(badCertificate) || is(certificateRequired))
+}
+
+// awaitDelivery returns once the target's machine has all that was written, or with an error by the call's deadline.
+func (c *conn) awaitDelivery() error {
+	for tries := 1; ; tries++ {
+		if undelivered, err := env.Undelivered(c.socket); !undelivered || err != nil {
+			return err
+		}
+		time.Sleep(deliveryBackoff.After(tries))
+	}
 }
 
 func (c *conn) abort() { _ = c.socket.Close() }

@@ -74,7 +74,7 @@ func (r reply) String() string {
 	return "HTTP " + strconv.Itoa(r.status)
 }
 
-// post sends one request, once, and says whether any of it may have left.
+// post sends one request, once, and says whether any of it may have reached the target.
 func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, body []byte) (answer reply, sent bool, _ error) {
 	if e.head == nil {
 		return reply{}, false, errBadURL
@@ -86,6 +86,7 @@ func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, bo
 	}
 	stopWatching := context.AfterFunc(ctx, c.abort)
 	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], commitment, body), body)
+	sent = !c.turnedAway(err)
 	if stopWatching() && reusable {
 		e.keep(c)
 	} else {
@@ -98,7 +99,7 @@ func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, bo
 	case !time.Now().Before(deadline):
 		err = fmt.Errorf("no reply: %w", context.DeadlineExceeded)
 	}
-	return answer, true, err
+	return answer, sent, err
 }
 
 // ready returns a connection on which the first byte may leave now.
@@ -154,24 +155,33 @@ func appendEscaped(to []byte, text string) []byte {
 	return to
 }
 
-// exchange writes a request and reads its reply. A target may answer before it has read all of
-// a request, so a failure to write counts only through the reply.
+// exchange writes a request and reads its reply. A target may answer before it has read all of a request.
+// If it refuses, the rest is not needed. If it accepts, that counts only once the rest has reached it.
 func (c *conn) exchange(head, body []byte) (_ reply, reusable bool, _ error) {
-	if len(body) <= smallBody {
-		head = append(head, body...)
-		c.request = head
-		_, unwritten := c.Write(head)
-		answer, reusable, err := c.readReply()
-		return answer, reusable && unwritten == nil, err
-	}
-	_, unwritten := c.Write(head)
 	written := make(chan error, 1)
-	go func() {
-		_, err := c.Write(body)
+	if len(body) <= smallBody {
+		head, body = append(head, body...), nil
+		c.request = head
+	}
+	if _, err := c.Write(head); err != nil || body == nil {
 		written <- err
-	}()
+	} else {
+		go func() {
+			_, err := c.Write(body)
+			written <- err
+		}()
+	}
 	answer, reusable, err := c.readReply()
-	return answer, reusable && unwritten == nil && len(written) > 0 && <-written == nil, err
+	if err != nil || ending(answer.status) != kind.Done {
+		return answer, false, err // It may have left the body unread, and close because of that.
+	}
+	if err = <-written; err == nil {
+		err = c.awaitDelivery()
+	}
+	if err != nil {
+		return reply{}, false, fmt.Errorf("the target gave HTTP %d, and did not take the whole request: %w", answer.status, err)
+	}
+	return answer, reusable, nil
 }
 
 func (c *conn) readReply() (answer reply, reusable bool, _ error) {
@@ -191,8 +201,7 @@ func (c *conn) readReply() (answer reply, reusable bool, _ error) {
 	if len(answer.body) > replyBytes {
 		answer.body, answer.oversize = nil, true
 	}
-	// A target that refuses a call may have left its body unread, and close because of that.
-	return answer, !answer.oversize && !response.Close && answer.status < http.StatusMultipleChoices, nil
+	return answer, !answer.oversize && !response.Close, nil
 }
 
 // readFinal passes over interim replies, such as 100 Continue.

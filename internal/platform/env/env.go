@@ -48,6 +48,15 @@ func Readable(conn net.Conn) bool {
 	return peeks && peeker.Readable()
 }
 
+// Undelivered reports whether the other end has yet to acknowledge something that was written, and gives
+// an error if it never will. It is false where that cannot be known. The caller must have no Write under way.
+func Undelivered(conn net.Conn) (bool, error) {
+	if sender, knows := conn.(interface{ Undelivered() (bool, error) }); knows {
+		return sender.Undelivered()
+	}
+	return false, nil
+}
+
 // Clock tells the two kinds of time. Sleeping and timers use package time.
 type Clock interface {
 	// Now is the wall clock. It may jump either way, so it dates entries and

@@ -90,6 +90,24 @@ func (s socket) Readable() bool {
 	return errno != unix.EAGAIN
 }
 
+func (s socket) Undelivered() (bool, error) {
+	queued := func() bool {
+		bytes := int32(1) // A socket that is closed has no proof of delivery.
+		_ = s.raw.Control(func(fd uintptr) {
+			_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&bytes)))
+		})
+		return bytes > 0
+	}
+	if !queued() {
+		return false, nil
+	}
+	// An empty write fails after a reset or the deadline. The last acknowledgement may have come just before.
+	if _, err := s.TCPConn.Write(nil); err != nil && queued() {
+		return true, err
+	}
+	return true, nil
+}
+
 // failure is the error that package net would give.
 func (s socket) failure(op string, err error, errno syscall.Errno) error {
 	if failed, ok := errors.AsType[*net.OpError](err); ok {
