@@ -1000,6 +1000,8 @@ type Image struct {
 	// While the subject is vacant: its last holder if that was fenced and may have died, and the trials that have not ended.
 	Fallen *tesselv1.Host `protobuf:"bytes,52,opt,name=fallen,proto3" json:"fallen,omitempty"`
 	Trials []*Trial       `protobuf:"bytes,51,rep,name=trials,proto3" json:"trials,omitempty"`
+	// While it is vacant: some other host may have died lately, perhaps as it took the subject up. Set by the shard's leader.
+	AnotherFell bool `protobuf:"varint,53,opt,name=another_fell,json=anotherFell,proto3" json:"another_fell,omitempty"`
 	// The newest version of each event that the journal is known to hold.
 	Forms []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
 	// If not 0, it is Load.after: the tail starts there, and there is no snapshot. If the tail is empty, forms is left out.
@@ -1127,6 +1129,13 @@ func (x *Image) GetTrials() []*Trial {
 		return x.Trials
 	}
 	return nil
+}
+
+func (x *Image) GetAnotherFell() bool {
+	if x != nil {
+		return x.AnotherFell
+	}
+	return false
 }
 
 func (x *Image) GetForms() []*tesselv1.Form {
@@ -2207,7 +2216,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
 	"after_hash\x18e \x01(\fR\tafterHash\x12\x1f\n" +
 	"\vevents_only\x18f \x01(\bR\n" +
-	"eventsOnly\"\xce\x04\n" +
+	"eventsOnly\"\xf1\x04\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2223,7 +2232,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vepoch_floor\x18( \x01(\x04R\n" +
 	"epochFloor\x12'\n" +
 	"\x06fallen\x184 \x01(\v2\x0f.tessel.v1.HostR\x06fallen\x12-\n" +
-	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12%\n" +
+	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12!\n" +
+	"\fanother_fell\x185 \x01(\bR\vanotherFell\x12%\n" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
 	"\x05after\x18d \x01(\x04R\x05after\"\x86\x01\n" +
 	"\tAuthority\x12\x14\n" +

@@ -607,6 +607,7 @@ func (m *Image) CloneVT() *Image {
 	r.QuietMs = m.QuietMs
 	r.Takeover = m.Takeover
 	r.EpochFloor = m.EpochFloor
+	r.AnotherFell = m.AnotherFell
 	r.After = m.After
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2621,6 +2622,18 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.AnotherFell {
+		i--
+		if m.AnotherFell {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Fallen != nil {
 		if vtmsg, ok := interface{}(m.Fallen).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4621,6 +4634,9 @@ func (m *Image) SizeVT() (n int) {
 			l = proto.Size(m.Fallen)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AnotherFell {
+		n += 3
 	}
 	if len(m.Forms) > 0 {
 		for _, e := range m.Forms {
@@ -7944,6 +7960,26 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnotherFell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnotherFell = bool(v != 0)
 		case 77:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forms", wireType)
@@ -13113,6 +13149,26 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnotherFell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnotherFell = bool(v != 0)
 		case 77:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forms", wireType)
