@@ -94,10 +94,11 @@ func TestLoadUsesOnlyASoundSnapshot(t *testing.T) {
 	data := []byte("100") // Not what the events add up to, so that its use shows.
 	for snapshot, want := range map[*tesselv1.Snapshot]int{
 		nil: 5,
-		{Position: 2, Version: 1, Data: data, Checksum: chain.Checksum(data)}:     103,
-		{Position: 5, Version: 1, Data: data, Checksum: chain.Checksum(data)}:     100,
-		{Position: 2, Version: 1, Data: data, Checksum: chain.Checksum(data) + 1}: 5,
-		{Position: 2, Version: 2, Data: data, Checksum: chain.Checksum(data)}:     5,
+		{Position: 2, Version: 1, Data: data, Checksum: chain.Checksum(data)}:                       5,
+		{Position: 2, Version: 1, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data)}:     103,
+		{Position: 5, Version: 1, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data)}:     100,
+		{Position: 2, Version: 1, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data) + 1}: 5,
+		{Position: 2, Version: 2, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data)}:     5,
 	} {
 		total, position, err := counters.Load(t.Context(), pagedJournal{snapshot: snapshot}, "a/counter/x")
 		require.NoError(t, err)

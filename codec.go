@@ -57,12 +57,14 @@ func (c codec[T]) decode(data []byte) (value T, err error) {
 		if err = decodeStrictly(exactjson.JSON(data), &value); err == nil {
 			err = exactjson.Patch(data, &value)
 		}
+		return value, err
 	case c.lenient && len(data) == 0:
 	case c.role.strict && !c.lenient:
 		err = decodeStrictly(data, &value)
 	default:
 		err = json.Unmarshal(data, &value)
 	}
+	exactjson.FixZones(&value)
 	return value, err
 }
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -51,7 +51,7 @@ type fold[S any] struct {
 
 // startFold starts at the page's snapshot if this code can use it, or else at the beginning.
 func (k *Kind[S]) startFold(page *tesselv1.JournalPage) *fold[S] {
-	if s := page.Snapshot; s != nil && chain.Checksum(s.Data) == s.Checksum {
+	if s := page.Snapshot; s != nil && kind.CheckSnapshot(untypedKind[S]{k}, s) == nil {
 		if restored, err := k.restore(s.Version, s.Data); err == nil {
 			return &fold[S]{restored, s.Position}
 		}

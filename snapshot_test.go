@@ -50,7 +50,64 @@ type (
 	total   struct{ Sum *big.Float }
 )
 
+type money struct {
+	Cents    int
+	Currency string
+}
+
+func (m money) IsZero() bool { return m.Cents == 0 }
+
+type wallet struct {
+	Cash  money  `json:",omitzero"`
+	Spare *money `json:",omitzero"`
+}
+
+// day keeps its time where only its own decoder reaches.
+type day struct{ at time.Time }
+
+func (d day) MarshalText() ([]byte, error)     { return d.at.MarshalText() }
+func (d *day) UnmarshalText(text []byte) error { return d.at.UnmarshalText(text) }
+
+func TestAnEventsTimesDoNotTakeTheHostsZone(t *testing.T) {
+	type arrived struct {
+		At    time.Time
+		Day   *day
+		Slots map[time.Time][]time.Time
+	}
+	var got []time.Time
+	k := tessel.Define[int]("k")
+	tessel.Event(k, "e", func(_ *int, e arrived) {
+		got = append(got, e.At, e.Day.at)
+		for slot, more := range e.Slots {
+			got = append(got, slot, more[0])
+		}
+	})
+	now := time.Now().Truncate(time.Second)
+	data := fmt.Appendf(nil, `{"At":%q,"Day":%[1]q,"Slots":{%[1]q:[%[1]q]}}`, now.Format("2006-01-02T15:04:05-07:00"))
+	require.NoError(t, k.Hosted().Kind.New().Apply(1, &tesselv1.Event{Type: "e", Version: 1, Data: data}))
+	require.Len(t, got, 4)
+	for _, at := range got {
+		require.NotSame(t, time.Local, at.Location())
+		require.Equal(t, now.Format(time.RFC3339), at.Format(time.RFC3339))
+	}
+}
+
 func TestASnapshotChangesNoAnswer(t *testing.T) {
+	t.Run("a field that its IsZero omits", func(t *testing.T) {
+		sameAfterRestore(t, func(s *map[string]wallet) {
+			*s = map[string]wallet{"a": {Cash: money{0, "EUR"}}, "b": {Spare: &money{0, "USD"}}}
+		}, func(s map[string]wallet) any { return fmt.Sprint(s["a"].Cash, s["b"].Spare) })
+	})
+	t.Run("a slice's room, which decides whether a later pointer into it is left behind", func(t *testing.T) {
+		sameAfterRestore(t, func(s *[][]int) { *s = [][]int{make([]int, 3), make([]int, 3, 50), make([]int, 0, 7)} },
+			func(s [][]int) any { return []int{cap(s), cap(s[0]), cap(s[1]), cap(s[2])} })
+	})
+	t.Run("two copies of a time in a fixed zone", func(t *testing.T) {
+		sameAfterRestore(t, func(s *[2]time.Time) {
+			s[0] = time.Unix(0, 0).In(time.FixedZone("", 19800))
+			s[1] = s[0]
+		}, func(s [2]time.Time) any { return s[0].Location() == s[1].Location() })
+	})
 	t.Run("a nil json.RawMessage", func(t *testing.T) {
 		sameAfterRestore(t, func(s *document) { s.Count++ }, func(s document) any { return len(s.Manifest) > 0 })
 	})

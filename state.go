@@ -18,6 +18,9 @@ type untypedKind[S any] struct{ *Kind[S] }
 
 func (k untypedKind[S]) New() kind.State { return &state[S]{kind: k.Kind} }
 
+// ExactSince leaves out versions that could lose part of a state, or build it in the host's time zone.
+func (untypedKind[S]) ExactSince() uint32 { return 4 }
+
 func (k untypedKind[S]) Restore(version uint32, data []byte) (kind.State, error) {
 	restored, err := k.restore(version, data)
 	if err != nil {

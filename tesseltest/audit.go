@@ -4,13 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
-
-	"github.com/google/go-cmp/cmp"
-	"github.com/google/go-cmp/cmp/cmpopts"
-	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -135,7 +130,7 @@ func (s *auditedState) checkReplay() error {
 	if err != nil {
 		return err
 	}
-	return same("its events give another state, so a handler changed the state or an apply function is impure", value(s.live), value(replayed))
+	return sameState("its events give another state, so a handler changed the state or an apply function is impure", value(s.live), value(replayed))
 }
 
 func (s *auditedState) checkSnapshot() error {
@@ -147,7 +142,7 @@ func (s *auditedState) checkSnapshot() error {
 	if err != nil {
 		return fmt.Errorf("its snapshot cannot be restored: %w", err)
 	}
-	return same("its snapshot gives another state", value(s.live), value(restored))
+	return sameState("its snapshot gives another state", value(s.live), value(restored))
 }
 
 func (s *auditedState) checkDecisions() error {
@@ -197,11 +192,3 @@ func apply(state kind.State, events []*tesselv1.Event) error {
 }
 
 func value(s kind.State) any { return s.(interface{ Value() any }).Value() }
-
-func same(complaint string, live, again any) error {
-	everyField := cmp.Exporter(func(reflect.Type) bool { return true })
-	if diff := cmp.Diff(live, again, everyField, cmpopts.EquateEmpty(), cmpopts.EquateNaNs(), protocmp.Transform()); diff != "" {
-		return fmt.Errorf("%s (-live +again):\n%s", complaint, diff)
-	}
-	return nil
-}

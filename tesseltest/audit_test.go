@@ -1,6 +1,8 @@
 package tesseltest
 
 import (
+	"bytes"
+	"encoding/gob"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -77,6 +79,42 @@ func TestALossySnapshotFailsTheTest(t *testing.T) {
 		return nil
 	})
 	require.Contains(t, complaint(t, k, command), "its snapshot gives another state")
+}
+
+// flattened is stored by gob, which drops zones, sharing, and empty as against nil.
+type flattened flatFields
+
+type flatFields struct {
+	Jobs    []int
+	Current *int
+	Due     time.Time
+}
+
+func (f flattened) MarshalBinary() ([]byte, error) {
+	var data bytes.Buffer
+	err := gob.NewEncoder(&data).Encode(flatFields(f))
+	return data.Bytes(), err
+}
+
+func (f *flattened) UnmarshalBinary(data []byte) error {
+	return gob.NewDecoder(bytes.NewReader(data)).Decode((*flatFields)(f))
+}
+
+func TestASnapshotThatOnlyLooksEqualFailsTheTest(t *testing.T) {
+	for want, apply := range map[string]func(*flattened){
+		"^$":           func(s *flattened) { s.Jobs, s.Current = []int{1}, new(1) },
+		"share memory": func(s *flattened) { s.Jobs = []int{1, 2}; s.Current = &s.Jobs[1] },
+		"quay":         func(s *flattened) { s.Due = time.Unix(1, 0).In(time.FixedZone("quay", 3600)) },
+		"is nil":       func(s *flattened) { s.Jobs = []int{} },
+	} {
+		k := tessel.Define[flattened]("k")
+		event := tessel.Event(k, "e", func(s *flattened, _ int) { apply(s) })
+		command := tessel.Command(k, "c", func(d *tessel.Decision, _ flattened, n int) error {
+			event.Record(d, n)
+			return nil
+		})
+		require.Regexp(t, want, complaint(t, k, command))
+	}
 }
 
 func TestEndlessMessagesFailTheTest(t *testing.T) {

@@ -988,7 +988,9 @@ type Snapshot struct {
 	Version  uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Data     []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC-32C of data.
-	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The version of Tessel that took it, from 4 on.
+	TesselVersion uint32 `protobuf:"varint,6,opt,name=tessel_version,json=tesselVersion,proto3" json:"tessel_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *Snapshot) GetData() []byte {
 func (x *Snapshot) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Snapshot) GetTesselVersion() uint32 {
+	if x != nil {
+		return x.TesselVersion
 	}
 	return 0
 }
@@ -1129,13 +1138,14 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
-	"\x06silent\x18\x02 \x01(\bR\x06silent\"\x84\x01\n" +
+	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum*L\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12%\n" +
+	"\x0etessel_version\x18\x06 \x01(\rR\rtesselVersion*L\n" +
 	"\tHostClass\x12\x1a\n" +
 	"\x16HOST_CLASS_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

@@ -30,6 +30,7 @@ func (c instant) Query(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
 type tally struct{ events uint64 }
 
 func (*tally) Name() string                               { return "k" }
+func (*tally) ExactSince() uint32                         { return 1 }
 func (*tally) New() kind.State                            { return new(tally) }
 func (*tally) Restore(uint32, []byte) (kind.State, error) { return new(tally), nil }
 func (*tally) Snapshot() (uint32, []byte, error)          { return 1, nil, nil }

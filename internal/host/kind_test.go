@@ -70,8 +70,9 @@ type scripted struct {
 	applyTakes time.Duration
 }
 
-func (scripted) Name() string      { return "k" }
-func (k scripted) New() kind.State { return &counter{kind: k} }
+func (scripted) Name() string       { return "k" }
+func (scripted) ExactSince() uint32 { return 1 }
+func (k scripted) New() kind.State  { return &counter{kind: k} }
 
 func (k scripted) Restore(_ uint32, data []byte) (kind.State, error) {
 	count, err := strconv.Atoi(strings.TrimSpace(string(data)))

@@ -16,6 +16,8 @@ type Kind interface {
 	New() State
 	// Restore decodes a snapshot, upgrading an old version.
 	Restore(version uint32, data []byte) (State, error)
+	// ExactSince is the first version of Tessel whose snapshots of this kind surely equal their journals.
+	ExactSince() uint32
 }
 
 // State is one subject's state. A host calls it from one goroutine at a time,

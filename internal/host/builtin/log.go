@@ -44,6 +44,8 @@ func (*logKind) Name() string { return "log" }
 
 func (l *logKind) New() kind.State { return &logState{kind: l} }
 
+func (*logKind) ExactSince() uint32 { return 1 }
+
 func (l *logKind) Restore(version uint32, data []byte) (kind.State, error) {
 	if version != snapshotVersion || len(data) != snapshotBytes {
 		return nil, fmt.Errorf("cannot read a log snapshot of version %d and %d bytes", version, len(data))

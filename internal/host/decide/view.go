@@ -4,7 +4,6 @@
 package decide
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
@@ -63,8 +63,8 @@ func (v *View) Restore(k kind.Kind, snapshot *tesselv1.Snapshot) (err error) {
 		v.state = k.New()
 		return nil
 	}
-	if chain.Checksum(snapshot.Data) != snapshot.Checksum {
-		return errors.New("its checksum is wrong")
+	if err := kind.CheckSnapshot(k, snapshot); err != nil {
+		return err
 	}
 	v.state, err = k.Restore(snapshot.Version, snapshot.Data)
 	return err
@@ -87,7 +87,7 @@ func (v *View) Apply(position uint64, events []*tesselv1.Event) (err error) {
 // Snapshot encodes the state as of the newest step.
 func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
 	defer rescue(&err)
-	version, data, err := v.state.Snapshot()
+	form, data, err := v.state.Snapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
 	}
 	return &tesselv1.Snapshot{
 		Position: v.position, Hash: slices.Clone(v.hash[:]),
-		Version: version, Data: data, Checksum: chain.Checksum(data),
+		Version: form, Data: data, Checksum: chain.Checksum(data), TesselVersion: version.Current,
 	}, nil
 }
 

@@ -1,9 +1,10 @@
 // Package exactjson stores a value as JSON, and gives it back just as it was.
 //
 // encoding/json drops a time's zone, a big.Float's precision, bytes that are not
-// UTF-8, the difference between nil and empty, and that two places share memory.
-// Where a value has any of these, its JSON is followed by a line with a list of
-// patches, which put them back. A type's own methods for encoding are trusted.
+// UTF-8, the difference between nil and empty, a slice's capacity, a field that its
+// own IsZero omits, and that two places share memory. Where a value has any of these,
+// its JSON is followed by a line with a list of patches, which put them back.
+// A type's own methods for encoding are trusted.
 package exactjson
 
 import (
@@ -35,6 +36,7 @@ func JSON(data []byte) []byte {
 
 // Patch completes a value that has been decoded from JSON(data).
 func Patch(data []byte, pointer any) error {
+	settle(pointer, times|capacities)
 	_, line, found := bytes.Cut(data, []byte("\n"))
 	if !found {
 		return nil

@@ -51,6 +51,14 @@ func (f *finder) note(list *[]patch, at *trail, p *patch) {
 	*list = append(*list, *p)
 }
 
+func (f *finder) noteWhole(v reflect.Value, at *trail) {
+	data, err := json.Marshal(addressable(v).Addr().Interface())
+	if err != nil {
+		f.fail(at, err)
+	}
+	f.note(&f.values, at, &patch{JSON: data})
+}
+
 // walk visits v. omitEmpty says that JSON may leave it out.
 func (f *finder) walk(v reflect.Value, at *trail, omitEmpty bool) {
 	if !f.regions.add(v, at) {
@@ -68,7 +76,11 @@ func (f *finder) walk(v reflect.Value, at *trail, omitEmpty bool) {
 		f.walk(v.Elem(), inner, false)
 	case t.Kind() == reflect.Struct && (!encodesItself(t) || wraps(t)):
 		for _, member := range fieldsOf(t) {
-			f.visit(v.FieldByIndex(member.index), trail{parent: at, name: member.name}, member.omitEmpty)
+			value := v.FieldByIndex(member.index)
+			if member.omitted(value) {
+				f.noteWhole(value, &trail{parent: at, name: member.name})
+			}
+			f.visit(value, trail{parent: at, name: member.name}, member.omitEmpty)
 		}
 	case encodesItself(t), isBytes(t):
 	case t.Kind() == reflect.Slice, t.Kind() == reflect.Array:
@@ -106,7 +118,7 @@ func isPlain(v reflect.Value) bool {
 			}
 		}
 	case reflect.Struct:
-		if v.Type() == bigFloat {
+		if v.Type() == bigFloat || slices.ContainsFunc(fieldsOf(v.Type()), func(f field) bool { return f.ownZero }) {
 			return false
 		}
 		for i := range v.NumField() {

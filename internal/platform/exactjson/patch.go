@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"slices"
 )
 
 // patch mends one value. With only At set, it makes sure that the pointers on that path are not nil.
@@ -16,6 +17,8 @@ type patch struct {
 
 	// Null says that the value is to be decoded from null, which JSON took for a nil pointer to it.
 	Null bool `json:"null,omitempty"`
+	// JSON is that of a field which omitzero left out.
+	JSON json.RawMessage `json:"json,omitempty"`
 	// Nil and Empty are for a slice or a map.
 	Nil   bool `json:"nil,omitempty"`
 	Empty bool `json:"empty,omitempty"`
@@ -24,7 +27,7 @@ type patch struct {
 	NegativeZero bool   `json:"negative_zero,omitempty"`
 	Time         *clock `json:"time,omitempty"`
 
-	// Capacity is that of a slice which shares memory. It decides what an append writes over, and what it leaves behind.
+	// Capacity is that of a slice with room to spare, or which shares memory. It decides what an append writes over, and what it leaves behind.
 	Capacity int `json:"capacity,omitempty"`
 	// Shares is where the value is whose memory this one shares.
 	Shares *shared `json:"shares,omitempty"`
@@ -65,6 +68,10 @@ func (p patch) mend(v reflect.Value) error {
 	switch kind := v.Kind(); {
 	case p.Null:
 		return json.Unmarshal([]byte("null"), v.Addr().Interface())
+	case p.JSON != nil:
+		err := json.Unmarshal(p.JSON, v.Addr().Interface())
+		settle(v.Addr().Interface(), times|capacities)
+		return err
 	case p.Nil:
 		v.SetZero()
 	case p.Empty && kind == reflect.Slice:
@@ -74,7 +81,7 @@ func (p patch) mend(v reflect.Value) error {
 	case p.Bytes != nil && kind == reflect.String:
 		v.SetString(string(p.Bytes))
 	case p.Bytes != nil && isBytes(v.Type()):
-		v.SetBytes(p.Bytes)
+		v.SetBytes(slices.Clip(p.Bytes))
 	case p.Bytes != nil && v.Type() == bigFloat:
 		v.SetZero() // A gob is rounded to the precision that is there.
 		return v.Addr().Interface().(*big.Float).GobDecode(p.Bytes)

@@ -27,6 +27,21 @@ type field struct {
 	offset    uintptr
 	typ       reflect.Type
 	omitEmpty bool
+	// ownZero says that JSON leaves the field out if its type's IsZero says so, whatever it holds.
+	ownZero bool
+}
+
+type zeroer interface{ IsZero() bool }
+
+// omitted reports whether JSON leaves out a value of the field that is not Go's zero.
+func (f field) omitted(v reflect.Value) bool {
+	if !f.ownZero || v.IsZero() {
+		return false
+	}
+	if own, ok := v.Interface().(zeroer); ok {
+		return own.IsZero()
+	}
+	return addressable(v).Addr().Interface().(zeroer).IsZero()
 }
 
 var knownFields sync.Map
@@ -46,8 +61,9 @@ func fieldsOf(t reflect.Type) []field {
 				fields = append(fields, inner)
 			}
 		case f.IsExported():
-			omits := slices.ContainsFunc(strings.Split(options, ","), func(o string) bool { return o == "omitempty" || o == "omitzero" })
-			fields = append(fields, field{cmp.Or(name, f.Name), f.Index, f.Offset, f.Type, omits})
+			has := func(option string) bool { return slices.Contains(strings.Split(options, ","), option) }
+			zeroes := f.Type.Implements(reflect.TypeFor[zeroer]()) || reflect.PointerTo(f.Type).Implements(reflect.TypeFor[zeroer]())
+			fields = append(fields, field{cmp.Or(name, f.Name), f.Index, f.Offset, f.Type, has("omitempty") || has("omitzero"), has("omitzero") && zeroes})
 		}
 	}
 	knownFields.Store(t, fields)
@@ -75,6 +91,7 @@ func parseKey(t reflect.Type, text string) (reflect.Value, error) {
 	if err := json.Unmarshal(data, one.Interface()); err != nil {
 		return reflect.Value{}, err
 	}
+	FixZones(one.Interface())
 	return one.Elem().MapKeys()[0], nil
 }
 

@@ -48,11 +48,13 @@ func (r *regions) add(v reflect.Value, at *trail) bool {
 	case reflect.Pointer:
 		size = v.Type().Elem().Size()
 	case reflect.Slice:
-		size, here.capacity = v.Type().Elem().Size()*uintptr(v.Len()), v.Cap()
+		if each := v.Type().Elem().Size(); each > 0 {
+			size, here.capacity = each*uintptr(v.Len()), v.Cap()
+		}
 	case reflect.Map:
 		size = 1
 	}
-	if size == 0 || v.IsNil() {
+	if size == 0 && here.capacity == 0 || v.IsNil() {
 		return true
 	}
 	found := region{v.Pointer(), size, v.Type()}
@@ -67,7 +69,7 @@ func (r *regions) add(v reflect.Value, at *trail) bool {
 	return true
 }
 
-// patches first gives each slice that others share the room that any of them has. It then joins equal references,
+// patches first gives each slice the room that it has, or that any which shares it has. It then joins equal references,
 // points those that lie within another region into it, and cuts each slice to its own capacity.
 // The first region is the root's.
 func (r *regions) patches() (_ []patch, err error) {
@@ -89,15 +91,22 @@ func (r *regions) patches() (_ []patch, err error) {
 		}
 		sharers := rest[:count]
 		rest = rest[count:]
+		end := reach(sharers)
+		if len(rest) > 0 && rest[0].start < end {
+			return nil, errShared(pathOf(rest[0].first))
+		}
+		if outer.typ.Kind() == reflect.Slice && end > outer.start+outer.size {
+			grow = append(grow, patch{At: pathOf(outer.first), Capacity: int((end - outer.start) / outer.typ.Elem().Size())})
+		}
 		if count == 1 && len(outer.others) == 0 {
 			continue
 		}
-		source, end := pathOf(outer.first), outer.start
+		source := pathOf(outer.first)
 		for i, ref := range sharers {
 			inner, found := outer.pathTo(ref.region)
 			// The root is copied, so nothing can go on pointing into it.
 			if i > 0 && (!found || outer.region == root) {
-				return nil, fmt.Errorf("the value at %q shares memory with another in a way that cannot be kept; copy it", pathOf(ref.first))
+				return nil, errShared(pathOf(ref.first))
 			}
 			for j, place := range append([]place{ref.first}, ref.others...) {
 				at := pathOf(place)
@@ -109,15 +118,27 @@ func (r *regions) patches() (_ []patch, err error) {
 				}
 				if place.capacity > 0 {
 					cut = append(cut, patch{At: at, Capacity: place.capacity})
-					end = max(end, ref.start+uintptr(place.capacity)*ref.typ.Elem().Size())
 				}
 			}
 		}
-		if outer.typ.Kind() == reflect.Slice {
-			grow = append(grow, patch{At: source, Capacity: int((end - outer.start) / outer.typ.Elem().Size())})
-		}
 	}
 	return slices.Concat(grow, join, point, cut), err
+}
+
+func errShared(at path) error {
+	return fmt.Errorf("the value at %q shares memory with another in a way that cannot be kept; copy it", at)
+}
+
+// reach is the end of the memory that appends to some slices may write to.
+func reach(sharers []referred) (end uintptr) {
+	for _, ref := range sharers {
+		capacity := ref.first.capacity
+		for _, other := range ref.others {
+			capacity = max(capacity, other.capacity)
+		}
+		end = max(end, ref.start+uintptr(capacity)*ref.typ.Elem().Size())
+	}
+	return end
 }
 
 // outerFirst orders regions so that each comes before those that lie within it.

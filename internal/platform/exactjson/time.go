@@ -33,13 +33,27 @@ func clockOf(t time.Time) *clock {
 	return c
 }
 
+// unnamedZones has one zone for each offset, so that == gives the same on times that were replayed and on restored ones.
+var unnamedZones sync.Map
+
+func fixedZone(name string, offset int) *time.Location {
+	if name != "" || offset%60 != 0 { // JSON has whole minutes, which bounds the map.
+		return time.FixedZone(name, offset)
+	}
+	zone, known := unnamedZones.Load(offset)
+	if !known {
+		zone, _ = unnamedZones.LoadOrStore(offset, time.FixedZone("", offset))
+	}
+	return zone.(*time.Location)
+}
+
 // zones spares reading a zone's file for each time.
 var zones sync.Map
 
 func (c *clock) time() (time.Time, error) {
 	t := time.Unix(c.Seconds, c.Nanoseconds)
 	if c.Offset != nil {
-		return t.In(time.FixedZone(c.Zone, *c.Offset)), nil
+		return t.In(fixedZone(c.Zone, *c.Offset)), nil
 	}
 	zone, known := zones.Load(c.Zone)
 	if !known {
