@@ -704,8 +704,10 @@ type BackupProgress struct {
 	Parts      []*BackupPart `protobuf:"bytes,11,rep,name=parts,proto3" json:"parts,omitempty"`
 	Continuous bool          `protobuf:"varint,12,opt,name=continuous,proto3" json:"continuous,omitempty"`
 	// What has been written of each, before compression.
-	StateBytes    uint64 `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	LogBytes      uint64 `protobuf:"varint,14,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	StateBytes uint64 `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	LogBytes   uint64 `protobuf:"varint,14,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	// That of the site's map: about the time of the restore that began it, or 0. Before format 4 it is always 0.
+	Era           uint64 `protobuf:"varint,15,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +836,13 @@ func (x *BackupProgress) GetStateBytes() uint64 {
 func (x *BackupProgress) GetLogBytes() uint64 {
 	if x != nil {
 		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1370,7 +1379,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc6\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd8\x03\n" +
 	"\x0eBackupProgress\x12\x17\n" +
 	"\asite_id\x18\x01 \x01(\x06R\x06siteId\x12\"\n" +
 	"\rbegan_unix_ms\x18\x02 \x01(\x03R\vbeganUnixMs\x12\x1a\n" +
@@ -1389,7 +1398,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"continuous\x12\x1f\n" +
 	"\vstate_bytes\x18\r \x01(\x04R\n" +
 	"stateBytes\x12\x1b\n" +
-	"\tlog_bytes\x18\x0e \x01(\x04R\blogBytes\"6\n" +
+	"\tlog_bytes\x18\x0e \x01(\x04R\blogBytes\x12\x10\n" +
+	"\x03era\x18\x0f \x01(\x04R\x03era\"6\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +

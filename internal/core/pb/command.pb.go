@@ -317,6 +317,7 @@ type Command struct {
 	//	*Command_FireTimer
 	//	*Command_Archived
 	//	*Command_Sending
+	//	*Command_ArchiveMarked
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -503,6 +504,15 @@ func (x *Command) GetSending() *Sending {
 	return nil
 }
 
+func (x *Command) GetArchiveMarked() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*Command_ArchiveMarked); ok {
+			return x.ArchiveMarked
+		}
+	}
+	return 0
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -576,6 +586,11 @@ type Command_Sending struct {
 	Sending *Sending `protobuf:"bytes,171,opt,name=sending,proto3,oneof"`
 }
 
+type Command_ArchiveMarked struct {
+	// For the first shard: the site with this id has put its mark in its archive.
+	ArchiveMarked uint64 `protobuf:"fixed64,240,opt,name=archive_marked,json=archiveMarked,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -607,6 +622,8 @@ func (*Command_FireTimer) isCommand_Command() {}
 func (*Command_Archived) isCommand_Command() {}
 
 func (*Command_Sending) isCommand_Command() {}
+
+func (*Command_ArchiveMarked) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -2212,7 +2229,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
 	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\x12\x1b\n" +
-	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\"\xe7\x06\n" +
+	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\"\x91\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -2230,7 +2247,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
-	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asendingB\t\n" +
+	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12(\n" +
+	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarkedB\t\n" +
 	"\acommand\"\xc6\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -2497,6 +2515,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_FireTimer)(nil),
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
+		(*Command_ArchiveMarked)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
 		(*Parcels_To)(nil),

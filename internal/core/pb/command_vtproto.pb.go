@@ -257,6 +257,15 @@ func (m *Command_Sending) CloneVT() isCommand_Command {
 	return r
 }
 
+func (m *Command_ArchiveMarked) CloneVT() isCommand_Command {
+	if m == nil {
+		return (*Command_ArchiveMarked)(nil)
+	}
+	r := new(Command_ArchiveMarked)
+	r.ArchiveMarked = m.ArchiveMarked
+	return r
+}
+
 func (m *Step) CloneVT() *Step {
 	if m == nil {
 		return (*Step)(nil)
@@ -1413,6 +1422,21 @@ func (m *Command_Sending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ArchiveMarked) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ArchiveMarked) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ArchiveMarked))
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0x81
 	return len(dAtA) - i, nil
 }
 func (m *Step) MarshalVT() (dAtA []byte, err error) {
@@ -3280,6 +3304,15 @@ func (m *Command_Sending) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ArchiveMarked) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Step) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5085,6 +5118,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Command = &Command_Sending{Sending: v}
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveMarked", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9949,6 +9993,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &Command_Sending{Sending: v}
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveMarked", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

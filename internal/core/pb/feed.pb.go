@@ -145,7 +145,9 @@ type FeedPart struct {
 	// Where to go on from. It is past any entries of other kinds.
 	Through *FeedPlace `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
 	// How many entries the shard has.
-	Count         uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// The entries are on their way from the archive or another server, so ask again. Nothing else is set.
+	Fetching      bool `protobuf:"varint,4,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *FeedPart) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *FeedPart) GetFetching() bool {
+	if x != nil {
+		return x.Fetching
+	}
+	return false
 }
 
 type FeedItem struct {
@@ -273,11 +282,12 @@ const file_tessel_cluster_feed_proto_rawDesc = "" +
 	"\bReadFeed\x12/\n" +
 	"\x05after\x18\x01 \x01(\v2\x19.tessel.cluster.FeedPlaceR\x05after\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\tR\x05kinds\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x85\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa1\x01\n" +
 	"\bFeedPart\x12.\n" +
 	"\x05items\x18\x01 \x03(\v2\x18.tessel.cluster.FeedItemR\x05items\x123\n" +
 	"\athrough\x18\x02 \x01(\v2\x19.tessel.cluster.FeedPlaceR\athrough\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"J\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1a\n" +
+	"\bfetching\x18\x04 \x01(\bR\bfetching\"J\n" +
 	"\bFeedItem\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +

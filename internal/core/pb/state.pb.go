@@ -602,6 +602,8 @@ type CommitmentRow struct {
 	RetryUnixMs int64 `protobuf:"varint,4,opt,name=retry_unix_ms,json=retryUnixMs,proto3" json:"retry_unix_ms,omitempty"`
 	// The position of a saved release that its tractor has gone on from, in a step that was rejected.
 	PassedRelease uint64 `protobuf:"varint,200,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
+	// The time of the entry that opened it. Rows from before format 4 have none.
+	OpenedUnixNs  int64 `protobuf:"varint,240,opt,name=opened_unix_ns,json=openedUnixNs,proto3" json:"opened_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +669,13 @@ func (x *CommitmentRow) GetRetryUnixMs() int64 {
 func (x *CommitmentRow) GetPassedRelease() uint64 {
 	if x != nil {
 		return x.PassedRelease
+	}
+	return 0
+}
+
+func (x *CommitmentRow) GetOpenedUnixNs() int64 {
+	if x != nil {
+		return x.OpenedUnixNs
 	}
 	return 0
 }
@@ -933,7 +942,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xc8\x01\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xef\x01\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -941,7 +950,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1a\n" +
 	"\borphaned\x18\x03 \x01(\tR\borphaned\x12\"\n" +
 	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\x12&\n" +
-	"\x0epassed_release\x18\xc8\x01 \x01(\x04R\rpassedRelease\"\x94\x01\n" +
+	"\x0epassed_release\x18\xc8\x01 \x01(\x04R\rpassedRelease\x12%\n" +
+	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +

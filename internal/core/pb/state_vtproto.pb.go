@@ -176,6 +176,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.Orphaned = m.Orphaned
 	r.RetryUnixMs = m.RetryUnixMs
 	r.PassedRelease = m.PassedRelease
+	r.OpenedUnixNs = m.OpenedUnixNs
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -801,6 +802,13 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenedUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedUnixNs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PassedRelease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedRelease))
 		i--
@@ -1261,6 +1269,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.PassedRelease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedRelease))
+	}
+	if m.OpenedUnixNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedUnixNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2790,6 +2801,25 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedRelease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedUnixNs", wireType)
+			}
+			m.OpenedUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenedUnixNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4661,6 +4691,25 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedRelease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedUnixNs", wireType)
+			}
+			m.OpenedUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenedUnixNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
