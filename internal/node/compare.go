@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -16,17 +19,26 @@ import (
 // rebuildSpread keeps servers that are outvoted at one time from giving up their stores at one time.
 const rebuildSpread = 3 * time.Second
 
+// dissentFile names a shard in which this server was outvoted. It is there until the store has been set aside.
+const dissentFile = "outvoted"
+
 // compareReplicas has this server's digests weighed against the others'.
 func (g *groups) compareReplicas() {
 	n, outvoted := g.node, syncx.NewBell()
+	var differs atomic.Uint32
+	dissent := func(shard uint32) {
+		differs.Store(shard)
+		g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
+		outvoted.Ring()
+	}
 	g.jury = consistency.New(consistency.Config{
-		Others: g.otherReplicas,
-		Found:  func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
-		Outvoted: func(shard uint32) {
-			g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
-			outvoted.Ring()
-		},
+		Others:   g.otherReplicas,
+		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
+		Outvoted: dissent,
 	})
+	if stored := new(wrapperspb.UInt32Value); g.data.Load(dissentFile, stored) == nil {
+		dissent(stored.Value)
+	}
 	n.mesh.Handle(membership.DigestChannel, func(from string, frame []byte) {
 		if digest := new(pb.Digest); digest.UnmarshalVT(frame) == nil && g.shards.Get(digest.Shard) != nil {
 			g.jury.Theirs(from, digest)
@@ -35,6 +47,10 @@ func (g *groups) compareReplicas() {
 	n.spawn(func(ctx context.Context) {
 		select {
 		case <-outvoted:
+			if err := g.data.Save(dissentFile, wrapperspb.UInt32(differs.Load())); err != nil {
+				n.failed.Report(err)
+				return
+			}
 			g.rebuildWhenSpared(ctx)
 		case <-ctx.Done():
 		}

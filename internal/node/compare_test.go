@@ -46,6 +46,22 @@ func TestAReplicaThatDiffersFromTheOtherTwoIsRebuilt(t *testing.T) {
 	})
 }
 
+// s3 is held back, so s1 cannot be spared before it restarts.
+func TestAReplicaThatWasOutvotedRemembersThatAfterARestart(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		s.Kill("s1")
+		mislead(t, s, "s1", 7)
+		s.Start("s1")
+		awaitProblem(s, "differs from the other two")
+		s.Kill("s1", "s3")
+		s.Start("s1")
+		awaitProblem(s, "differs from the other two")
+		s.Start("s3")
+		s.Await("the rebuild", func(status *tesselv1.SiteStatus) bool { return len(nodetest.Host(status, "s1").GetSetAside()) > 0 })
+		verifyOnS1(t, s, load)
+	})
+}
+
 func TestReplicasThatAllDifferAreReportedAndKept(t *testing.T) {
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		for i, server := range []string{"s1", "s2"} {

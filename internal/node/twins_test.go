@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"fmt"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -150,4 +153,95 @@ func subjectLedBy(s *nodetest.Site, server string) string {
 			return id
 		}
 	}
+}
+
+// The witness is the only one of the three that met the twin.
+func TestAWitnessThatRestartsStillRefusesAReplacedServer(t *testing.T) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		third, original, fellow, witness := replicas[0], replicas[1], replicas[2], witnesses[0]
+		split := func(side ...string) {
+			s.Net.HealAll()
+			for _, name := range slices.Concat(replicas, witnesses, []string{"twin"}) {
+				for _, other := range side {
+					if !slices.Contains(side, name) {
+						s.Net.CutBoth(name, other)
+					}
+				}
+			}
+		}
+		split(original, fellow)
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) {
+			if adjust(cfg); cfg.Name == "twin" {
+				cfg.Name = original
+			}
+		}
+		s.Disks["twin"] = s.Copy(original)
+		s.Start("twin")
+		time.Sleep(5 * time.Second)
+		saved, err := trySend(t, clientOf(t, s, "c1", third), precious, "saved", time.Minute)
+		require.NoError(t, err)
+
+		s.Kill(witness, "twin")
+		split(original, fellow, witness)
+		s.Start(witness)
+		receipt, err := trySend(t, clientOf(t, s, "c2", fellow), precious, "usurper", 10*time.Second)
+		require.Error(t, err, "it saved %v, after %v", receipt, saved)
+		s.Net.HealAll()
+		s.AwaitHealth()
+		require.Equal(t, "saved", nodetest.Events(t, s.Client(), precious)[saved.Position])
+	})
+}
+
+// Each case leaves s1 with a lifetime of s3 that is not the last, and then lets it hear the newest.
+func TestNoServerIsTakenForASecondCopyWhenThereIsNone(t *testing.T) {
+	restart := func(s *nodetest.Site, names ...string) {
+		s.Kill(names...)
+		s.Start(names...)
+		time.Sleep(time.Second)
+	}
+	for name, meanwhile := range map[string]func(*nodetest.Site){
+		"it is emptied while the other restarts": func(s *nodetest.Site) {
+			s.Kill("s2", "s3")
+			delete(s.Disks, "s3")
+			s.Start("s2", "s3")
+		},
+		"it restarts more often than its lock vouches for": func(s *nodetest.Site) {
+			for range 10 {
+				restart(s, "s2", "s3")
+			}
+		},
+		"it restarts, and is then emptied": func(s *nodetest.Site) {
+			restart(s, "s3")
+			restart(s, "s2")
+			wipe(s, "s3")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				var starts atomic.Int32
+				s.Adjust = func(cfg *node.Config) { cfg.Env.Net = countedListens{cfg.Env.Net, &starts} }
+				s.Net.CutBoth("s1", fault.Anyone)
+				time.Sleep(time.Second)
+				meanwhile(s)
+				time.Sleep(3 * time.Second)
+				before := starts.Load()
+				s.Net.HealAll()
+				time.Sleep(10 * time.Second)
+				require.Equal(t, before, starts.Load(), "a server restarted itself")
+				s.AwaitHealth()
+			})
+		})
+	}
+}
+
+// countedListens shows a server's starts.
+type countedListens struct {
+	env.Network
+	count *atomic.Int32
+}
+
+func (n countedListens) Listen(address string) (net.Listener, error) {
+	n.count.Add(1)
+	return n.Network.Listen(address)
 }

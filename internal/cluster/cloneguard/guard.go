@@ -3,6 +3,7 @@ package cloneguard
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -13,10 +14,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
-// askTime is how long a new lifetime listens for word of an earlier one, once it hears another server.
-const askTime = 100 * time.Millisecond
+const (
+	// askTime is how long a new lifetime listens for word of an earlier one, once it hears some other servers but not all.
+	askTime    = 100 * time.Millisecond
+	ledgerFile = "lifetimes"
+)
 
 // ErrReplaced says that this lifetime must end. A new one may follow.
 var ErrReplaced = errors.New("another process has been heard under this server's name; if it is a copy that still runs, stop one of the two")
@@ -26,9 +31,11 @@ type Guard struct {
 	Mesh   *transport.Mesh
 	Roster *membership.Roster
 	Clock  env.Clock
+	Folder *datadir.Folder
+	// Map returns nil until the site is known.
+	Map func() *pb.SiteMap
 
-	trusted    atomic.Pointer[map[string]uint64]
-	introduced bool
+	trusted atomic.Pointer[map[string]uint64]
 }
 
 // Trusts reports whether the process that is linked under a name may be believed.
@@ -38,24 +45,37 @@ func (g *Guard) Trusts(name string) bool {
 	return trusted != nil && peer.Boot != 0 && (*trusted)[name] == peer.Boot
 }
 
-// Run follows the site until ctx ends, or returns ErrReplaced.
+// Run follows the site until ctx ends. It returns ErrReplaced, or the disk's error.
 func (g *Guard) Run(ctx context.Context) error {
+	defer g.trusted.Store(nil)
+	l, err := g.load()
+	if err != nil {
+		return err
+	}
 	var asked <-chan time.Time
-	for l := newLedger(); ; {
+	for listened := false; ; {
 		view, changed := g.Roster.Watch()
 		self, heard := view.Heard[g.Roster.Name()], g.otherServers(view)
 		if l.review(heard, g.Clock.Uptime()); l.isReplaced(self.Link.Boot()) {
-			g.trusted.Store(nil)
 			return ErrReplaced
 		}
-		if boots, news := l.known(), l.news(heard); !maps.Equal(boots, self.Boots) || !slices.Equal(news, self.ReplacedBoots) {
-			g.Roster.Announce(func(p *pb.Presence) { p.Boots, p.ReplacedBoots = boots, news })
-		}
-		g.trusted.Store(new(l.trusted()))
-		if earlier := lifetimesOf(g.Roster.Name(), heard); len(earlier) > 0 {
-			g.introduce(earlier)
+		// A lifetime is introduced only once. What it said later would not prove that it is the later one.
+		introduces := !self.Introduced && (listened || g.hearsAll(heard))
+		var earlier []uint64
+		if introduces {
+			earlier = l.introduce(g.Roster.Name(), self.Link.Boot(), heard)
 		} else if asked == nil && len(heard) > 0 {
 			asked = time.After(askTime)
+		}
+		if err := g.commit(l); err != nil {
+			return err
+		}
+		if boots, news := l.known(), l.news(heard); introduces || !maps.Equal(boots, self.Boots) || !slices.Equal(news, self.ReplacedBoots) {
+			g.Roster.Announce(func(p *pb.Presence) {
+				if p.Boots, p.ReplacedBoots = boots, news; introduces {
+					p.Introduced, p.EarlierBoots = true, earlier
+				}
+			})
 		}
 		var recheck <-chan time.Time
 		if len(l.disputes) > 0 {
@@ -67,9 +87,44 @@ func (g *Guard) Run(ctx context.Context) error {
 		case <-changed:
 		case <-recheck:
 		case <-asked:
-			g.introduce(nil)
+			listened = true
 		}
 	}
+}
+
+// load counts a damaged ledger as an empty disk's.
+func (g *Guard) load() (*ledger, error) {
+	stored := new(pb.Lifetimes)
+	if err := g.Folder.Load(ledgerFile, stored); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, datadir.ErrDamaged) {
+		return nil, err
+	}
+	return newLedger(stored, g.Clock.Uptime()), nil
+}
+
+// commit ends a belief at once, but begins one only when a restart could no longer undo what follows from it.
+func (g *Guard) commit(l *ledger) error {
+	trusted := l.trusted()
+	if l.unsaved {
+		if before := g.trusted.Load(); before != nil {
+			still := maps.Clone(*before)
+			maps.DeleteFunc(still, func(name string, boot uint64) bool { return trusted[name] != boot })
+			g.trusted.Store(&still)
+		}
+		if err := g.Folder.Save(ledgerFile, l.stored()); err != nil {
+			return err
+		}
+		l.unsaved = false
+	}
+	g.trusted.Store(&trusted)
+	return nil
+}
+
+// hearsAll reports whether nobody is left who could know of an earlier lifetime.
+func (g *Guard) hearsAll(heard map[string]server) bool {
+	servers := g.Map().GetServers()
+	return len(servers) > 0 && !slices.ContainsFunc(servers, func(s *pb.Server) bool {
+		return s.State != tesselv1.ServerState_REMOVED && s.Name != g.Roster.Name() && heard[s.Name].boot == 0
+	})
 }
 
 func (g *Guard) otherServers(view *membership.View) map[string]server {
@@ -80,22 +135,4 @@ func (g *Guard) otherServers(view *membership.View) map[string]server {
 		}
 	}
 	return heard
-}
-
-// introduce has an effect only once. What it said later would not prove that this lifetime is the later one.
-func (g *Guard) introduce(earlier []uint64) {
-	if !g.introduced {
-		g.introduced = true
-		g.Roster.Announce(func(p *pb.Presence) { p.Introduced, p.EarlierBoots = true, earlier })
-	}
-}
-
-// lifetimesOf lists those of a server that others know.
-func lifetimesOf(name string, heard map[string]server) (boots []uint64) {
-	for _, s := range heard {
-		if boot := s.knows[name]; boot != 0 && !slices.Contains(boots, boot) {
-			boots = append(boots, boot)
-		}
-	}
-	return boots
 }

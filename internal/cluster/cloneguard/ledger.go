@@ -7,12 +7,15 @@
 //
 // No clock says which lifetime is the new one. Each is believed only once it has
 // introduced itself, by naming the lifetimes that were introduced before it.
+// All of this is kept on disk: a witness serves as soon as it starts, and may be the only one left that met the copy.
 package cloneguard
 
 import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 const (
@@ -22,6 +25,9 @@ const (
 	// A ledger remembers so many replaced lifetimes, and tells of the latest that it saw replaced itself.
 	maxReplaced  = 4096
 	maxWitnessed = 64
+	// A lifetime names so many of its server's earlier ones, and so many others that it has heard were replaced.
+	maxOwn     = 64
+	maxHearsay = 256
 )
 
 // server is another server that is heard, and what it says.
@@ -49,10 +55,46 @@ type ledger struct {
 	replaced  []uint64
 	isGone    map[uint64]bool
 	witnessed []uint64
+	// own has this server's lifetimes, up to the latest that was introduced.
+	own     []uint64
+	unsaved bool
 }
 
-func newLedger() *ledger {
-	return &ledger{latest: map[string]uint64{}, disputes: map[string]dispute{}, isGone: map[uint64]bool{}}
+func newLedger(stored *pb.Lifetimes, now time.Duration) *ledger {
+	l := &ledger{latest: map[string]uint64{}, disputes: map[string]dispute{}, isGone: map[uint64]bool{}, witnessed: stored.Witnessed, own: stored.Own}
+	maps.Copy(l.latest, stored.Latest)
+	l.replace(stored.Replaced...)
+	for name, rival := range stored.Rivals {
+		l.doubt(name, dispute{l.latest[name], rival, now})
+	}
+	l.unsaved = false
+	return l
+}
+
+func (l *ledger) stored() *pb.Lifetimes {
+	rivals := map[string]uint64{}
+	for name, d := range l.disputes {
+		rivals[name] = d.rival
+	}
+	return &pb.Lifetimes{Own: l.own, Latest: l.latest, Rivals: rivals, Replaced: l.replaced, Witnessed: l.witnessed}
+}
+
+// introduce returns the lifetimes that this one follows. It names more than the last, for the sake of
+// a server that has been away. Those that were replaced come without names, and naming another server's does no harm.
+func (l *ledger) introduce(name string, boot uint64, heard map[string]server) []uint64 {
+	var hearsay []uint64
+	for _, s := range heard {
+		if known := s.knows[name]; known != 0 && known != boot && !slices.Contains(l.own, known) {
+			l.own = append(l.own, known)
+		}
+		hearsay = append(hearsay, s.replaced...)
+	}
+	l.own = l.own[max(0, len(l.own)-maxOwn):]
+	slices.Sort(hearsay)
+	hearsay = slices.DeleteFunc(slices.Compact(hearsay), func(boot uint64) bool { return slices.Contains(l.own, boot) })
+	earlier := slices.Concat(l.own, hearsay[:min(len(hearsay), maxHearsay)])
+	l.own, l.unsaved = append(l.own, boot), true
+	return earlier
 }
 
 func (l *ledger) isReplaced(boot uint64) bool { return l.isGone[boot] }
@@ -66,7 +108,7 @@ func (l *ledger) replace(boots ...uint64) {
 			delete(l.isGone, l.replaced[0])
 			l.replaced = l.replaced[1:]
 		}
-		l.replaced, l.isGone[boot] = append(l.replaced, boot), true
+		l.replaced, l.isGone[boot], l.unsaved = append(l.replaced, boot), true, true
 	}
 }
 
@@ -101,7 +143,7 @@ func (l *ledger) meet(name string, s server) {
 		l.supersede(d.rival)
 	}
 	delete(l.disputes, name)
-	l.latest[name] = s.boot
+	l.latest[name], l.unsaved = s.boot, true
 }
 
 func (l *ledger) supersede(boot uint64) {
@@ -111,7 +153,7 @@ func (l *ledger) supersede(boot uint64) {
 
 func (l *ledger) doubt(name string, d dispute) {
 	if _, disputed := l.disputes[name]; !disputed && d.own != 0 && d.own != d.rival && !l.isReplaced(d.own) && !l.isReplaced(d.rival) {
-		l.disputes[name] = d
+		l.disputes[name], l.unsaved = d, true
 	}
 }
 
