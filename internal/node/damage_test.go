@@ -122,7 +122,7 @@ func TestAServerComesBackFromAnyDamage(t *testing.T) {
 		"missing":   func([]byte) []byte { return nil },
 	}
 	for harm, change := range harms {
-		for _, part := range []string{"identity", "site-map", "control-state", ".wal", "/store/", "MANIFEST", "OPTIONS", ".sst", "/tapes/", "/slips/"} {
+		for _, part := range []string{"identity", "site-map", "control-state", ".wal", "reach", "lifetimes", "/store/", "MANIFEST", "OPTIONS", ".sst", "/tapes/", "/slips/"} {
 			t.Run(harm+" "+strings.Trim(part, "/"), func(t *testing.T) {
 				inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 					s.Kill("s1")
@@ -187,7 +187,7 @@ func TestDamageToEveryCopyStopsTheShards(t *testing.T) {
 func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for name, fromTheFuture := range map[string]func(*testing.T, vfs.FS){
 		"identity": func(t *testing.T, disk vfs.FS) {
-			rewrite(t, disk, "/data/identity.json", func(data []byte) []byte { return bytes.Replace(data, []byte(`"format":3`), []byte(`"format":99`), 1) })
+			rewrite(t, disk, "/data/identity.json", func(data []byte) []byte { return bytes.Replace(data, []byte(`"format":4`), []byte(`"format":99`), 1) })
 		},
 		"store": func(t *testing.T, disk vfs.FS) {
 			db, err := pebble.Open("/data/store", &pebble.Options{FS: disk})

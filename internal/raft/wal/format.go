@@ -16,8 +16,9 @@ import (
 // The salt is drawn anew whenever a file becomes a segment. So neither what a
 // recycled file held before, nor the data in a record, can pass for a batch.
 const (
-	magic   = "TESSELWL"
-	version = 1
+	magic = "TESSELWL"
+	// From version 2 on, a segment has the file of reach.go beside it. The layout is the same.
+	version = 2
 
 	saltSize          = 8
 	segmentHeaderSize = 24
@@ -45,14 +46,14 @@ func segmentHeader(s salt) []byte {
 	return order.AppendUint32(header, checksum(header))
 }
 
-func parseSegmentHeader(file []byte) (salt, error) {
+func parseSegmentHeader(file []byte) (_ salt, found uint32, _ error) {
 	if len(file) < segmentHeaderSize || string(file[:len(magic)]) != magic || !intact(file[:segmentHeaderSize]) {
-		return salt{}, fmt.Errorf("%w: bad segment header", ErrDamaged)
+		return salt{}, 0, fmt.Errorf("%w: bad segment header", ErrDamaged)
 	}
-	if found := order.Uint32(file[8:]); found != version {
-		return salt{}, fmt.Errorf("%w: found %d, this build reads %d", ErrVersion, found, version)
+	if found = order.Uint32(file[8:]); found < 1 || found > version {
+		return salt{}, 0, fmt.Errorf("%w: found %d, this build reads 1 to %d", ErrVersion, found, version)
 	}
-	return salt(file[12:20]), nil
+	return salt(file[12:20]), found, nil
 }
 
 type batchHeader struct {

@@ -24,6 +24,9 @@ func FuzzSegment(f *testing.F) {
 			require.NoError(t, err)
 			_, err = file.Write(slices.Clone(content))
 			require.NoError(t, errors.Join(err, file.Close()))
+			known, err := folder{fs, dir}.openReach(reach{})
+			require.NoError(t, err)
+			require.NoError(t, known.Close())
 			o, err := open(fs)
 			if err != nil {
 				require.True(t, errors.Is(err, ErrDamaged) || errors.Is(err, ErrVersion), err)

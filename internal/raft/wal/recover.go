@@ -23,10 +23,13 @@ type recovery struct {
 	// empty lists the segments that hold no whole batch.
 	empty             []uint64
 	buffer, lastBatch []byte
+	// sizes has every segment's, and needsReach says that one of them was made beside that file.
+	sizes      map[uint64]int64
+	needsReach bool
 }
 
 func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, Position, error) {
-	r := recovery{replay: replay, segments: &segments{
+	r := recovery{replay: replay, sizes: map[uint64]int64{}, segments: &segments{
 		folder:   folder{config.FS, config.Dir},
 		fullSize: max(config.SegmentSize, minSegmentSize),
 		chores:   syncx.NewBell(),
@@ -60,13 +63,47 @@ func (r *recovery) readAll() error {
 			return fmt.Errorf("%s: %w", r.path(name), err)
 		}
 	}
+	return r.checkEnd()
+}
+
+// checkEnd fails if the log is known to have gone further than what is left of it.
+func (r *recovery) checkEnd() error {
+	known, err := r.readReach()
+	switch {
+	case err != nil:
+		return err
+	case known == nil && r.needsReach:
+		return fmt.Errorf("%w: %s is missing", ErrDamaged, r.path(reachName))
+	case known == nil:
+		return nil
+	case r.end < known.flushed:
+		return fmt.Errorf("%w: it ends at position %d, and was flushed up to %d", ErrDamaged, r.end, known.flushed)
+	}
+	needed := []extent{known.newest}
+	// Once the newest is in use the previous may be trimmed, and the positions show any gap.
+	if slices.Contains(r.empty, known.newest.sequence) {
+		needed = append(needed, known.previous)
+	}
+	for _, file := range needed {
+		if r.sizes[file.sequence] < file.size {
+			return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, r.pathOf(file.sequence))
+		}
+	}
 	return nil
 }
 
 // startSegment leaves the old segments as they are, so that the remains of a
 // torn batch never mix with new ones.
 func (r *recovery) startSegment() error {
-	if err := r.rewriteLastBatch(); err != nil {
+	err := r.rewriteLastBatch()
+	if err != nil {
+		return err
+	}
+	if len(r.used) > 0 {
+		last := r.used[len(r.used)-1]
+		r.newest = extent{last.sequence, last.size}
+	}
+	if r.reach, err = r.openReach(reach{flushed: r.end, newest: r.newest}); err != nil {
 		return err
 	}
 	for _, sequence := range r.empty {
@@ -78,7 +115,7 @@ func (r *recovery) startSegment() error {
 	if err != nil {
 		return err
 	}
-	s.first = r.end
+	s.first, r.opened = r.end, r.end
 	r.used = append(r.used, s)
 	return nil
 }
@@ -115,9 +152,11 @@ func (r *recovery) readBatches(s *segment) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if s.salt, err = parseSegmentHeader(data); err != nil {
+	var made uint32
+	if s.salt, made, err = parseSegmentHeader(data); err != nil {
 		return 0, err
 	}
+	r.sizes[s.sequence], r.needsReach = s.size, r.needsReach || made > 1
 	data = data[segmentHeaderSize:]
 	var last []byte
 	for length := 0; ; {

@@ -60,6 +60,10 @@ type segments struct {
 	fullSize     int64
 	lastSequence uint64
 	chores       syncx.Bell
+	reach        *reachFile
+	// newest is the last file that reach was told of, and opened is where the log ended at the start.
+	newest extent
+	opened Position
 
 	mu sync.Mutex
 	// used is in order of position. The last one is being written.
@@ -160,12 +164,14 @@ func (ss *segments) removeSurplus() error {
 
 func (ss *segments) prepareNext() error {
 	ss.mu.Lock()
-	ready, logSize := ss.next != nil, int64(ss.used[len(ss.used)-1].first-ss.used[0].first)
+	ready, first := ss.next != nil, ss.used[len(ss.used)-1].first
+	// A restart abandons the rest of a segment, so they grow only with what this run has written.
+	size := min(int64(first-ss.used[0].first)/4, int64(first-ss.opened), ss.fullSize)
 	ss.mu.Unlock()
 	if ready {
 		return nil
 	}
-	next, err := ss.prepare(ss.takeTrimmed(ss.recyclable), min(logSize/4, ss.fullSize))
+	next, err := ss.prepare(ss.takeTrimmed(ss.recyclable), size)
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.next = next
@@ -196,6 +202,11 @@ func (ss *segments) prepare(old *segment, size int64) (*segment, error) {
 	rand.Read(s.salt[:])
 	if err = writeFlushed(s.file, segmentHeader(s.salt), 0); err == nil {
 		err = ss.rename(spare, ss.pathOf(s.sequence))
+	}
+	if err == nil {
+		previous := ss.newest
+		ss.newest = extent{s.sequence, s.size}
+		err = ss.reach.setFiles(previous, ss.newest)
 	}
 	if err == nil {
 		s.direct, err = ss.fs.OpenReadWrite(ss.pathOf(s.sequence), env.DirectWrites)
@@ -243,6 +254,9 @@ func writeFlushed(file vfs.File, data []byte, offset int64) error {
 
 func (ss *segments) close() error {
 	var err error
+	if ss.reach != nil {
+		err = ss.reach.Close()
+	}
 	for _, s := range append(ss.used, ss.next) {
 		if s != nil {
 			err = errors.Join(err, s.closeDirect(), s.file.Close())

@@ -3,7 +3,7 @@
 // Records are gathered into a batch, which costs one write and one fdatasync,
 // and survives a crash whole or not at all. A batch is written only after the
 // one before it is flushed, so a bad batch with a later one behind it is
-// damage and not a torn write.
+// damage and not a torn write. So is a bad or missing end that is known to have been flushed (reach.go).
 package wal
 
 import (
@@ -89,10 +89,14 @@ func Open(config Config, replay func(Ref, []byte) error) (*Log, error) {
 	}
 	l := &Log{config: config, segments: segments, open: batch{at: end}, sealed: batch{at: end}, toFlush: make(chan batch, 1)}
 	l.flushed.Store(uint64(end))
+	stopped := make(chan struct{})
 	l.workers.Go(func() {
-		defer close(segments.chores)
 		l.report(l.flushBatches())
+		close(segments.chores)
+		close(segments.reach.unflushed)
+		close(stopped)
 	})
+	l.workers.Go(func() { l.report(segments.reach.follow(stopped)) })
 	l.workers.Go(func() { l.report(segments.keep()) })
 	return l, nil
 }
@@ -183,6 +187,9 @@ func (l *Log) flushBatches() error {
 			file = s.file
 		}
 		if err := writeFlushed(file, b.data, s.offset(b.at)); err != nil {
+			return err
+		}
+		if err := l.segments.reach.setFlushed(b.end()); err != nil {
 			return err
 		}
 		l.flushTime.Add(int64(time.Since(began)))

@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -326,4 +328,101 @@ func TestABatchWhoseFlushFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
 	after := mustOpen(t, cut)
 	requireSame(t, o.records, after.records)
 	require.NoError(t, after.Close())
+}
+
+// endHarms each spoil the end of a log, in the file that holds its last batch.
+var endHarms = map[string]func(t *testing.T, fs vfs.FS, path string, lastByte int64){
+	"a flipped bit": func(t *testing.T, fs vfs.FS, path string, lastByte int64) {
+		edit(t, fs, path, func(file []byte) { file[lastByte] ^= 1 })
+	},
+	"zeros": func(t *testing.T, fs vfs.FS, path string, _ int64) {
+		edit(t, fs, path, func(file []byte) { clear(file[segmentHeaderSize:]) })
+	},
+	"a cut": func(t *testing.T, fs vfs.FS, path string, lastByte int64) {
+		var kept []byte
+		edit(t, fs, path, func(file []byte) { kept = slices.Clone(file[:lastByte]) })
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(writeFlushed(file, kept, 0), file.Close()))
+	},
+	"a lost file": func(t *testing.T, fs vfs.FS, path string, _ int64) { require.NoError(t, fs.Remove(path)) },
+	"all files lost from there on": func(t *testing.T, fs vfs.FS, path string, _ int64) {
+		names, err := fs.List(dir)
+		require.NoError(t, err)
+		for _, name := range names {
+			if name = fs.PathJoin(dir, name); name >= path {
+				require.NoError(t, fs.Remove(name))
+			}
+		}
+	},
+}
+
+func TestAFlushedEndThatIsSpoiledIsNeverTakenForATornWrite(t *testing.T) {
+	for name, harm := range endHarms {
+		for _, stop := range []string{"a kill", "a power cut", "a power cut a second later"} {
+			// Only a second flush before each answer could tell these from a write that the cut tore.
+			if stop == "a power cut" && (name == "a flipped bit" || name == "zeros") {
+				continue
+			}
+			for _, size := range []int{10, minSegmentSize * 3 / 4} { // The larger has a next file made ready.
+				t.Run(fmt.Sprint(name, " after ", stop, size), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						fs := vfs.NewCrashableMem()
+						o := mustOpen(t, fs)
+						o.commit(10)
+						require.NoError(t, o.Close())
+						o = mustOpen(t, fs)
+						o.commit(size)
+						synctest.Wait()
+						left := vfs.CrashCloneCfg{}
+						if stop == "a kill" {
+							left = vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}
+						} else if stop != "a power cut" {
+							time.Sleep(time.Second)
+						}
+						disk := fs.CrashClone(left)
+						require.NoError(t, o.Close())
+
+						s := o.segments.used[len(o.segments.used)-1]
+						harm(t, disk, o.segments.pathOf(s.sequence), s.offset(o.End())-1)
+						o, err := open(disk)
+						if err == nil {
+							require.NoError(t, o.Close())
+						}
+						require.ErrorIs(t, err, ErrDamaged)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestRestartsTakeLittleRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mebibyte = 1 << 20
+		fs, flushed := vfs.NewMem(), make(chan struct{})
+		run := func(batches, size int) (onDisk int64) {
+			config := Config{FS: fs, Dir: dir, SegmentSize: mebibyte, OnFlush: func() { flushed <- struct{}{} }, Fatal: func(err error) { t.Error(err) }}
+			l, err := Open(config, func(Ref, []byte) error { return nil })
+			require.NoError(t, err)
+			for range batches {
+				l.Append(make([]byte, size))
+				l.Flush()
+				<-flushed
+				time.Sleep(time.Second)
+			}
+			require.NoError(t, l.Close())
+			for _, name := range segmentNames(t, fs) {
+				info, err := fs.Stat(fs.PathJoin(dir, name))
+				require.NoError(t, err)
+				onDisk += info.Size()
+			}
+			return onDisk
+		}
+		before := run(50, 100_000)
+		for range 9 {
+			run(4, 25_000)
+		}
+		require.Less(t, run(4, 25_000)-before, int64(2*mebibyte), "for a megabyte of records")
+	})
 }

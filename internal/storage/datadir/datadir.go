@@ -19,7 +19,7 @@ import (
 
 const (
 	// format covers all that a folder holds. It is raised before anything else is written, which keeps earlier releases out.
-	format       = 3
+	format       = 4
 	lockFile     = "LOCK"
 	identityFile = "identity.json"
 	// rememberedBoots is how many earlier lifetimes a folder can vouch for.

@@ -1,0 +1,17 @@
+# A damaged end of the log passed for a torn write
+
+**Found** by a reading of the code, and shown by a model on real processes. A step was saved on two servers. On both, a bit of the last batch was flipped, or the file was cut or deleted. The step vanished, and the status was well.
+
+**Cause.** Nothing but the log said how far the log went.
+
+**Fix.** The file `reach` holds the flushed position and the two newest segments, with their sizes. The position is written before a flush counts, and is flushed within 250 ms.
+The segments are flushed before the newer is used. A log that falls short of it is set aside, so its replicas know that they forgot. Segments of version 2 require the file.
+
+**Cost.** One cached write of 12 bytes for each flush, four small flushes a second while the log is busy, and one for each segment. One bad bit in a last batch now costs a server a catch-up.
+
+**Test.** `wal.TestAFlushedEndThatIsSpoiledIsNeverTakenForATornWrite`, which failed without the fix.
+
+**Rejected.** A seal inside the segment would mix cached writes with direct ones. Counting every bad tail as a loss would stop shards after an ordinary power cut.
+
+**What cannot be fixed.** A batch that was flushed just before a power cut, and then lost a sector, leaves the same bytes as one that the cut tore. Only a second flush before every answer
+could tell them apart, and its record would be open to the same damage. It takes that on two disks, in the last 250 ms.
