@@ -98,6 +98,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
 	view.SilentSince = silentSince(old, heard, r.cfg.Clock.Now())
+	view.lost = losses(old, heard, r.cfg.Clock.Uptime())
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
 		view.Routes.Era = own.Era + 1

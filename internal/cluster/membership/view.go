@@ -60,6 +60,7 @@ type View struct {
 	Routes *tesselv1.Routes
 	// suspicions counts the servers that suspect each host.
 	suspicions map[string]int
+	lost       []loss
 
 	mixedKinds func() map[string]bool
 }

@@ -21,6 +21,12 @@ const (
 // It judges anew at each load, since a process may fall silent some time before it ends.
 func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answer {
 	image := answer.GetImage()
+	if image != nil && image.Authority.GetHolder() == nil {
+		// A host that dies before it has saved a step of the subject leaves no trace in the shard.
+		image.AnotherFell = slices.ContainsFunc(r.Roster.Troubled(), func(host *tesselv1.Host) bool {
+			return host.Boot != image.Fallen.GetBoot() && r.mayHaveDied(host)
+		})
+	}
 	if image.GetFallen() != nil && !r.mayHaveDied(image.Fallen) {
 		image.Fallen = nil
 	}
