@@ -43,6 +43,7 @@ func (w *batcher) add(k *call) {
 	w.keys = append(w.keys, uint64(k.to.hash)&^placeMask|uint64(len(w.taken)))
 	w.taken = append(w.taken, apiwire.OutgoingRequest{
 		Tag: k.tag, Body: k.body, RequestID: k.lane.Name, Sequence: k.lane.Sequence, Retry: k.attempts > 1, AwaitSettlementMs: k.awaitMs,
+		FirstSentUnixMs: k.retryDate(),
 	})
 }
 
@@ -84,10 +85,11 @@ func (c *Client) takeQueued(l *link, w *batcher) {
 		} else if k = l.queue.PopNewest(); !hasTime(k) {
 			c.giveUp(k)
 		}
-		c.followEra(k, l)
 		if k.over {
 			continue
 		}
+		c.followEra(k, l, now)
+		k.awaitMs = k.awaitLeftMs(now)
 		if !k.named && k.lane.Sequence == 0 {
 			k.lane = c.lanes.TakeIn(k.era, k.to.hash)
 		}

@@ -49,6 +49,8 @@ type Client struct {
 	servers []*server
 	// leaders has, for each site that a server has named, the link to each shard's leader, or nil.
 	leaders map[string][]*link
+	// eras has each site's era as a refusal told it, which serves where no link does.
+	eras map[string]uint64
 	// home is the site of the first server that spoke.
 	home string
 	// changed is closed and replaced when a link becomes usable or stops being so.
@@ -71,6 +73,7 @@ func New(addresses []string, options ...Option) (*Client, error) {
 		settings:    settings{maxInFlight: defaultMaxInFlight},
 		rescheduled: syncx.NewBell(),
 		leaders:     map[string][]*link{},
+		eras:        map[string]uint64{},
 		changed:     make(chan struct{}),
 	}
 	for _, option := range options {

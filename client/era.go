@@ -2,12 +2,13 @@ package client
 
 import (
 	"cmp"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/lane"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
@@ -25,27 +26,53 @@ func (c *Client) shareEra(site string) {
 	}
 }
 
-// followEra readies a call for a link. If its site was restored since its last attempt, the site may have forgotten that.
-func (c *Client) followEra(k *call, l *link) {
-	if k.over || l.era <= k.era || l.routes.Site != k.to.site {
+// followEra readies a call for an attempt on a link. If its site is restored, the site may forget the attempt.
+func (c *Client) followEra(k *call, l *link, now time.Time) {
+	era := c.eras[k.to.site]
+	if l.routes.Site == k.to.site {
+		era = max(era, l.era)
+	}
+	if k.attempts > 0 && k.mayHaveRun {
 		return
 	}
-	hasLane := k.lane.Sequence != 0
-	switch {
-	case k.era == 0:
-	case hasLane && !k.mayHaveRun:
-		k.lane = lane.ID{}
-	case !hasLane && k.mayHaveRun: // A lane's name tells the server, but the caller's own id does not.
-		k.last = refusal.Receipt(refusal.New(refusal.Unknown, "the request may have run, and its site has been restored from a backup since"))
-		c.giveUp(k)
+	if era > k.era {
+		k.era, k.lane = era, lane.ID{}
 	}
-	k.era = l.era
+	// An era is the time of its restore, so it dates a request well enough, and rests on no clock here.
+	k.firstSent = cmp.Or(int64(era), now.UnixMilli())
+}
+
+// learnEra reports whether a receipt refuses a request that has not run, only for the era in the id that the client gave it.
+func (c *Client) learnEra(k *call, receipt *tesselv1.Receipt) bool {
+	if receipt.Era == 0 {
+		return false
+	}
+	c.eras[k.to.site] = max(c.eras[k.to.site], receipt.Era)
+	return !k.named && !k.mayHaveRun && receipt.Era > k.era
+}
+
+// retryDate is the first_sent_unix_ms that the client adds to an attempt, or 0. The name of a lane of its own needs none.
+func (k *call) retryDate() int64 {
+	if !k.named || k.attempts < 2 || !k.mayHaveRun {
+		return 0
+	}
+	return dateOf(k.body, k.firstSent).FirstSentUnixMs
+}
+
+// dateOf decodes a request under a caller's id, and dates it unless it says when it was first sent, or its id gives an earlier time.
+func dateOf(body []byte, firstSent int64) *tesselv1.SendRequest {
+	req := new(tesselv1.SendRequest)
+	_ = req.UnmarshalVTUnsafe(body) // The client encoded it.
+	if req.FirstSentUnixMs == 0 && !lane.SentBefore(firstSent, req.RequestId, 0) {
+		req.FirstSentUnixMs = firstSent
+	}
+	return req
 }
 
 // mostUnsure is how many ids each of the two generations of unsureIDs holds.
 const mostUnsure = 1 << 17
 
-// unsureIDs has the site's era for callers' own ids whose outcome was unknown. A retry tells the server, in case the site has been restored since.
+// unsureIDs dates callers' own ids whose outcome was unknown. A retry tells the server, in case the site has been restored since.
 type unsureIDs struct {
 	any           atomic.Bool
 	mu            sync.Mutex
@@ -53,12 +80,11 @@ type unsureIDs struct {
 }
 
 func unsureKey(req *tesselv1.SendRequest) hashmap.Print {
-	return hashmap.OfString(req.Subject + " " + req.RequestId)
+	return hashmap.OfString(req.Subject + " " + strconv.FormatUint(req.Sequence, 10) + " " + req.RequestId)
 }
 
-func (u *unsureIDs) add(body []byte, era uint64) {
-	var req tesselv1.SendRequest
-	if req.UnmarshalVTUnsafe(body) != nil || req.Sequence != 0 {
+func (u *unsureIDs) add(req *tesselv1.SendRequest) {
+	if req.FirstSentUnixMs == 0 || lane.EraOf(req.RequestId) != 0 {
 		return
 	}
 	u.mu.Lock()
@@ -66,14 +92,13 @@ func (u *unsureIDs) add(body []byte, era uint64) {
 	if u.recent == nil || len(u.recent) >= mostUnsure {
 		u.recent, u.older = map[hashmap.Print]int64{}, u.recent
 	}
-	// An era is the time of its restore, so it dates a request well enough.
-	u.recent[unsureKey(&req)] = cmp.Or(req.FirstSentUnixMs, int64(era))
+	u.recent[unsureKey(req)] = req.FirstSentUnixMs
 	u.any.Store(true)
 }
 
 // dated returns the request, or a copy that says when it was first sent.
 func (u *unsureIDs) dated(req *tesselv1.SendRequest) *tesselv1.SendRequest {
-	if !u.any.Load() || req.GetRequestId() == "" || req.Sequence != 0 || req.FirstSentUnixMs != 0 {
+	if !u.any.Load() || req.GetRequestId() == "" || req.FirstSentUnixMs != 0 {
 		return req
 	}
 	key := unsureKey(req)

@@ -63,7 +63,8 @@ type Attempt struct {
 }
 
 // Again returns req as a retry under the id that it was sent with. Use it after
-// a receipt with the status UNKNOWN: the request runs once at most.
+// a receipt with the status UNKNOWN, or to wait again for settlements, as often
+// as need be: the request runs once at most.
 func Again(req *tesselv1.SendRequest, receipt *tesselv1.Receipt) *tesselv1.SendRequest {
 	again := req.CloneVT()
 	if again.RequestId == "" {

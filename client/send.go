@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -35,8 +36,9 @@ type call struct {
 	next *call
 
 	attempts int
-	// era is the site's at the latest attempt that knew it.
-	era uint64
+	// era is the site's, or 0 if that was not known, at the first attempt that may have run. firstSent dates that attempt.
+	era       uint64
+	firstSent int64
 	// mayHaveRun is set for good by an attempt that did not end with a definite answer.
 	mayHaveRun bool
 	// last is the latest answer, and in the end the caller's.
@@ -135,6 +137,8 @@ func (c *Client) admit(k *call, stopped error) *tesselv1.Refusal {
 	switch {
 	case stopped != nil:
 		return refusal.From(stopped)
+	case k.mayHaveRun && !k.named:
+		return refusal.New(refusal.Invalid, "a retry needs the id that its request was sent with, and a receipt that is final names none")
 	case len(k.body) > maxRequestBytes:
 		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit for its data is %d", len(k.body), limits.RequestBytes)
 	case calls > int64(c.maxInFlight) || size > maxBytesInFlight:
@@ -176,9 +180,6 @@ func (c *Client) dispatch(k *call) {
 		}
 		return
 	}
-	if k.attempts > 0 {
-		k.awaitMs = k.awaitLeftMs()
-	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	c.timeIfUnswept(k)
 	if k.link.queue.Push(k); k.link.queue.Len() == 1 {
@@ -199,6 +200,11 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 	refused := receipt.Refusal
 	if refused == nil || receipt.Position > 0 {
 		c.end(k, receipt)
+		return
+	}
+	if c.learnEra(k, receipt) {
+		k.last = refusal.Receipt(refusal.New(refusal.Unavailable, "the client has only now heard that the site was restored"))
+		c.resume(k, time.Now())
 		return
 	}
 	if refused = c.rephrase(refused, k.to.site); refused != receipt.Refusal {
@@ -279,8 +285,15 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	if k.lane.Sequence != 0 && !c.lanes.Finish(k.lane, receipt) {
 		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
 	}
-	if k.named && k.era != 0 && receipt.Status == tesselv1.Status_UNKNOWN {
-		c.unsure.add(k.body, k.era)
+	if k.named && (k.mayHaveRun || !lane.Final(receipt)) {
+		// The id may be one that Again took from an earlier receipt, and must find in this one too.
+		req := dateOf(k.body, k.firstSent)
+		if receipt.RequestId == "" {
+			receipt = lane.Stamp(receipt, strings.Clone(req.RequestId), req.Sequence)
+		}
+		if receipt.Status == tesselv1.Status_UNKNOWN {
+			c.unsure.add(req)
+		}
 	}
 	k.last, k.over = receipt, true
 	c.inFlight.Add(-1)

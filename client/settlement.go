@@ -15,10 +15,10 @@ func (k *call) beginAwaiting() {
 
 func (k *call) await() time.Duration { return time.Duration(k.awaitMs) * time.Millisecond }
 
-// awaitLeftMs is what a retry asks for. It is at least 1, so that the receipt still says how the commitments stand.
-func (k *call) awaitLeftMs() uint32 {
+// awaitLeftMs is what an attempt asks for as it is sent. It is at least 1, so that the receipt still says how the commitments stand.
+func (k *call) awaitLeftMs(now time.Time) uint32 {
 	if k.awaitUntil.IsZero() {
 		return 0
 	}
-	return uint32(max(time.Until(k.awaitUntil).Milliseconds(), 1))
+	return settle.Milliseconds(max(k.awaitUntil.Sub(now), time.Millisecond))
 }

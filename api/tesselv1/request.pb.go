@@ -292,7 +292,9 @@ type Receipt struct {
 	ProvisionalRun uint64 `protobuf:"fixed64,9,opt,name=provisional_run,json=provisionalRun,proto3" json:"provisional_run,omitempty"`
 	// With await_settlement_ms: one for each of commitments. If the time ran out first, its state
 	// is OPEN or IN_DOUBT as last seen, or unspecified if it could not be read, and its reason says more.
-	Settlements   []*Settlement `protobuf:"bytes,10,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	Settlements []*Settlement `protobuf:"bytes,10,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	// Set if the request is refused as superseded because its id is from before a restore: the site's era, as in Routes.
+	Era           uint64 `protobuf:"varint,11,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Receipt) GetSettlements() []*Settlement {
 	return nil
 }
 
+func (x *Receipt) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // Refusal is the error of every call.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -479,7 +488,7 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x12first_sent_unix_ms\x18\xaa\x01 \x01(\x03R\x0ffirstSentUnixMs\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe7\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf9\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.tessel.v1.StatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -492,7 +501,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12'\n" +
 	"\x0fprovisional_run\x18\t \x01(\x06R\x0eprovisionalRun\x127\n" +
 	"\vsettlements\x18\n" +
-	" \x03(\v2\x15.tessel.v1.SettlementR\vsettlements\"[\n" +
+	" \x03(\v2\x15.tessel.v1.SettlementR\vsettlements\x12\x10\n" +
+	"\x03era\x18\v \x01(\x04R\x03era\"[\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +

@@ -177,7 +177,7 @@ type Routes struct {
 	Self int32 `protobuf:"zigzag32,4,opt,name=self,proto3" json:"self,omitempty"`
 	// Tells clusters apart, since an address may lead elsewhere from where a client stands.
 	Cluster string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// Changes when the site is restored from a backup. It is 0 on a tractor, and while the server does not know its site.
+	// Changes when the site is restored from a backup. It is 0 while the server does not know its site. A tractor gives the latest that it has heard of.
 	Era uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
 	// Indexes of the servers that this one suspects have failed. Send again what waits there for a shard that this one leads.
 	Suspects      []int32 `protobuf:"varint,20,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/api/settle"
 	"github.com/tessel-freight/tessel/internal/cli/render"
@@ -48,7 +48,7 @@ func sendCommand() *cobra.Command {
 		Long:    "Ask a subject, named site/kind/name, to run a command. With -, the data comes from standard input.",
 		Example: `  tessel subject send yard/log/tractor-17 append '{"events":[{"type":"parked"}]}'`,
 	}
-	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a random one)")
+	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a new UUIDv7)")
 	queue := cmd.Flags().Duration("queue", 0, "if the subject is away, let the request wait this long in its inbox")
 	await := cmd.Flags().Duration("await", 0, "wait this long for the step's commitments to be settled, and show how they stand")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -65,7 +65,7 @@ func sendCommand() *cobra.Command {
 	}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		request := &tesselv1.SendRequest{
-			Subject: args[0], Command: args[1], RequestId: cmp.Or(*id, rand.Text()),
+			Subject: args[0], Command: args[1], RequestId: cmp.Or(*id, lane.NewDated(time.Now())),
 			QueueSeconds: uint32((*queue + time.Second - 1) / time.Second), AwaitSettlementMs: settle.Milliseconds(*await),
 		}
 		if request.Data, err = r.data(ctx, args[2:]); err != nil {

@@ -17,7 +17,7 @@ const describedItems = 100
 // backend is a tractor as its gateway needs it. What the tractor cannot answer goes to the site.
 type backend struct{ *Tractor }
 
-func (b backend) Routes() *tesselv1.Routes { return b.routes }
+func (b backend) Routes() *tesselv1.Routes { return b.currentRoutes() }
 
 func (b backend) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
 	for i, req := range requests {

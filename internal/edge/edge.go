@@ -82,7 +82,7 @@ func (c *Config) complete() (subject.ID, error) {
 type Tractor struct {
 	cfg      Config
 	self     *tesselv1.Host
-	routes   *tesselv1.Routes
+	routes   siteRoutes
 	data     *datadir.Folder
 	ledger   *ledger
 	host     *host.Host
@@ -106,9 +106,9 @@ func Start(cfg Config) (*Tractor, error) {
 	}
 	t := &Tractor{
 		cfg: cfg, tasks: syncx.NewGroup(), failed: syncx.NewFailure(), forwards: make(chan struct{}, maxForwards),
-		self:   &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
-		routes: &tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}},
+		self: &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 	}
+	t.routes.Store(&tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}})
 	t.awaiting = settle.NewWaits(t.tasks)
 	if err := t.start(id.Site); err != nil {
 		return nil, errors.Join(err, t.Close())

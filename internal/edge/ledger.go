@@ -49,6 +49,8 @@ type ledger struct {
 	releaseWanted bool
 	// inboxBehind says that the shard's inbox has more than was stocked.
 	inboxBehind bool
+	// heardFloor is the site's latest word on which history it has.
+	heardFloor uint64
 }
 
 // durable is what the spool's records add up to.
@@ -235,7 +237,7 @@ func (l *ledger) askBase() *pb.GetBase {
 func (l *ledger) noteFloor(floor uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.trusted() && floor > l.epochFloor {
+	if l.heardFloor = floor; l.trusted() && floor > l.epochFloor {
 		l.restored = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)
 	}

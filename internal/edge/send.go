@@ -29,9 +29,17 @@ const (
 var errShuttingDown = refusal.New(refusal.Unavailable, "this tractor is shutting down")
 
 // Send runs a request and returns its first answer. If that is a refusal, it is also the error.
+// A request without an id is given one, which an answer that is not final names.
 func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
 	answers := make(chan *tesselv1.Receipt, 1)
 	first := func(receipt *tesselv1.Receipt) { answers <- receipt }
+	tell, fresh := func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return receipt }, req != nil && req.RequestId == "" && req.Sequence == 0
+	if fresh {
+		id := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(req.Subject))
+		req = req.CloneVT()
+		req.RequestId, req.Sequence = id.Name, id.Sequence
+		tell = func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return t.lanes.Tell(id, receipt) }
+	}
 	if req.GetAwaitSettlementMs() > 0 {
 		var refused *tesselv1.Refusal
 		deadline, _ := ctx.Deadline()
@@ -41,12 +49,12 @@ func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 			return withError(refusal.Receipt(refused))
 		}
 	}
-	t.check(&trip{req: req, first: first})
+	t.check(&trip{req: req, first: first, fresh: fresh})
 	select {
 	case receipt := <-answers:
-		return withError(receipt)
+		return withError(tell(receipt))
 	case <-ctx.Done():
-		return withError(refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run")))
+		return withError(tell(refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run"))))
 	}
 }
 
@@ -97,6 +105,8 @@ type trip struct {
 	req            *tesselv1.SendRequest
 	first, verdict func(*tesselv1.Receipt)
 	reroutes       int
+	// fresh says that the tractor has just made the id, so that it cannot have run.
+	fresh bool
 	// cleared is set once the site has been asked about the id.
 	cleared *clearance
 }
@@ -120,7 +130,8 @@ func (t *Tractor) route(r *trip) {
 	if ours && req.RequestId != "" {
 		known = l.requests.outcome(req.RequestId, req.Sequence)
 	}
-	doubted := ours && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
+	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
+	forgotten := lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs)
 	switch {
 	case l.onDisk(known):
 		receipt := repeat(known, chain.Digest(req.Subject, req.Command, req.Data))
@@ -131,6 +142,8 @@ func (t *Tractor) route(r *trip) {
 		defer t.aside(r, t.inquire)
 	case doubted:
 		defer r.refuse(errUnsyncedID)
+	case known == nil && req.RequestId != "" && forgotten != nil:
+		defer r.first(forgotten)
 	case l.spoolFull():
 		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, and records no more until they are", l.backlog()))
 	case req.RequestId != "" && l.seen.Full(t.cfg.Env.Clock.Uptime()):
@@ -192,13 +205,9 @@ func (t *Tractor) forward(ctx context.Context, r *trip) {
 		r.first(t.sendToSite(ctx, r.req))
 		return
 	}
-	id, req := t.lanes.Take(subject.HashOf(r.req.Subject)), r.req.CloneVT()
+	id, req := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(r.req.Subject)), r.req.CloneVT()
 	req.RequestId, req.Sequence = id.Name, id.Sequence
-	receipt := t.sendToSite(ctx, req)
-	if !t.lanes.Finish(id, receipt) {
-		receipt = lane.Stamp(receipt, id.Name, id.Sequence)
-	}
-	r.first(receipt)
+	r.first(t.lanes.Tell(id, t.sendToSite(ctx, req)))
 }
 
 func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
@@ -214,6 +223,7 @@ func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *te
 		receipt, err = withError(session.Send(ctx, req))
 		return err
 	})
+	t.routes.hear(receipt.GetEra())
 	if receipt.GetStatus() == tesselv1.Status_QUEUED && req.Subject == t.cfg.Subject {
 		t.ledger.mu.Lock()
 		t.ledger.queued.add(req.RequestId, req.Sequence)

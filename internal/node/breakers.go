@@ -42,7 +42,7 @@ func breakerWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
 
 // Query adds to a shard's answer what hosts have announced of why its commitments wait.
 func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
-	answer, err := b.Router.Query(ctx, shard, q)
+	answer, err := b.queryInEra(ctx, shard, q)
 	b.node.explain(answer.GetCommitment())
 	b.node.explain(answer.GetCommitments().GetCommitments()...)
 	b.node.explain(answer.GetDescription().GetOwes()...)

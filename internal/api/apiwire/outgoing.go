@@ -25,10 +25,12 @@ type OutgoingRequest struct {
 	Sequence          uint64
 	Retry             bool
 	AwaitSettlementMs uint32
+	FirstSentUnixMs   int64
 }
 
 func (r *OutgoingRequest) addTo(fields *tesselv1.SendRequest) {
 	fields.RequestId, fields.Sequence, fields.Retry, fields.AwaitSettlementMs = r.RequestID, r.Sequence, r.Retry, r.AwaitSettlementMs
+	fields.FirstSentUnixMs = r.FirstSentUnixMs
 }
 
 // trailer is all of the batch but its requests.

@@ -30,7 +30,7 @@ func operable(at *Site, refused *tesselv1.Refusal) (*Site, *tesselv1.Refusal) {
 
 // GetSite says how a site is.
 func (a admin) GetSite(ctx context.Context, req *tesselv1.GetSiteRequest) (*tesselv1.SiteStatus, error) {
-	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
+	at, refused := operable(a.anySite(cmp.Or(req.Site, a.home.Name)))
 	if refused != nil {
 		return nil, refused
 	}
@@ -60,7 +60,7 @@ func (a admin) RemoveServer(ctx context.Context, req *tesselv1.ServerRequest) (*
 
 // AbandonServers has the shards that wait for lost servers go on without them.
 func (a admin) AbandonServers(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
-	at, refused := a.site(cmp.Or(req.Site, a.home.Name))
+	at, refused := operable(a.anySite(cmp.Or(req.Site, a.home.Name)))
 	if refused != nil {
 		return nil, refused
 	}

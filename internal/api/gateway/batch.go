@@ -22,8 +22,15 @@ type batch struct {
 	tags  []uint64
 	sizes []int32
 	ids   []lane.ID
-	// holds is nil, or has what takes the receipt of each request that awaits settlements.
-	holds []func(*tesselv1.Receipt)
+	// holds is nil, or has one for each request that awaits settlements.
+	holds []*hold
+}
+
+// hold is a request's wait for its settlements.
+type hold struct {
+	take func(*tesselv1.Receipt)
+	// id is as in batch.ids.
+	id lane.ID
 }
 
 // submit checks requests, counts them against their caller and the server, and starts them.
@@ -31,27 +38,26 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 	sizes, began, outlived := make([]int32, len(sent.Requests)), s.monitor.begin(), s.ageCheck(sent.HeardMs)
 	// The requests from first on were admitted for one site, and have not started.
 	var site *Site
-	var holds []func(*tesselv1.Receipt)
+	var holds []*hold
 	first := 0
-	cut := func(end int) *batch {
+	startUpTo := func(end int) {
+		requests := sent.Requests[first:end]
+		if len(requests) == 0 {
+			return
+		}
 		b := &batch{service: s, from: from, to: site, began: began, tags: sent.Tags[first:end], sizes: sizes[first:end]}
 		if holds != nil {
 			b.holds = holds[first:end]
 		}
 		b.crowd, first = s.crowd.join(end-first), end
-		return b
-	}
-	startUpTo := func(end int) {
-		if requests := sent.Requests[first:end]; len(requests) > 0 {
-			cut(end).start(requests)
-		}
+		b.start(requests)
 	}
 	for i, req := range sent.Requests {
 		sizes[i], req.Caller = int32(req.SizeVT()), from.digest
 		to, refused := s.admit(req, outlived(req), int64(sizes[i]), &from.inFlight)
 		if refused == nil && req.AwaitSettlementMs > 0 {
 			if holds == nil {
-				holds = make([]func(*tesselv1.Receipt), len(sent.Requests))
+				holds = make([]*hold, len(sent.Requests))
 			}
 			holds[i], refused = s.hold(to, req, int64(sizes[i]), from, sent.Tags[i])
 		}
@@ -63,21 +69,17 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 			from.answer(sent.Tags, refusals)
 			continue
 		}
-		forgotten := checkEra(to, req.RequestId, req.FirstSentUnixMs)
-		if to != site || forgotten != nil {
+		if to != site {
 			startUpTo(i)
 			site = to
-		}
-		if forgotten != nil {
-			done := reply.To(cut(i+1), 0)
-			s.running.Go(func() { sendIfKnown(to, req, forgotten, done) })
 		}
 	}
 	startUpTo(len(sent.Requests))
 }
 
 func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, size int64, stream *load) (*Site, *tesselv1.Refusal) {
-	to, refused := s.siteOf(req.Subject)
+	// Waiting for one site would hold up a stream's requests for the others.
+	to, refused := s.findSiteOf(req.Subject, 0)
 	if refused = cmp.Or(outlived, refused, checkSend(req)); refused != nil {
 		return nil, refused
 	}
@@ -92,13 +94,14 @@ func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, s
 }
 
 // hold finds room for an admitted request to await its settlements, or else counts it out again.
-func (s *service) hold(to *Site, req *tesselv1.SendRequest, size int64, from *caller, tag uint64) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
-	hold, refused := s.settlements.Hold(to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, receipt) })
+func (s *service) hold(to *Site, req *tesselv1.SendRequest, size int64, from *caller, tag uint64) (_ *hold, refused *tesselv1.Refusal) {
+	h := new(hold)
+	h.take, refused = s.settlements.Hold(to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, s.tellID(from, h.id, receipt)) })
 	if refused != nil {
 		s.load.remove(size)
 		from.inFlight.remove(size)
 	}
-	return hold, refused
+	return h, refused
 }
 
 // start gives an id to each request that has none, and sends them.
@@ -123,11 +126,8 @@ func (b *batch) start(requests []*tesselv1.SendRequest) {
 // Receive implements reply.Receiver.
 func (b *batch) Receive(replies []reply.Reply) {
 	var bytes int64
-	for i, r := range replies {
+	for _, r := range replies {
 		bytes += int64(b.sizes[r.Index])
-		if b.ids != nil {
-			replies[i].Receipt = b.service.tellID(b.ids[r.Index], r.Receipt)
-		}
 	}
 	count := int64(len(replies))
 	b.crowd.ended.Add(count)
@@ -136,6 +136,11 @@ func (b *batch) Receive(replies []reply.Reply) {
 	b.service.monitor.end(b.began, replies)
 	if b.holds != nil {
 		replies = b.passToHolds(replies)
+	}
+	if b.ids != nil {
+		for i, r := range replies {
+			replies[i].Receipt = b.service.tellID(b.from, b.ids[r.Index], r.Receipt)
+		}
 	}
 	if len(replies) > 0 {
 		b.from.answer(b.tags, replies)
@@ -146,22 +151,24 @@ func (b *batch) Receive(replies []reply.Reply) {
 func (b *batch) passToHolds(replies []reply.Reply) []reply.Reply {
 	rest := replies[:0]
 	for _, r := range replies {
-		if hold := b.holds[r.Index]; hold != nil {
-			hold(r.Receipt)
-		} else {
+		h := b.holds[r.Index]
+		if h == nil {
 			rest = append(rest, r)
+			continue
 		}
+		if b.ids != nil {
+			h.id = b.ids[r.Index]
+		}
+		h.take(r.Receipt)
 	}
 	return rest
 }
 
 // tellID adds to a receipt the id that the gateway gave its request, if it gave one and the caller may need it.
-func (s *service) tellID(id lane.ID, receipt *tesselv1.Receipt) *tesselv1.Receipt {
-	if id.Name == "" {
+// Only the receipt that the caller gets may free the lane.
+func (s *service) tellID(from *caller, id lane.ID, receipt *tesselv1.Receipt) *tesselv1.Receipt {
+	if id.Name == "" || from.alone && from.answered.Swap(true) {
 		return receipt
 	}
-	if freed := id.Sequence != 0 && s.lanes.Finish(id, receipt); freed {
-		return receipt
-	}
-	return lane.Stamp(receipt, id.Name, id.Sequence)
+	return s.lanes.Tell(id, receipt)
 }

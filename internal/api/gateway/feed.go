@@ -38,7 +38,11 @@ func (s *service) feed(ctx context.Context, req *tesselv1.FollowFeedRequest, sen
 	}
 	defer s.feeds.remove(0)
 	query := func(ctx context.Context, id uint32, q *pb.Query) (*pb.Answer, error) {
-		return shard{at.Backend, id}.query(ctx, q)
+		now, refused := s.site(at.Name) // The way into another site is replaced when that is restored.
+		if refused != nil {
+			return nil, refused
+		}
+		return shard{now.Backend, id}.query(ctx, q)
 	}
 	return feed.Site{Cluster: at.Backend.Routes().GetCluster(), Name: at.Name, Shards: at.Shards, Query: query}.Follow(ctx, req, send)
 }

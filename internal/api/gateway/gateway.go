@@ -41,6 +41,12 @@ type Rerouter interface {
 	Rerouted() <-chan struct{}
 }
 
+// Seeker is a Backend that begins without its site's map. Until it has that, the number of shards and the era are guesses.
+type Seeker interface {
+	// Mapped reports whether it has the map, and has not been closed.
+	Mapped() bool
+}
+
 // Operator is what only the operator's calls need of a site.
 type Operator interface {
 	// Status waits for a version of the site map, for as long as ctx allows.
@@ -124,6 +130,7 @@ func Start(config Config) (*Gateway, error) {
 	}
 	var ctx context.Context
 	ctx, g.stop = context.WithCancel(context.Background())
+	subjects.closing = ctx
 	g.grpc = newGRPCServer(subjects, &g.calls)
 	g.http = newHTTPServer(ctx, routes, origins{config.Addresses, config.Hosts, config.Keys}, &g.calls, log)
 	g.running.Go(func() { g.splitter.run(ctx) })

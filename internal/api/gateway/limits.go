@@ -45,6 +45,9 @@ const (
 const (
 	// readTimeout outlasts an election.
 	readTimeout = 3 * time.Second
+	// mapTimeout is how long a call waits for the process to have its site's map, and mapPoll how often it looks.
+	mapTimeout = 2 * time.Second
+	mapPoll    = 5 * time.Millisecond
 	// statusTimeout is how long a site's status waits for the site map to show a change.
 	statusTimeout = 500 * time.Millisecond
 	// sendTimeout bounds a single Send whose handler does not finish.

@@ -23,14 +23,15 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 	case err != nil:
 		return nil, err
 	case outcome.GetSuperseded():
-		return nil, refusal.New(refusal.Superseded, "lane %q has gone on past request %d, whose outcome is forgotten", req.RequestId, req.Sequence)
+		return nil, refusal.New(refusal.Superseded,
+			"the site was restored from a backup, or the lane has gone on past the request, so the outcome of %q is forgotten", req.RequestId)
 	case outcome.GetRefusable():
 		return nil, refusal.New(refusal.Unavailable, "request %q is on its way to a tractor, whose answer is not known yet", req.RequestId)
 	case outcome.GetContested():
 		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
 			req.RequestId, outcome.Receipt.GetPosition())
 	case outcome.GetReceipt() == nil:
-		return nil, cmp.Or(checkEra(site, req.RequestId, 0), refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId))
+		return nil, refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId)
 	default:
 		return outcome.Receipt, nil
 	}
@@ -100,15 +101,19 @@ func (s *service) follow(ctx context.Context, req *tesselv1.ReadJournalRequest, 
 		if err = send(page); err != nil {
 			return err
 		}
-		page, err = at.nextPage(ctx, req)
+		page, err = s.nextPage(ctx, req)
 	}
 	return err
 }
 
-func (s shard) nextPage(ctx context.Context, req *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+// nextPage finds the shard each time, since the way into another site is replaced when that is restored.
+func (s *service) nextPage(ctx context.Context, req *tesselv1.ReadJournalRequest) (page *tesselv1.JournalPage, _ error) {
 	const pause = 50 * time.Millisecond
 	for {
-		page, err := s.journal(ctx, req, apiwire.FollowHeartbeat)
+		at, err := s.shardOf(req.Subject)
+		if err == nil {
+			page, err = at.journal(ctx, req, apiwire.FollowHeartbeat)
+		}
 		if err == nil || !refusal.From(err).Retryable() || !syncx.Sleep(ctx, pause) {
 			return page, err
 		}

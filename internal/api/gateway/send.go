@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
@@ -13,18 +14,23 @@ import (
 
 // Send runs one request.
 func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	_, _ = s.siteOf(req.Subject) // Unlike a stream, it can wait until the site is known.
 	deadline, _ := ctx.Deadline()
 	req.AwaitSettlementMs = settle.Within(req, deadline)
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout+settle.Bound(req))
 	defer cancel()
 	named := req.RequestId != ""
 	answer := make(chan *tesselv1.Receipt, 1)
-	from := &caller{digest: connOf(ctx).caller(), answer: func(_ []uint64, replies []reply.Reply) { answer <- replies[0].Receipt }}
+	from := &caller{digest: connOf(ctx).caller(), alone: true, answer: func(_ []uint64, replies []reply.Reply) { answer <- replies[0].Receipt }}
 	s.submit(from, &tesselv1.SendBatch{Requests: []*tesselv1.SendRequest{req}, Tags: []uint64{0}})
 	var receipt *tesselv1.Receipt
 	select {
 	case receipt = <-answer:
 	case <-ctx.Done():
+		if from.answered.Swap(true) { // Its lane may be free, so the id is no longer the caller's to keep.
+			receipt = <-answer
+			break
+		}
 		receipt = refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run"))
 		if !named {
 			receipt = lane.Stamp(receipt, req.RequestId, req.Sequence)
@@ -40,6 +46,9 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 type caller struct {
 	digest   uint64
 	inFlight load
+	// alone is set for a call with one request. answered is then taken by its receipt or by its deadline, whichever is first.
+	alone    bool
+	answered atomic.Bool
 	// answer takes receipts, with the tags of their whole batch. It must not block.
 	answer func(tags []uint64, replies []reply.Reply)
 }

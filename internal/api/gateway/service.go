@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // service is the API behind both protocols. Its errors are refusals.
@@ -32,6 +33,7 @@ type service struct {
 	keys    *pki.Keys
 	onBoard string
 	running *sync.WaitGroup
+	closing context.Context
 
 	settlements *settle.Waits
 }
@@ -42,8 +44,27 @@ type shard struct {
 	id      uint32
 }
 
-// site is the one place that decides where a call goes.
-func (s *service) site(name string) (*Site, *tesselv1.Refusal) {
+// site finds where a call goes.
+func (s *service) site(name string) (*Site, *tesselv1.Refusal) { return s.findSite(name, mapTimeout) }
+
+// findSite waits for the process to have a site's map, since any answer without one would rest on a guess.
+func (s *service) findSite(name string, patience time.Duration) (*Site, *tesselv1.Refusal) {
+	for ; ; patience -= mapPoll {
+		at, refused := s.anySite(name)
+		if refused != nil {
+			return nil, refused
+		}
+		if seeker, seeks := at.Backend.(Seeker); !seeks || seeker.Mapped() {
+			return at, nil
+		}
+		if patience <= 0 || !syncx.Sleep(s.closing, mapPoll) {
+			return nil, refusal.New(refusal.Unavailable, "this server has not reached site %s yet", name)
+		}
+	}
+}
+
+// anySite is the one place that decides where a call goes. Only status and recovery may use a site that has no map.
+func (s *service) anySite(name string) (*Site, *tesselv1.Refusal) {
 	if name == s.home.Name {
 		return s.home, nil
 	}
@@ -56,12 +77,14 @@ func (s *service) site(name string) (*Site, *tesselv1.Refusal) {
 }
 
 // siteOf checks a subject's id and finds its site.
-func (s *service) siteOf(id string) (*Site, *tesselv1.Refusal) {
+func (s *service) siteOf(id string) (*Site, *tesselv1.Refusal) { return s.findSiteOf(id, mapTimeout) }
+
+func (s *service) findSiteOf(id string, patience time.Duration) (*Site, *tesselv1.Refusal) {
 	parsed, err := subject.Parse(id)
 	if err != nil {
 		return nil, refusal.New(refusal.Invalid, "%v", err)
 	}
-	return s.site(parsed.Site)
+	return s.findSite(parsed.Site, patience)
 }
 
 // shardOf finds a subject's shard, if none of the call's checks failed.

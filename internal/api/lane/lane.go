@@ -38,10 +38,8 @@ type shelf struct {
 	free [groups][]ID
 }
 
-// Take returns an id for a request to a subject. It is the next of the lane that was freed last, so that few lanes are in use.
-func (p *Pool) Take(to subject.Hash) ID { return p.TakeIn(0, to) }
-
-// TakeIn is Take for a site whose era may be known.
+// TakeIn returns an id for a request to a subject, whose site's era is as for NewNameIn.
+// It is the next of the lane that was freed last, so that few lanes are in use.
 func (p *Pool) TakeIn(era uint64, to subject.Hash) ID {
 	group := uint8(to.Shard(groups))
 	p.mu.Lock()
@@ -61,11 +59,10 @@ func (p *Pool) TakeIn(era uint64, to subject.Hash) ID {
 }
 
 // Finish takes the last answer to the request that had id, and reports whether
-// it freed the lane. Unless the answer is definite and final the lane is
+// it freed the lane. Unless the answer is Final the lane is
 // retired instead, so that the id can still be looked up or retried.
 func (p *Pool) Finish(id ID, last *tesselv1.Receipt) (freed bool) {
-	refused := last.GetStatus() == tesselv1.Status_REFUSED && !last.Refusal.Retryable()
-	if !refused && last.GetStatus() != tesselv1.Status_SAVED {
+	if !Final(last) || superseded(last) {
 		return false
 	}
 	p.mu.Lock()
@@ -73,6 +70,15 @@ func (p *Pool) Finish(id ID, last *tesselv1.Receipt) (freed bool) {
 	free := &p.shelves[id.shelf].free[id.group]
 	*free = append(*free, id)
 	return true
+}
+
+// Final reports whether a receipt leaves its caller no reason to send the request again, or to look it up.
+func Final(receipt *tesselv1.Receipt) bool {
+	if receipt.GetStatus() == tesselv1.Status_REFUSED {
+		return !receipt.Refusal.Retryable()
+	}
+	unsettled := func(s *tesselv1.Settlement) bool { return !s.State.Settled() }
+	return receipt.GetStatus() == tesselv1.Status_SAVED && !slices.ContainsFunc(receipt.Settlements, unsettled)
 }
 
 // Stamp returns a copy of a receipt that names the request's id, for a caller who did not choose it.

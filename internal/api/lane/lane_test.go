@@ -14,13 +14,13 @@ import (
 
 func TestTheLaneFreedLastIsTakenFirst(t *testing.T) {
 	var pool lane.Pool
-	a, b := pool.Take(0), pool.Take(0)
+	a, b := pool.TakeIn(0, 0), pool.TakeIn(0, 0)
 	require.NotEqual(t, a.Name, b.Name)
 	require.True(t, pool.Finish(a, &tesselv1.Receipt{Status: tesselv1.Status_SAVED}))
 	require.True(t, pool.Finish(b, refusal.Receipt(refusal.New(refusal.Invalid, "no"))))
-	require.Equal(t, lane.ID{Name: b.Name, Sequence: 2}, pool.Take(0))
-	require.Equal(t, lane.ID{Name: a.Name, Sequence: 2}, pool.Take(0))
-	require.EqualValues(t, 1, pool.Take(0).Sequence)
+	require.Equal(t, lane.ID{Name: b.Name, Sequence: 2}, pool.TakeIn(0, 0))
+	require.Equal(t, lane.ID{Name: a.Name, Sequence: 2}, pool.TakeIn(0, 0))
+	require.EqualValues(t, 1, pool.TakeIn(0, 0).Sequence)
 }
 
 func TestALaneServesOneShard(t *testing.T) {
@@ -28,7 +28,7 @@ func TestALaneServesOneShard(t *testing.T) {
 	served := map[string]uint32{}
 	for i := range 10_000 {
 		to := subject.HashOf(fmt.Sprint("a/log/", i))
-		id := pool.Take(to)
+		id := pool.TakeIn(0, to)
 		if shard, used := served[id.Name]; used {
 			require.Equal(t, shard, to.Shard(24))
 		}
@@ -47,8 +47,8 @@ func TestALaneIsRetiredWithoutAFinalAnswer(t *testing.T) {
 		refusal.Receipt(refusal.New(refusal.Moving, "not now")),
 	} {
 		var pool lane.Pool
-		id := pool.Take(0)
+		id := pool.TakeIn(0, 0)
 		require.False(t, pool.Finish(id, last), "%v", last)
-		require.NotEqual(t, id.Name, pool.Take(0).Name)
+		require.NotEqual(t, id.Name, pool.TakeIn(0, 0).Name)
 	}
 }

@@ -32,6 +32,7 @@ type desk struct {
 	mu     sync.Mutex
 	offers fifo.Window[offer]
 	open   fifo.Window[journey]
+	closed bool
 }
 
 // journey is a request that did not find its subject here at once, until its receipt.
@@ -217,5 +218,26 @@ func (d *desk) review() {
 	}
 	for _, j := range late {
 		d.giveUp(j)
+	}
+}
+
+var errClosed = refusal.New(refusal.Unavailable, "this server's way into the site has closed")
+
+// close ends every request. One that is with a host may yet run.
+func (d *desk) close() {
+	var open []*journey
+	d.mu.Lock()
+	d.closed = true
+	for o := range d.offers.All {
+		o.followAll()
+	}
+	for j := range d.open.All {
+		j.mayHaveRun = j.mayHaveRun || j.at.Name != ""
+		d.open.Remove(j.hop.tag)
+		open = append(open, j)
+	}
+	d.mu.Unlock()
+	for _, j := range open {
+		j.done(j.failure(errClosed))
 	}
 }

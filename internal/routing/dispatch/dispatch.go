@@ -94,11 +94,16 @@ func New(cfg Config) *Dispatcher {
 	return d
 }
 
-// Close stops the dispatcher. Requests under way get no answer.
-func (d *Dispatcher) Close() { d.tasks.Stop() }
+// Close stops the dispatcher. It answers the requests under way, and refuses any that come later.
+func (d *Dispatcher) Close() {
+	d.tasks.Stop()
+	for _, desk := range d.desks {
+		desk.close()
+	}
+}
 
-// Send runs a batch of valid requests that have ids. It keeps no reference to the list.
-func (d *Dispatcher) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+// start gives each request of a batch to its shard's desk.
+func (d *Dispatcher) start(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
 	shards, indexes := make([]uint32, len(requests)), make([]int, len(requests))
 	for i, req := range requests {
 		shards[i], indexes[i] = subject.Shard(req.Subject, len(d.desks)), i
@@ -272,7 +277,7 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 			answer(nil, next)
 		} else {
 			// Workers and guests have links only to servers, so the leader takes the request on.
-			d.Send([]*tesselv1.SendRequest{forward.Request}, reply.Func(done))
+			d.start([]*tesselv1.SendRequest{forward.Request}, reply.Func(done))
 		}
 	}
 	d.arrive(visit{forward.Request, done, onward}, forward.Placed)

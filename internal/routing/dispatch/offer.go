@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 )
 
@@ -32,6 +33,13 @@ func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo r
 	o := &offer{desk: d, requests: requests[:0], indexes: indexes[:0], replyTo: replyTo, arrived: time.Duration(d.patrolled.Load())}
 	var legs []leg
 	d.mu.Lock()
+	if d.closed {
+		d.mu.Unlock()
+		for _, index := range indexes {
+			reply.To(replyTo, index)(refusal.Receipt(errClosed))
+		}
+		return
+	}
 	// The view is read under the lock, so a review after any change sees these requests.
 	o.at = d.Roster.View().Leaders[d.shard].Link
 	leads := o.at.Name == d.Roster.Name()

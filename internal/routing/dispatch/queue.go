@@ -27,7 +27,9 @@ func (d *desk) giveUp(j *journey) {
 		j.done(j.failure(j.why))
 		return
 	}
-	d.tasks.Go(func(ctx context.Context) { j.done(d.enqueue(ctx, j)) })
+	if !d.tasks.Go(func(ctx context.Context) { j.done(d.enqueue(ctx, j)) }) {
+		j.done(j.failure(errClosed))
+	}
 }
 
 // enqueue is safe even if an attempt did run, because the shard knows the request's id.

@@ -29,7 +29,7 @@ type Process struct {
 
 // Start runs a process, with the layer that build puts on it, until the test ends.
 func Start[L interface{ Close() }](t *testing.T, p Process, build func(*transport.Mesh, *membership.Roster) L) L {
-	cfg, presence := transport.Config{Cluster: "c", Name: p.Name, Boot: p.Boot, Env: p.Env}, new(pb.Presence)
+	cfg, presence := transport.Config{Cluster: "c", Name: p.Name, Boot: p.Boot, Env: p.Env}, &pb.Presence{SiteId: 1}
 	if p.Listens {
 		var err error
 		cfg.Listener, err = p.Net.Listen(p.Name + ":1")

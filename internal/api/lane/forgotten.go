@@ -1,0 +1,51 @@
+package lane
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// Forgotten is the answer to an id that a site has no record of, if it may have lost that in the restore which began its era. Otherwise it is nil.
+func Forgotten(era uint64, id string, firstSentUnixMS int64) *tesselv1.Receipt {
+	if era == FirstEra {
+		return nil
+	}
+	switch made := EraOf(id); {
+	case made == 0 && SentBefore(int64(era), id, firstSentUnixMS):
+	case made == 0 || made == era:
+		return nil
+	case made > era:
+		return refusal.Receipt(refusal.New(refusal.Unavailable, "this host knows the site only from before its restore"))
+	}
+	receipt := refusal.Receipt(refusal.New(refusal.Superseded,
+		"the site was restored from a backup since the id %q was made, so the request may have run and been forgotten", id))
+	receipt.Era = era
+	return receipt
+}
+
+// SentBefore dates a caller's own id against a time, such as an era, which is that of its restore. No id is
+// remembered for over two RequestMemory, so one that seems older than that is taken not to hold a time at all.
+func SentBefore(unixMS int64, id string, firstSentUnixMS int64) bool {
+	if firstSentUnixMS != 0 {
+		return firstSentUnixMS < unixMS
+	}
+	made := MadeAt(id)
+	return made != 0 && made < unixMS && made > unixMS-2*limits.RequestMemory.Milliseconds()
+}
+
+// Tell is Finish for a server or tractor that gave a request its id, and sent it once. It returns the caller's
+// receipt, which names the id if that may be needed. An id without a sequence is of no lane.
+func (p *Pool) Tell(id ID, receipt *tesselv1.Receipt) *tesselv1.Receipt {
+	if superseded(receipt) { // The id is new, so it has not run. It was only made for the wrong era.
+		return refusal.Receipt(refusal.New(refusal.Unavailable, "this host has only now heard that the site was restored"))
+	}
+	if id.Sequence != 0 && p.Finish(id, receipt) {
+		return receipt
+	}
+	return Stamp(receipt, id.Name, id.Sequence)
+}
+
+func superseded(receipt *tesselv1.Receipt) bool {
+	return receipt.GetPosition() == 0 && receipt.GetRefusal().GetCode() == string(refusal.Superseded)
+}

@@ -1,0 +1,34 @@
+package edge
+
+import (
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/lane"
+)
+
+// siteRoutes are what a tractor tells its callers of its site. Their era, which dates the ids that are made on board, is the latest that it has heard of.
+type siteRoutes struct {
+	atomic.Pointer[tesselv1.Routes]
+}
+
+func (r *siteRoutes) hear(era uint64) {
+	for old := r.Load(); era > old.GetEra(); old = r.Load() {
+		routes := old.CloneVT()
+		routes.Era = era
+		r.CompareAndSwap(old, routes)
+	}
+}
+
+// era is that of the history which the tractor's chain and its memory of ids belong to.
+func (l *ledger) era() uint64 { return l.epochFloor + lane.FirstEra }
+
+// currentRoutes takes in what the ledger has heard.
+func (t *Tractor) currentRoutes() *tesselv1.Routes {
+	l := t.ledger
+	l.mu.Lock()
+	era := max(l.era(), l.heardFloor+lane.FirstEra)
+	l.mu.Unlock()
+	t.routes.hear(era)
+	return t.routes.Load()
+}
