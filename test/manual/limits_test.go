@@ -66,6 +66,7 @@ var limitSources = map[string]string{
 	"Decisions about one server or subject whose fate is remembered": "core/pb.tokensRemembered",
 	"A file of rulings":                                              "cli.maxRulingFileBytes",
 	"Wait for a read's shard":                                        "api/gateway.readTimeout",
+	"Wait for the map of a site that the server has not reached yet": "api/gateway.mapTimeout",
 	"A page of entries or commitments":                               "core/limits.PageItems core/limits.PageBytes",
 	"A page of subjects":                                             "core/limits.PageSubjects",
 	"Kinds in a feed's filter":                                       "api/feed.maxKinds",
