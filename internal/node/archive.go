@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archiver"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 	"github.com/tessel-freight/tessel/internal/storage/store"
@@ -30,6 +31,13 @@ func (g *groups) newArchiver() *archiver.Archiver {
 	if cfg.Archive == nil {
 		return nil
 	}
+	record := func(ctx context.Context, shard uint32, command *pb.Command) error {
+		result, err := n.router.Command(ctx, shard, command)
+		if err == nil && result.Refusal != nil {
+			return result.Refusal
+		}
+		return err
+	}
 	return archiver.New(archiver.Config{
 		Segments: archiver.Segments{Store: cfg.Archive, Site: cfg.Site}, Limit: cfg.LocalHistoryBytes, Shards: cfg.Shards,
 		Local: g.state.Segments(), Read: g.readSegment, Clock: cfg.Env.Clock, Log: cfg.Log,
@@ -41,13 +49,30 @@ func (g *groups) newArchiver() *archiver.Archiver {
 		},
 		Leads: func(shard uint32) bool { return n.roster.View().Leaders[shard].Link.Name == cfg.Name },
 		Record: func(ctx context.Context, shard uint32, segments uint64) error {
-			result, err := n.router.Command(ctx, shard, &pb.Command{Command: &pb.Command_Archived{Archived: segments}})
-			if err == nil && result.Refusal != nil {
-				return result.Refusal
+			return record(ctx, shard, &pb.Command{Command: &pb.Command_Archived{Archived: segments}})
+		},
+		SiteID: func() uint64 { return n.maps.Map().GetSiteId() },
+		MustMark: func(siteID uint64) bool {
+			// Only a leader is sure to have applied an earlier record.
+			r := g.shards.Get(0)
+			if r == nil || !r.MaySeal() {
+				return false
 			}
-			return err
+			marked, err := r.State().ArchiveMarked(siteID)
+			return err == nil && !marked
+		},
+		RecordMark: func(ctx context.Context, siteID uint64) error {
+			return record(ctx, 0, &pb.Command{Command: &pb.Command_ArchiveMarked{ArchiveMarked: siteID}})
 		},
 	})
+}
+
+// archive returns nil if the server has none.
+func (g *groups) archive() archive.Store {
+	if g.archiver == nil {
+		return nil
+	}
+	return g.archiver.Store
 }
 
 func (g *groups) readSegment(ctx context.Context, info segment.Info) ([]byte, error) {
@@ -70,13 +95,16 @@ func (n *lifetime) keepArchive() {
 		var backedUp time.Time
 		for ok := true; ok; ok = syncx.Sleep(ctx, announceArchiveEvery) {
 			status := g.archiver.Status()
-			own, failure := g.backups.Standing()
-			backedUp = backup.Later(backedUp, own, n.clock.Now())
+			own := g.backups.Standing()
+			backedUp = backup.Later(backedUp, own.BackedUp, n.clock.Now())
 			if status.ContinuousBackup = n.cfg.ContinuousBackup; !backedUp.IsZero() {
 				status.BackedUp = timestamppb.New(backedUp)
 			}
-			if failure != nil {
-				status.BackupFailure = failure.Error()
+			if own.Failure != nil {
+				status.BackupFailure = own.Failure.Error()
+			}
+			if own.Lost != nil {
+				status.BadObjects, status.BadObjectExample = status.BadObjects+1, own.Lost.Error()
 			}
 			n.roster.Announce(func(p *pb.Presence) { p.Archive = status })
 		}

@@ -60,8 +60,8 @@ func (g *groups) attach(files vfs.FS, data *datadir.Folder, state *store.Store) 
 	g.health.Store(new(diskhealth.Health))
 	g.guardAgainstTwins()
 	g.compareReplicas()
-	g.offerBackups()
 	g.archiver = g.newArchiver()
+	g.offerBackups()
 	g.keepHistory()
 	g.node.mesh.Handle(membership.ShardClockChannel, func(from string, frame []byte) {
 		if answer := g.shards.HearClock(frame); answer != nil {

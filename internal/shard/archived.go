@@ -15,3 +15,11 @@ func (m *Machine) setArchived(segments uint64) {
 		m.put(archivedTable.key(), encodeNumber(segments))
 	}
 }
+
+func markKey(siteID uint64) rowKey { return archivedTable.key().number(siteID) }
+
+// ArchiveMarked reports whether the site with an id has put its mark in its archive. Only the first shard knows.
+func ArchiveMarked(tables Reader, siteID uint64) (marked bool, err error) {
+	_, marked, err = tables.Get(markKey(siteID))
+	return marked, err
+}

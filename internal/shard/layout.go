@@ -58,7 +58,7 @@ const (
 	siteTable table = 'U' // another site → SiteRow
 	keptTable table = 'X' // another site, number → Parcels that it has taken
 
-	archivedTable table = 'Z' // → how many of the first segments are in the archive
+	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive
 
 	ownerTable  table = 'k' // key → KeyVerdict that names its holder
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict

@@ -193,6 +193,9 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_Archived:
 		m.setArchived(max(m.archived, c.Archived)) // A late repeat lowers nothing.
 		return nil
+	case *pb.Command_ArchiveMarked:
+		m.put(markKey(c.ArchiveMarked), encodeNumber(1))
+		return nil
 	case *pb.Command_Delivered:
 		return refuse(m.delivered(c.Delivered))
 	default:

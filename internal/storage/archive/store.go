@@ -24,7 +24,7 @@ type Store interface {
 	Put(ctx context.Context, name string, content *io.SectionReader) error
 	// Get returns up to length bytes from an offset, and fewer only at the object's end.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// List gives the objects directly in a folder, in order of name.
+	// List gives the objects directly in a folder, in any order.
 	List(ctx context.Context, folder string) iter.Seq2[Object, error]
 	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, name string) error

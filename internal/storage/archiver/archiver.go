@@ -43,13 +43,19 @@ type Config struct {
 	Read func(context.Context, segment.Info) ([]byte, error)
 	// Record has a shard's log count its first segments as archived.
 	Record func(ctx context.Context, shard uint32, segments uint64) error
-	Clock  env.Clock
-	Log    *slog.Logger
+	// SiteID returns 0 until the site is known. MustMark says that this server leads the first shard, whose log has no RecordMark for that id.
+	SiteID     func() uint64
+	MustMark   func(siteID uint64) bool
+	RecordMark func(ctx context.Context, siteID uint64) error
+	Clock      env.Clock
+	Log        *slog.Logger
 }
 
 // Archiver is one server's part. It is safe for concurrent use.
 type Archiver struct {
 	Config
+	// marked is the Config's Store.
+	marked *marked
 	// surveys has nil for a shard with no replica here.
 	surveys  []atomic.Pointer[survey]
 	underWay *semaphore.Weighted
@@ -77,9 +83,12 @@ type failure struct {
 	logged bool
 }
 
-// New returns an archiver that does nothing but answer until it is run.
+// New returns an archiver that does nothing but answer until it is run. Whatever else writes to the archive must use its Store.
 func New(cfg Config) *Archiver {
-	return &Archiver{Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{}}
+	a := &Archiver{Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{}}
+	a.marked = &marked{Store: cfg.Store, owner: a}
+	a.Store = a.marked
+	return a
 }
 
 // Run works until the context ends.

@@ -255,7 +255,7 @@ func TestAServerWithAnotherArchiveDropsNothingThatItCannotReadThere(t *testing.T
 		s.Kill(odd)
 		s.Start(odd)
 		s.write(60)
-		s.awaitProblem("missing or damaged")
+		s.awaitProblem("lacks the site's mark")
 		kept, _ := s.local(odd)
 		require.Zero(t, kept[0].After)
 		require.NotEmpty(t, archivetest.Names(t, shared, folder))

@@ -106,6 +106,12 @@ func (a *Archiver) drop(ctx context.Context) error {
 		if bad := slices.IndexFunc(doomed, a.isBad); bad >= 0 {
 			doomed = doomed[:bad]
 		}
+		// Each check ends with a look for the mark. With this one, the store is the archive on both sides of the read.
+		if len(doomed) > 0 {
+			if err := a.marked.confirm(ctx); err != nil {
+				return err
+			}
+		}
 		sound, unsound := a.leading(ctx, doomed, a.Check)
 		for _, info := range sound {
 			if err := s.state.DropSegment(ctx, info); err != nil {
@@ -165,13 +171,13 @@ type auditor struct {
 
 // probe has every shard listed again if an object has gone, since one seldom goes alone.
 func (a *auditor) probe(ctx context.Context) error {
-	_, err := a.Store.Get(ctx, cmp.Or(a.sample, a.Site+"/probe"), 0, 1)
-	if !errors.Is(err, archive.ErrMissing) {
+	if err := a.marked.confirm(ctx); err != nil || a.sample == "" {
 		return err
 	}
-	if a.sample != "" {
-		a.listDue = nil
+	if _, err := a.Store.Get(ctx, a.sample, 0, 1); !errors.Is(err, archive.ErrMissing) {
+		return err
 	}
+	a.listDue = nil
 	return nil
 }
 

@@ -92,6 +92,9 @@ func (c Catalog) points(ctx context.Context) (points []point, _ error) {
 			points = append(points, p)
 		}
 	}
+	slices.SortFunc(points, func(a, b point) int {
+		return cmp.Or(a.taken.Compare(b.taken), strings.Compare(a.series.String(), b.series.String()))
+	})
 	return points, nil
 }
 
@@ -154,7 +157,7 @@ func kept(points []point, now time.Time) (keep []point) {
 	for _, p := range slices.Backward(points) {
 		seen[p.series]++
 		hour := p.taken.Truncate(time.Hour)
-		if seen[p.series] == 1 && (len(seen) <= keptSeries || !hours[hour] && now.Sub(p.taken) < keptFor) || seen[p.series] == 2 && len(seen) == 1 {
+		if seen[p.series] == 1 && len(seen) <= keptSeries || seen[p.series] == 2 && len(seen) == 1 || !hours[hour] && now.Sub(p.taken) < keptFor {
 			keep, hours[hour] = append(keep, p), true
 		}
 	}
@@ -184,6 +187,10 @@ func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.
 	left, err := c.prunePoints(ctx, latest.SiteId, now)
 	if err != nil {
 		return err
+	}
+	// Parts go for want of a point, so a listing that is plainly short must not decide that.
+	if !slices.ContainsFunc(left, func(p point) bool { return p.series == seriesOf(latest) }) {
+		return fmt.Errorf("%s does not list the backup that was just written", c.Store)
 	}
 	return c.deleteParts(ctx, func(s series) bool {
 		over := s.continuous && latest.Continuous && s.beganMS < latest.BeganUnixMs || now.Sub(time.UnixMilli(s.beganMS)) > abandonedAfter
@@ -228,13 +235,55 @@ func (c Catalog) Delete(ctx context.Context, name string) error {
 		return fmt.Errorf("%w in %s: %q", ErrNoBackup, c.Store, name)
 	}
 	of := points[i].series
-	if err := c.Store.Delete(ctx, c.folder("points/"+name)); err != nil {
+	points = slices.Delete(points, i, i+1)
+	last := !slices.ContainsFunc(points, func(p point) bool { return p.series == of })
+	if last {
+		if err := c.checkEnded(ctx, of, points); err != nil {
+			return err
+		}
+	}
+	if err := c.Store.Delete(ctx, c.folder("points/"+name)); err != nil || !last {
 		return err
 	}
-	if slices.ContainsFunc(slices.Delete(points, i, i+1), func(p point) bool { return p.series == of }) {
+	return c.deleteParts(ctx, func(s series) bool { return s == of })
+}
+
+// endedAfter is how long after its last cut a continuous series counts as ended. A keeper that comes back later looks for its parts first.
+const endedAfter = 10 * time.Minute
+
+// ErrInUse says that a site is still adding to a backup.
+var ErrInUse = errors.New("the site's continuous backup goes on from this one")
+
+// checkEnded fails if later points may yet need the parts of a series.
+func (c Catalog) checkEnded(ctx context.Context, s series, others []point) error {
+	if !s.continuous || slices.ContainsFunc(others, func(p point) bool {
+		return p.series.continuous && p.series.siteID == s.siteID && p.series.beganMS > s.beganMS
+	}) {
 		return nil
 	}
-	return c.deleteParts(ctx, func(s series) bool { return s == of })
+	latest, err := c.load(ctx, latestCut(s.siteID))
+	if err != nil && !archive.IsBad(err) {
+		return err
+	}
+	if time.Since(latest.GetCut().GetTaken().AsTime()) < endedAfter {
+		return fmt.Errorf("%w, so it can be deleted only %v after that has stopped", ErrInUse, endedAfter)
+	}
+	return nil
+}
+
+// ErrWhichSite says that the newest backup may not be of the site that is meant.
+var ErrWhichSite = errors.New("the archive has backups of more than one site of this name")
+
+// checkHeir fails unless a point's site was restored after the last backup of every other site.
+// Servers that start on empty disks found a site of the same name, whose backups are the newest and hold nothing.
+func checkHeir(p *pb.BackupProgress, name string, points []point) error {
+	for _, other := range slices.Backward(points) {
+		if other.series.siteID != p.SiteId && other.taken.UnixMilli() > int64(p.Era) {
+			return fmt.Errorf("%w, so choose one with --backup: the newest is %s, but its site is not known to have been restored after %s, another's last. "+
+				"It may have been founded anew on empty disks, or be a drill", ErrWhichSite, name, other)
+		}
+	}
+	return nil
 }
 
 // Open begins to read a backup, or the newest sound point if the name is empty. The reader must be closed.
@@ -253,6 +302,9 @@ func (c Catalog) Open(ctx context.Context, name string) (*Reader, error) {
 		if p, err = c.load(ctx, "points/"+name); !archive.IsBad(err) {
 			break
 		}
+	}
+	if err == nil {
+		err = checkHeir(p, name, points)
 	}
 	if err != nil {
 		return nil, err

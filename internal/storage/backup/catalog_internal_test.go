@@ -26,3 +26,12 @@ func TestAContinuousBackupKeepsItsNewestSeriesAndOneForEachHourOfADay(t *testing
 		require.Less(t, now.Sub(points[0].taken), keptFor)
 	}
 }
+
+func TestASeriesThatLastsForHoursKeepsACutOfEach(t *testing.T) {
+	now := time.Date(2030, 1, 3, 0, 30, 0, 0, time.UTC)
+	var points []point
+	for at := now.Add(-5 * time.Hour); !at.After(now); at = at.Add(time.Minute) {
+		points = append(points, point{at, series{true, 1, 7}})
+	}
+	require.Len(t, kept(points, now), 2+5)
+}

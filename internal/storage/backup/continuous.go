@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,19 +29,15 @@ const (
 	auditEvery = 30 * time.Second
 )
 
-// standing is how the continuous backup stands.
-type standing struct {
-	backedUp time.Time
-	failure  error
+// Standing is how the continuous backup stands.
+type Standing struct {
+	BackedUp time.Time
+	// Failure is why it cannot go on. Lost is set while its newest point has a bad part.
+	Failure, Lost error
 }
 
-// Standing gives the time of the continuous backup and why it cannot go on, if this server keeps it.
-func (s *Service) Standing() (backedUp time.Time, failure error) {
-	if now := s.standing.Load(); now != nil {
-		return now.backedUp, now.failure
-	}
-	return time.Time{}, nil
-}
+// Standing is empty unless this server keeps the continuous backup.
+func (s *Service) Standing() Standing { return *cmp.Or(s.standing.Load(), new(Standing)) }
 
 // Later picks the later of two backups' times. One that is well after now came from a wrong clock, and would hide all that follow.
 func Later(a, b, now time.Time) time.Time {
@@ -54,11 +51,16 @@ func Later(a, b, now time.Time) time.Time {
 func (s *Service) note(taken time.Time, failure error) {
 	for {
 		old := s.standing.Load()
-		next := &standing{Later(old.backedUp, taken, s.Clock.Now()), failure}
+		next := &Standing{Later(old.BackedUp, taken, s.Clock.Now()), failure, old.Lost}
+		if errors.Is(failure, errBroken) {
+			next.Lost = failure
+		} else if !taken.IsZero() {
+			next.Lost = nil
+		}
 		if !s.standing.CompareAndSwap(old, next) {
 			continue
 		}
-		if failure != nil && old.failure == nil && !errors.Is(failure, context.Canceled) {
+		if failure != nil && old.Failure == nil && !errors.Is(failure, context.Canceled) {
 			s.Log.Warn("the continuous backup cannot go on for now", "error", failure)
 		}
 		return
@@ -90,7 +92,7 @@ func (s *Service) KeepContinuous(ctx context.Context) {
 		if view.Leaders[0].Link.Name != s.Roster.Name() {
 			stop()
 		} else if keeping == nil {
-			s.standing.Store(new(standing))
+			s.standing.Store(new(Standing))
 			keeping = syncx.NewGroup()
 			keeping.Go(s.keepSeries)
 		}
@@ -116,7 +118,7 @@ func (s *Service) keepSeries(ctx context.Context) {
 	} else if progress == nil {
 		progress, next = next, nil
 	}
-	older := syncx.NewGroup()
+	older, lastBegan := syncx.NewGroup(), int64(0)
 	defer func() { older.Stop() }()
 	for ; ctx.Err() == nil; progress, next = next, nil {
 		st, err := s.newStream(progress, 0)
@@ -125,7 +127,11 @@ func (s *Service) keepSeries(ctx context.Context) {
 			syncx.Sleep(ctx, time.Second)
 			continue
 		}
-		st.progress.Continuous = true
+		// Pruning orders series by this, so it must rise though the clock goes back.
+		if progress == nil {
+			st.progress.BeganUnixMs = max(st.progress.BeganUnixMs, lastBegan+1)
+		}
+		st.progress.Continuous, lastBegan = true, st.progress.BeganUnixMs
 		c, current := &continuous{stream: st, firstPoint: older.Stop, spent: syncx.NewBell()}, syncx.NewGroup()
 		current.Go(c.run)
 		select {
@@ -171,8 +177,8 @@ type continuous struct {
 	// spent rings when the series should be replaced.
 	spent syncx.Bell
 	// waiting has the cuts whose segments are not yet all in the archive, oldest first.
-	waiting        []*pb.BackupProgress
-	audited, noted time.Duration
+	waiting         []*pb.BackupProgress
+	auditDue, noted time.Duration
 	// broken is set once a part is known to be lost.
 	broken error
 }
@@ -194,10 +200,7 @@ func (c *continuous) run(ctx context.Context) {
 		began := c.Clock.Uptime()
 		err := c.insist(ctx, c.reachStoredCut)
 		if err == nil {
-			err = c.publish(ctx)
-		}
-		if err == nil && began-c.audited >= auditEvery {
-			c.audited, err = began, c.audit(ctx)
+			err = c.auditAndPublish(ctx)
 		}
 		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > seriesCuts+int((p.StateBytes+p.LogBytes)/partBytes) {
 			c.spent.Ring()
@@ -210,6 +213,22 @@ func (c *continuous) run(ctx context.Context) {
 		}
 	}
 	c.spent.Ring()
+}
+
+// auditAndPublish audits before it publishes, so that no point rests on parts that went before this keeper began, or during an outage.
+func (c *continuous) auditAndPublish(ctx context.Context) error {
+	now := c.Clock.Uptime()
+	if now < c.auditDue {
+		return c.publish(ctx)
+	}
+	if err := c.audit(ctx); err != nil {
+		return err
+	}
+	c.auditDue = now + auditEvery
+	if err := c.publish(ctx); err != nil || !c.hasPoint.Load() {
+		return err
+	}
+	return c.catalog().prune(ctx, c.progress, c.Clock.Now())
 }
 
 // publish makes a point of the newest cut whose segments are all in the archive.
@@ -242,7 +261,9 @@ func (c *continuous) publish(ctx context.Context) error {
 	return nil
 }
 
-// audit ends a series that has lost a part, since only a new one can mend that. It also deletes what is no longer kept.
+var errBroken = errors.New("the continuous backup has lost a part, and begins anew")
+
+// audit ends a series that has lost a part, since only a new one can mend that.
 func (c *continuous) audit(ctx context.Context) error {
 	shelf, of, sizes := c.catalog(), seriesOf(c.progress), map[string]int64{}
 	for object, err := range c.Archive.List(ctx, shelf.folder("parts")) {
@@ -256,15 +277,9 @@ func (c *continuous) audit(ctx context.Context) error {
 	if suspect < 0 {
 		suspect = rand.N(len(parts))
 	}
-	switch err := shelf.readPart(ctx, of, parts[suspect], io.Discard); {
-	case archive.IsBad(err):
-		c.broken = err
-		return fmt.Errorf("it begins anew: %w", err)
-	case err != nil:
-		return err
+	err := shelf.readPart(ctx, of, parts[suspect], io.Discard)
+	if archive.IsBad(err) {
+		c.broken = fmt.Errorf("%w: %w", errBroken, err)
 	}
-	if !c.hasPoint.Load() {
-		return nil
-	}
-	return shelf.prune(ctx, c.progress, c.Clock.Now())
+	return cmp.Or(c.broken, err)
 }

@@ -56,7 +56,7 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		return nil, refusal.New(refusal.Unavailable, "this server does not know its site yet")
 	case progress == nil:
 		now := s.Clock.Now()
-		st.progress = &pb.BackupProgress{SiteId: siteID, BeganUnixMs: now.UnixMilli(), Whole: make([]bool, s.Shards)}
+		st.progress = &pb.BackupProgress{SiteId: siteID, Era: s.Map().GetEra(), BeganUnixMs: now.UnixMilli(), Whole: make([]bool, s.Shards)}
 		for range s.Shards {
 			st.progress.Marks = append(st.progress.Marks, new(pb.CopyMark))
 		}
@@ -65,6 +65,7 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		progress.Cut != nil && len(progress.Cut.Shards) != s.Shards || st.frames.sum.UnmarshalBinary(progress.Checksum) != nil:
 		return nil, errBadResume
 	}
+	progress.Era = s.Map().GetEra() // An earlier release noted none.
 	return st, nil
 }
 

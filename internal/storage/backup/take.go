@@ -56,7 +56,7 @@ type Service struct {
 	tasks  *syncx.Group
 	taking atomic.Bool
 	// standing is nil unless this server keeps the continuous backup.
-	standing atomic.Pointer[standing]
+	standing atomic.Pointer[Standing]
 }
 
 // New returns a service, which must be closed.

@@ -232,3 +232,8 @@ func (s *Shard) CountDue(fromUnixMS, toUnixMS int64, most int) (int, error) {
 
 // Stalled counts what is parked or set aside.
 func (s *Shard) Stalled() (*tesselv1.Stalled, error) { return read(s, shard.Stalled) }
+
+// ArchiveMarked is shard.ArchiveMarked.
+func (s *Shard) ArchiveMarked(siteID uint64) (bool, error) {
+	return read(s, func(r shard.Reader) (bool, error) { return shard.ArchiveMarked(r, siteID) })
+}

@@ -1,0 +1,123 @@
+package archiver
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+)
+
+// marked is the store at the archive's address, for as long as it has the site's mark. A bare mount point, or a bucket
+// that was made again, takes objects as well as the archive does. A site marks its archive once in its life, so they lack that.
+type marked struct {
+	archive.Store
+	owner *Archiver
+	// seen says that the last look found the mark.
+	seen atomic.Bool
+}
+
+const markText = "A site of Tessel writes here only while this object exists.\n"
+
+var errNoSite = errors.New("this server does not know its site yet")
+
+// confirm fails unless the mark is there now. It never says that an object is missing.
+func (m *marked) confirm(ctx context.Context) error {
+	a := m.owner
+	id := a.SiteID()
+	if id == 0 {
+		return errNoSite
+	}
+	name := fmt.Sprintf("%s/mark-%x", a.Site, id)
+	_, err := m.Store.Get(ctx, name, 0, 1)
+	if a.MustMark(id) {
+		if errors.Is(err, archive.ErrMissing) {
+			err = m.putMark(ctx, name)
+		}
+		if err == nil {
+			ctx, cancel := context.WithTimeout(ctx, recordTime)
+			defer cancel()
+			err = a.RecordMark(ctx, id)
+		}
+	}
+	if m.seen.Store(err == nil); archive.IsBad(err) {
+		return fmt.Errorf("it lacks the site's mark, so it may not be mounted; only if it is a new archive for the site, make an empty object there named %s", name)
+	}
+	return err
+}
+
+// putMark refuses a store that has none of the segments that the site has archived before an upgrade or a restore.
+func (m *marked) putMark(ctx context.Context, name string) error {
+	a := m.owner
+	var absent error
+	for shard := range uint32(a.Shards) {
+		if state := a.State(shard); state == nil || state.Archived() == 0 {
+			continue
+		}
+		sizes, err := Segments{m.Store, a.Site}.Sizes(ctx, shard)
+		if err != nil {
+			return err
+		}
+		if absent = archive.ErrMissing; len(sizes) > 0 {
+			absent = nil
+			break
+		}
+	}
+	if absent != nil {
+		return absent
+	}
+	return archive.PutChecked(ctx, m.Store, name, archive.Bytes([]byte(markText)), sha256.Sum256([]byte(markText)))
+}
+
+// Put looks for the mark afterwards, since only that shows where the object went.
+func (m *marked) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	if !m.seen.Load() {
+		if err := m.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.Store.Put(ctx, name, content); err != nil {
+		return err
+	}
+	return m.confirm(ctx)
+}
+
+// Get takes what it finds from any store, since callers check it. That an object is missing, only the archive can say.
+func (m *marked) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := m.Store.Get(ctx, name, offset, length)
+	if errors.Is(err, archive.ErrMissing) {
+		if unmarked := m.confirm(ctx); unmarked != nil {
+			return nil, unmarked
+		}
+	}
+	return data, err
+}
+
+// List does not take another store's emptiness for the archive's.
+func (m *marked) List(ctx context.Context, folder string) iter.Seq2[archive.Object, error] {
+	return func(yield func(archive.Object, error) bool) {
+		empty := true
+		for object, err := range m.Store.List(ctx, folder) {
+			if empty = false; !yield(object, err) {
+				return
+			}
+		}
+		if empty {
+			if err := m.confirm(ctx); err != nil {
+				yield(archive.Object{}, err)
+			}
+		}
+	}
+}
+
+// Flush also makes sure that the object was read from the archive.
+func (m *marked) Flush(ctx context.Context, name string) error {
+	if err := archive.Flush(ctx, m.Store, name); err != nil {
+		return err
+	}
+	return m.confirm(ctx)
+}

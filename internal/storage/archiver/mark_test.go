@@ -1,0 +1,116 @@
+package archiver_test
+
+import (
+	"context"
+	"io"
+	"iter"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
+)
+
+// mount is an address at which one store can take another's place.
+type mount struct{ atomic.Pointer[fault.Archive] }
+
+func (m *mount) String() string { return "mount" }
+
+func (m *mount) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	return m.Load().Put(ctx, name, content)
+}
+
+func (m *mount) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return m.Load().Get(ctx, name, offset, length)
+}
+
+func (m *mount) List(ctx context.Context, folder string) iter.Seq2[archive.Object, error] {
+	return m.Load().List(ctx, folder)
+}
+
+func (m *mount) Delete(ctx context.Context, name string) error { return m.Load().Delete(ctx, name) }
+
+func (s *site) restart() {
+	servers := s.Servers()
+	s.Kill(servers...)
+	s.Start(servers...)
+}
+
+func (s *site) useMount() *mount {
+	m, adjust := new(mount), s.Adjust
+	m.Store(s.archive)
+	s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Archive = m }
+	s.restart()
+	s.AwaitHealth()
+	return m
+}
+
+func TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace(t *testing.T) {
+	for name, before := range map[string]int{"with segments archived": 8, "with none yet": 0} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, limit, func(t *testing.T, s *site) {
+				m := s.useMount()
+				s.write(before)
+				time.Sleep(10 * time.Second)
+				m.Store(fault.NewArchive(2))
+				s.write(30)
+				s.restart()
+				s.write(30)
+				time.Sleep(10 * time.Second)
+				kept, _ := s.local("s1")
+				require.Zero(t, kept[0].After)
+				s.awaitProblem("lacks the site's mark")
+				m.Store(s.archive)
+				s.awaitLevelling()
+				s.requireAllEvents()
+			})
+		})
+	}
+}
+
+func TestAnOperatorCanMarkANewArchive(t *testing.T) {
+	onSite(t, 0, func(t *testing.T, s *site) {
+		m := s.useMount()
+		s.write(20)
+		s.awaitLevelling()
+		kept, _ := s.local("s1")
+		s.archive = fault.NewArchive(2)
+		m.Store(s.archive)
+		var mark string
+		s.Await("the status to name the mark", func(status *tesselv1.SiteStatus) (named bool) {
+			_, mark, named = strings.Cut(status.Archive.GetFailure(), "named ")
+			return named
+		})
+		require.NoError(t, s.archive.Put(t.Context(), mark, archive.Bytes(nil)))
+		time.Sleep(15 * time.Second)
+		s.requireArchived(kept)
+	})
+}
+
+func TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		m := s.useMount()
+		s.write(40)
+		s.awaitLevelling()
+		file := s.Backup()
+		s.Kill(s.Servers()...)
+		clear(s.Disks)
+		require.NoError(t, s.TryRestore("s1", file))
+		m.Store(fault.NewArchive(2))
+		s.Start("s1", "s2", "s3")
+		time.Sleep(20 * time.Second)
+		require.Empty(t, archivetest.Names(t, m, "s"))
+		require.Empty(t, archivetest.Names(t, m, folder))
+		s.awaitProblem("lacks the site's mark")
+		m.Store(s.archive)
+		s.awaitLevelling()
+		s.requireAllEvents()
+	})
+}

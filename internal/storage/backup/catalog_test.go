@@ -1,0 +1,131 @@
+package backup_test
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+)
+
+// oddLister lists in reverse order of name, and can be made to list no points.
+type oddLister struct {
+	archive.Store
+	blind atomic.Bool
+}
+
+func (o *oddLister) List(ctx context.Context, folder string) iter.Seq2[archive.Object, error] {
+	return func(yield func(archive.Object, error) bool) {
+		var all []archive.Object
+		for object, err := range o.Store.List(ctx, folder) {
+			if err != nil {
+				yield(object, err)
+				return
+			}
+			all = append(all, object)
+		}
+		for _, object := range slices.Backward(all) {
+			if o.blind.Load() && strings.HasSuffix(folder, "/points") || !yield(object, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestARestoreReadsTheNewestBackupOfAStoreThatDoesNotSort(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := &oddLister{Store: fault.NewArchive(1)}
+		y.withArchive(objects, true)
+		y.found()
+		time.Sleep(10 * time.Second)
+		y.send(named("a"), order{Note: "late"})
+		time.Sleep(40 * time.Second)
+		y.RestoreFrom(objects, "")
+		require.Equal(t, []string{"late"}, y.notes(named("a")))
+	})
+}
+
+func TestAListingThatIsFalselyEmptyPrunesNothing(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := &oddLister{Store: fault.NewArchive(1)}
+		catalog := y.withArchive(objects, true)
+		y.found()
+		first := listed(t, catalog)[0].Name
+		objects.blind.Store(true)
+		y.restart() // The keeper finds no series to go on with.
+		time.Sleep(40 * time.Second)
+		objects.blind.Store(false)
+		require.NoError(t, verify(t.Context(), catalog, first))
+	})
+}
+
+func TestASiteThatWasFoundedAnewDoesNotHideTheLostOnesBackup(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		catalog := y.withArchive(objects, true)
+		y.found().send(named("a"), order{Note: "kept"})
+		time.Sleep(10 * time.Second)
+		y.Kill(y.Servers()...)
+		backups := listed(t, catalog)
+		lost := backups[len(backups)-1].Name
+		clear(y.Disks)
+		y.Found()
+
+		err := verify(t.Context(), catalog, "")
+		require.ErrorIs(t, err, backup.ErrWhichSite)
+		require.ErrorContains(t, err, lost)
+		y.RestoreFrom(objects, lost)
+		y.RestoreFrom(objects, "")
+		require.Equal(t, []string{"kept"}, y.notes(named("a")), "a restored site's backup needs no name")
+	})
+}
+
+func TestDeletingEveryBackupLeavesTheRunningOneWhole(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		catalog := y.withArchive(fault.NewArchive(1), true)
+		y.found()
+		time.Sleep(10 * time.Second)
+		deleteAll := func() (err error) {
+			for _, b := range listed(t, catalog) {
+				err = catalog.Delete(t.Context(), b.Name)
+			}
+			return err
+		}
+		refused := deleteAll()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, verify(t.Context(), catalog, ""))
+		require.ErrorIs(t, refused, backup.ErrInUse)
+
+		y.Kill(y.Servers()...)
+		time.Sleep(11 * time.Minute)
+		require.NoError(t, deleteAll())
+		require.Empty(t, archivetest.Names(t, catalog.Store, parts))
+	})
+}
+
+func TestAKeeperPublishesNothingOnPartsThatWentBeforeItBegan(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		catalog := y.withArchive(fault.NewArchive(1), true)
+		y.found()
+		y.Kill(y.Servers()...)
+		before := len(listed(t, catalog))
+		for _, name := range archivetest.Names(t, catalog.Store, parts) {
+			require.NoError(t, catalog.Store.Delete(t.Context(), parts+"/"+name))
+		}
+		y.Start("yard1", "yard2", "yard3")
+		time.Sleep(10 * time.Second)
+		require.Greater(t, len(listed(t, catalog)), before)
+		for _, b := range listed(t, catalog)[before:] {
+			require.NoError(t, verify(t.Context(), catalog, b.Name))
+		}
+	})
+}
