@@ -54,6 +54,8 @@ type Query struct {
 	WaitMs uint32 `protobuf:"varint,15,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Asks for Answer.validity. The query may then be empty.
 	WantsValidity bool `protobuf:"varint,13,opt,name=wants_validity,json=wantsValidity,proto3" json:"wants_validity,omitempty"`
+	// For an outcome: wait for no entry that is only in the archive or on another server. A receipt that is there is given as unknown.
+	Near          bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Query) GetWaitMs() uint32 {
 func (x *Query) GetWantsValidity() bool {
 	if x != nil {
 		return x.WantsValidity
+	}
+	return false
+}
+
+func (x *Query) GetNear() bool {
+	if x != nil {
+		return x.Near
 	}
 	return false
 }
@@ -2144,7 +2153,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xd1\b\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xe6\b\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2170,7 +2179,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
-	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidityB\a\n" +
+	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x13\n" +
+	"\x04near\x18\xf0\x01 \x01(\bR\x04nearB\a\n" +
 	"\x05query\"\xd2\b\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
