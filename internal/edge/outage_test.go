@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 func (y *yard) problems() []string {
@@ -84,5 +85,26 @@ func TestAfterARestartOnlyTheTractorsThatHoldTheirSubjectsMakeAnOutage(t *testin
 			require.NoError(t, errors.Join(err, c.Close()))
 			require.Contains(t, fmt.Sprint(status.Problems), "3 of 3 tractors are silent", server)
 		}
+	})
+}
+
+func TestATractorThatRebootedKeepsItsSubjectWhileItsBacklogIsHeardOf(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		tr.lease = 20 * time.Second
+		tr.start().awaitHolding().goOffline()
+		for range 60 {
+			tr.mustSend(&tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(20 << 10)})
+		}
+		tr.kill()
+		tr.startOver(func(n env.Network) env.Network { return slowNet{n, slowByte} })
+		for began := time.Now(); tr.Status().BacklogBytes > 0; {
+			require.Less(t, time.Since(began), 10*time.Minute)
+			tr.heal()
+			time.Sleep(4 * time.Second)
+			tr.cut()
+			time.Sleep(4 * time.Second)
+		}
+		require.Len(t, tr.events(), 60)
 	})
 }

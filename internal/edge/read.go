@@ -78,6 +78,16 @@ func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalReques
 		return false, nil
 	}
 	ask := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: req.ProvisionalAfter, AfterHash: req.ProvisionalHash, Limit: 1}
+	// The page may only have left the spool. The site would then refuse a cursor that is yet to be saved, so it is asked about the last entry that is.
+	if now := t.ledger.ownChain(); lastOf(page).GetEntry().GetPosition() <= now.saved && now.saved < req.ProvisionalAfter {
+		hash := now.hashAt(now.saved)
+		switch has := now.has(req.ProvisionalAfter, req.ProvisionalHash); {
+		case has && hash != nil:
+			ask.After, ask.AfterHash = now.saved, hash
+		case t.ledger.ownChain().saved > now.saved:
+			return t.withdrawn(ctx, req, page, now)
+		}
+	}
 	_, err := t.ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
 	if refusal.Is(err, refusal.WrongCursor) {
 		return true, nil
@@ -154,20 +164,38 @@ func hashOf(step *pb.SpooledStep) []byte {
 	return hash[:]
 }
 
-// has reports whether the chain is known to have this hash at a position.
-func (c *ownChain) has(position uint64, hash []byte) (found bool) {
+// hashAt returns nil for a position that the spool does not have.
+func (c *ownChain) hashAt(position uint64) (hash []byte) {
 	_ = c.steps(max(1, min(position+1, c.flushed)), func(step *pb.SpooledStep) bool {
-		found = step.Position == position+1 && bytes.Equal(step.PreviousHash, hash) || step.Position == position && bytes.Equal(hashOf(step), hash)
+		switch step.Position {
+		case position + 1:
+			hash = step.PreviousHash
+		case position:
+			hash = hashOf(step)
+		}
 		return false
 	})
-	return found
+	return hash
+}
+
+// has reports whether the chain is known to have this hash at a position.
+func (c *ownChain) has(position uint64, hash []byte) bool {
+	own := c.hashAt(position)
+	return own != nil && bytes.Equal(own, hash)
+}
+
+func lastOf(page *tesselv1.JournalPage) *tesselv1.JournalEntry {
+	if len(page.Entries) == 0 {
+		return nil
+	}
+	return page.Entries[len(page.Entries)-1]
 }
 
 // agrees reports whether the chain is known to hold a page's entries. It does not if another host wrote them
 // after a takeover of which the tractor has yet to hear.
 func (c *ownChain) agrees(page *tesselv1.JournalPage) bool {
-	last := len(page.Entries) - 1
-	return last < 0 || c.has(page.Entries[last].Entry.Position, page.Entries[last].Hash)
+	last := lastOf(page)
+	return last == nil || c.has(last.Entry.Position, last.Hash)
 }
 
 // entries returns a page of the entries after one position and up to another.

@@ -14,19 +14,28 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
-// slowNet sends about 57 KiB a second, which a tractor does not take for silence.
-type slowNet struct{ env.Network }
+// slowByte makes about 57 KiB a second, which a tractor does not take for silence.
+const slowByte = 17 * time.Microsecond
 
-type slowConn struct{ net.Conn }
+// slowNet takes a time to send each byte.
+type slowNet struct {
+	env.Network
+	perByte time.Duration
+}
+
+type slowConn struct {
+	net.Conn
+	perByte time.Duration
+}
 
 func (n slowNet) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, address)
-	return slowConn{conn}, err
+	return slowConn{conn, n.perByte}, err
 }
 
 func (c slowConn) Write(data []byte) (written int, _ error) {
 	for chunk := range slices.Chunk(data, 8<<10) {
-		time.Sleep(time.Duration(len(chunk)) * 17 * time.Microsecond)
+		time.Sleep(time.Duration(len(chunk)) * c.perByte)
 		n, err := c.Conn.Write(chunk)
 		if written += n; err != nil {
 			return written, err
@@ -40,7 +49,7 @@ func TestALargeStepIsUploadedOverASlowLink(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.park("t1")
 		cfg := tr.config()
-		cfg.Env.Net = slowNet{cfg.Env.Net}
+		cfg.Env.Net = slowNet{cfg.Env.Net, slowByte}
 		var err error
 		tr.Tractor, err = edge.Start(cfg)
 		require.NoError(t, err)
@@ -112,4 +121,53 @@ func TestLargeStepsCrossALinkThatOnlyTrickles(t *testing.T) {
 			}, prepare)
 		})
 	}
+}
+
+// startOver starts a tractor on a slow network.
+func (tr *tractor) startOver(slow func(env.Network) env.Network) *tractor {
+	cfg := tr.config()
+	cfg.Env.Net = slow(cfg.Env.Net)
+	var err error
+	tr.Tractor, err = edge.Start(cfg)
+	require.NoError(tr.T, err)
+	return tr
+}
+
+func TestTheTimeThatAnInboxTakesToArriveCountsTowardsExpiry(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return trickleNet{n, make(chan struct{}, 1), make(chan struct{}, 1)} })
+		tr.awaitHolding().goOffline()
+		time.Sleep(5 * time.Second)
+		large, brief, patient := tr.request("large"), tr.request("brief"), tr.request("patient")
+		large.Data, large.QueueSeconds, brief.QueueSeconds, patient.QueueSeconds = largeAppend(200<<10), 3600, 15, 60
+		for _, req := range []*tesselv1.SendRequest{large, brief, patient} {
+			_, err := y.direct().Send(y.ctx, req)
+			require.NoError(t, err)
+		}
+		tr.heal()
+		y.await("the inbox is empty", func() bool { return tr.describe().InboxCount == 0 })
+		require.Equal(t, []string{"large", "patient"}, tr.events())
+	})
+}
+
+func TestEntriesThatLeaveTheSpoolAsTheyAreSavedAreNotCalledWithdrawn(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return slowNet{n, slowByte / 10} })
+		tr.awaitHolding().goOffline()
+		for range 80 {
+			tr.mustSend(&tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(50 << 10)})
+		}
+		api, head := tr.onBoard().API(), tr.Status().Position
+		page, err := api.ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true, FromHead: true, ProvisionalAfter: head - 1})
+		require.NoError(t, err)
+		read := &tesselv1.ReadJournalRequest{Subject: tr.subject, Limit: 1, Provisional: true, ProvisionalAfter: head, ProvisionalHash: page.Provisional[0].Hash}
+		tr.heal()
+		y.await("the tractor is online", func() bool { return tr.Status().Online })
+		for tr.Status().BacklogBytes > 0 {
+			page, err := api.ReadJournal(y.ctx, read)
+			require.NoError(t, err)
+			require.False(t, page.Withdrawn)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
 }

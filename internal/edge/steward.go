@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -82,6 +83,7 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 		}
 		pause = every
 	}
+	asked := s.cfg.Env.Clock.Uptime()
 	standing, err := s.look(ctx, now)
 	switch {
 	case err != nil:
@@ -92,7 +94,11 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	case standing.Position < now.saved:
 		return 0, errors.New("the answer came from a replica that is behind")
 	}
-	if early := s.ledger.stock(standing, now); early {
+	readAt, err := host.WhenRead(s.cfg.Subject, standing.Inbox, asked, s.cfg.Env.Clock, func(q *pb.Query) (*pb.Answer, error) { return s.session.Query(ctx, q) })
+	if err != nil {
+		return 0, err
+	}
+	if early := s.ledger.stock(standing, readAt, now); early {
 		pause = retryPause
 	}
 	s.stir()

@@ -22,7 +22,7 @@ type stockroom struct {
 
 // stock takes a page of the inbox at a time, which bounds the tractor's copy.
 // It reports whether the page came too early to be taken whole.
-func (l *ledger) stock(standing *pb.Standing, then glance) (early bool) {
+func (l *ledger) stock(standing *pb.Standing, readAt time.Duration, then glance) (early bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.still(then) {
@@ -38,7 +38,8 @@ func (l *ledger) stock(standing *pb.Standing, then glance) (early bool) {
 		return true
 	}
 	sure := l.vet(items, standing.Position)
-	stock := &pb.Stock{Items: items[:sure], Settled: standing.Settled, ReadAtUnixMs: standing.Inbox.ReadAtUnixMs}
+	age := l.Env.Clock.Uptime() - readAt
+	stock := &pb.Stock{Items: items[:sure], Settled: standing.Settled, ReadAtUnixMs: standing.Inbox.ReadAtUnixMs + age.Milliseconds()}
 	if l.applyStock(stock); len(stock.Items) > 0 {
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Stock{Stock: stock}}, nil)
 	}

@@ -37,10 +37,10 @@ type question struct {
 	answer   *tesselv1.Commitment
 }
 
-func (a *incarnation) stock(page *pb.Inbox, wakes uint32) {
+func (a *incarnation) stock(page *pb.Inbox, readAt time.Duration, wakes uint32) {
 	a.parked = nil
 	if len(page.GetItems()) > 0 {
-		a.readAt, a.readAtUptime = cmp.Or(page.ReadAtUnixMs, a.table.host.clock.Now().UnixMilli()), a.uptime()
+		a.readAt, a.readAtUptime = cmp.Or(page.ReadAtUnixMs, a.table.host.clock.Now().Add(readAt-a.uptime()).UnixMilli()), readAt
 	}
 	for _, item := range page.GetItems() {
 		a.items.Push(item)
@@ -61,31 +61,41 @@ func (a *incarnation) readInbox() {
 	}
 	a.reading = true
 	wakes, ask := a.wakes, &pb.ReadInbox{Subject: a.id, After: a.inboxRead}
-	a.read(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: ask}}, func(answer *pb.Answer) {
+	a.read(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: ask}}, func(answer *pb.Answer, readAt time.Duration) {
 		a.reading = false
 		if a.epoch != 0 && a.epoch <= answer.GetInbox().GetEndedEpoch() {
 			a.fence()
 		} else {
-			a.stock(answer.GetInbox(), wakes)
+			a.stock(answer.GetInbox(), readAt, wakes)
 		}
 	})
 }
 
 // read runs a query for the present view, and gives its answer to a later turn.
-func (a *incarnation) read(q *pb.Query, then func(*pb.Answer)) {
+func (a *incarnation) read(q *pb.Query, then func(_ *pb.Answer, readAt time.Duration)) {
 	era := a.era
 	a.table.reads.submit(jobFunc(func() {
-		answer, err := a.table.query(q)
+		answer, readAt, err := a.timedQuery(q)
 		a.tell(func() {
 			switch {
 			case a.era != era:
 			case err != nil && !refusal.Is(err, refusal.NotFound):
 				a.fail(refusal.From(err))
 			default:
-				then(answer)
+				then(answer, readAt)
 			}
 		})
 	}))
+}
+
+// timedQuery also says when the shard read the page of the inbox that the answer may have.
+func (a *incarnation) timedQuery(q *pb.Query) (_ *pb.Answer, readAt time.Duration, _ error) {
+	asked := a.uptime()
+	answer, err := a.table.query(q)
+	if err == nil {
+		readAt, err = WhenRead(a.id, cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox()), asked, a.table.host.clock, a.table.query)
+	}
+	return answer, readAt, err
 }
 
 func (a *incarnation) stepInbox() bool {
@@ -162,7 +172,7 @@ func (a *incarnation) commitment(id string) (_ *tesselv1.Commitment, known bool)
 		q = &question{id: id}
 		a.asked = q
 		ask := &tesselv1.GetCommitmentRequest{Subject: a.id, Id: id}
-		a.read(&pb.Query{Query: &pb.Query_Commitment{Commitment: ask}}, func(answer *pb.Answer) {
+		a.read(&pb.Query{Query: &pb.Query_Commitment{Commitment: ask}}, func(answer *pb.Answer, _ time.Duration) {
 			if q.answered = true; answer.GetCommitment().GetState().Settled() {
 				q.answer = answer.GetCommitment()
 			}

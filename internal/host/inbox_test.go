@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -140,4 +141,33 @@ func TestAJumpOfTheHostsClockExpiresNothingThatItHasRead(t *testing.T) {
 		pass(time.Second)
 		require.Equal(t, []string{"slow", "next"}, s.notes(box))
 	})
+}
+
+func TestTheTimeThatALoadTakesCountsTowardsExpiry(t *testing.T) {
+	for name, slow := range map[string]struct{ replay, answer time.Duration }{"its replay": {replay: 2 * time.Second}, "its answer": {answer: 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a := s.start("a")
+				a.save(box, script{Note: "first"})
+				s.fence(a, true)
+				s.post(queued("brief", script{Note: "brief"}, time.Second))
+				s.post(queued("patient", script{Note: "patient"}, time.Minute))
+				b := s.start("b", func(cfg *host.Config) {
+					cfg.Kinds[0].Kind = scripted{applyTakes: slow.replay, restores: func(int) bool { return false }}
+				})
+				b.setRewrite(func(q *pb.Query, answer *pb.Answer) *pb.Answer {
+					if page := cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox()); page != nil {
+						page.ReadAtUnixMs = time.Now().UnixMilli()
+					}
+					if q.GetLoad() != nil {
+						time.Sleep(slow.answer)
+					}
+					return answer
+				})
+				b.Wake(box)
+				pass(20 * time.Second)
+				require.Equal(t, []string{"first", "patient"}, s.notes(box))
+			})
+		})
+	}
 }

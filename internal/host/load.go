@@ -39,6 +39,8 @@ type load struct {
 	run   uint64
 	image *pb.Image
 	clock shardClock
+	// readAt is the uptime at which the shard read the image's inbox.
+	readAt time.Duration
 	// view is nil if the subject is neither this run's nor free for it.
 	view *decide.View
 	tail tail
@@ -141,7 +143,7 @@ func (a *incarnation) install(l *load, held bool) {
 	a.quietUntil = a.quietFor(l.image.QuietMs)
 	a.inboxRead = 0
 	a.notePin(l.image.Authority.GetPinnedTo() != "")
-	a.stock(l.image.Inbox, l.wakes)
+	a.stock(l.image.Inbox, l.readAt, l.wakes)
 	if held {
 		a.hold(l.image.Authority.Epoch)
 		a.findOrphans()

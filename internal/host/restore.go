@@ -20,7 +20,7 @@ func (l *load) fetch() error {
 	}
 	for {
 		l.run, l.image, l.view = a.table.run.Load(), nil, nil
-		answer, err := a.table.query(&pb.Query{
+		answer, readAt, err := a.timedQuery(&pb.Query{
 			Relaxed: !l.strict, WantsValidity: a.table.host.provisional == nil, Query: &pb.Query_Load{Load: ask},
 		})
 		if err != nil {
@@ -33,7 +33,7 @@ func (l *load) fetch() error {
 			l.image = nil
 			return refusal.New(refusal.Unavailable, "the shard's image of %s goes on from entry %d, which this host does not have", a.id, after)
 		}
-		l.clock = a.readShardClock(answer.Validity)
+		l.clock, l.readAt = a.readShardClock(answer.Validity), readAt
 		if !l.usable() {
 			return nil
 		}

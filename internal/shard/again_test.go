@@ -155,3 +155,21 @@ func TestARulingOnAnEarlierKeyIsRefused(t *testing.T) {
 	ruling.GetPost().Item.GetRuling().IdempotencyKey = r.commitment("c").IdempotencyKey
 	r.ok(ruling)
 }
+
+func TestARejectedHandBackCountsOnlyForTheReleaseThatItIsAbout(t *testing.T) {
+	for name, earlier := range map[string]changes{"the saved one": nil, "a later one": {st.Doubt("c"), freshKey(1), st.Release("c")}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c")))
+			r.ok(st.Fence(firstBoot, true))
+			reject := func(list ...*st.Change) {
+				require.True(t, r.apply(st.Batch(r.clock, r.wall, r.upload(&entry{Run: firstBoot, Epoch: 1, Commitments: list})))[0].Listed)
+			}
+			reject(earlier...)
+			r.ok(r.begin(job, runB))
+			r.ok(r.take(job, st.Doubt("c")))
+			reject(st.HandBack("c"))
+			require.Equal(t, earlier == nil, len(r.inbox(job)) > 0, "the holder is told that the saved release never started")
+		})
+	}
+}

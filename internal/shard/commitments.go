@@ -88,6 +88,7 @@ func (m *Machine) editable(e *edit[pb.CommitmentRow]) *pb.CommitmentRow {
 		p.row.Commitment, e.after = &p.commitment, &p.row
 		if row := e.before; row != nil {
 			p.row.Ordinal, p.row.Orphaned, p.row.RetryUnixMs = row.Ordinal, row.Orphaned, row.RetryUnixMs
+			p.row.PassedRelease = row.PassedRelease
 			copyCommitment(&p.commitment, row.Commitment)
 		}
 	}

@@ -167,7 +167,9 @@ func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
 	if known.row == known.anothers {
 		known.row = nil // It only serves to refuse a sender. This subject never had the request.
 	}
-	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: v.outcome(h, id, known)}}
+	outcome := v.outcome(h, id, known)
+	outcome.FirstReleaseTractor = v.heldByFirstRelease(h)
+	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: outcome}}
 }
 
 func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answer {

@@ -131,7 +131,12 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 	}
 	report := &tesselv1.Report{Commitment: change.Id, Release: release}
 	switch settled := change.GetSettle(); {
-	case change.GetHandBack() && (m.firstRules || entry.Position > release.Position):
+	case m.format >= 4 && change.GetRelease() && release.Position != 0 && entry.Position > release.Position:
+		// A later hand-back is of this release, which was never saved, and proves nothing about the saved one.
+		row.PassedRelease = release.Position
+		m.write(commitmentKey(h.subject, change.Id), row)
+		return
+	case change.GetHandBack() && (m.firstRules || entry.Position > release.Position) && (row.PassedRelease == 0 || row.PassedRelease != release.Position):
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
 	case settled.GetBasis() == tesselv1.Basis_REPORT:
 		report.Outcome = &tesselv1.Report_Settled{Settled: settled}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -31,7 +32,7 @@ func (s *service) takeIdempotencyKey(ctx context.Context, r *http.Request, send 
 		}
 		send.RequestId = key
 		if key != header {
-			if err := s.keepQuotesIfKnown(ctx, send, header); err != nil {
+			if err := s.keepOldQuotes(ctx, send, header); err != nil {
 				return err
 			}
 		}
@@ -39,15 +40,32 @@ func (s *service) takeIdempotencyKey(ctx context.Context, r *http.Request, send 
 	return nil
 }
 
-// keepQuotesIfKnown finds a request that the first release ran, with the quotes as part
-// of its id. Without this, a retry that spans the upgrade would run again.
-func (s *service) keepQuotesIfKnown(ctx context.Context, send *tesselv1.SendRequest, quoted string) error {
-	_, err := s.GetOutcome(ctx, &tesselv1.GetOutcomeRequest{Subject: send.Subject, RequestId: quoted, Sequence: send.Sequence})
-	switch {
-	case err == nil || refusal.Is(err, refusal.Superseded) || refusal.Is(err, refusal.IDConflict):
-		send.RequestId = quoted
-	case refusal.From(err).Retryable() && !refusal.Is(err, refusal.Offline): // A tractor says offline only of an id that has not run on board.
-		return err
+// keepOldQuotes makes the quotes part of the id, as the first release did, if that release ran the request or
+// its tractor may. Without this, a retry that spans the upgrade, or goes on board, would run again.
+func (s *service) keepOldQuotes(ctx context.Context, send *tesselv1.SendRequest, quoted string) error {
+	outcome, err := s.recall(ctx, send, quoted)
+	keep := isKnown(outcome)
+	if !keep && outcome.GetFirstReleaseTractor() {
+		outcome, err = s.recall(ctx, send, send.RequestId)
+		keep = !isKnown(outcome)
 	}
-	return nil
+	if keep {
+		send.RequestId = quoted
+	}
+	return err
+}
+
+func isKnown(outcome *pb.Outcome) bool { return outcome.GetReceipt() != nil || outcome.GetSuperseded() }
+
+// recall leaves it to the request itself to meet a final refusal.
+func (s *service) recall(ctx context.Context, send *tesselv1.SendRequest, id string) (*pb.Outcome, error) {
+	var answer *pb.Answer
+	at, err := s.shardOf(send.Subject, checkName("request_id", id))
+	if err == nil {
+		answer, err = at.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: send.Subject, RequestId: id, Sequence: send.Sequence}}})
+	}
+	if err != nil && refusal.From(err).Retryable() && !refusal.Is(err, refusal.Offline) { // A tractor says offline only of an id that has not run on board.
+		return nil, err
+	}
+	return answer.GetOutcome(), nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -244,6 +245,16 @@ func (f *Fleet) Of(subject string, holder *tesselv1.Host) *tesselv1.TractorStatu
 	status := f.status(latest(records))
 	status.Subject = subject
 	return status
+}
+
+// VersionOf returns the version of a subject's tractor as it was last heard, or 0 if it has not been.
+func (f *Fleet) VersionOf(subject string) uint32 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if records := f.bySubject[subject]; len(records) > 0 && latest(records).server != "" {
+		return version.Of(latest(records).Version)
+	}
+	return 0
 }
 
 // List returns every tractor, by name.

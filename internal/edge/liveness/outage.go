@@ -36,13 +36,14 @@ func (f *Fleet) Outage() string {
 	return fmt.Sprintf("%d of %d tractors are silent, so none is taken over when its lease lapses", f.outage.silent, f.outage.counted)
 }
 
-// Abandoned reports whether a lifetime of a tractor has been silent for a whole
-// lease since the last outage, and no later one is about to send its steps.
+// Abandoned reports whether a lifetime of a tractor has been silent for a whole lease since the last
+// outage, and so has every other that had something to send, which may be the steps of this one.
 func (f *Fleet) Abandoned(host *tesselv1.Host) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	lapsed := slices.ContainsFunc(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot && r.lapsed })
-	return lapsed && !f.outage.on() && !f.linked(f.byName[host.Name], func(r *record) bool { return r.BacklogSteps > 0 })
+	records := f.byName[host.Name]
+	lapsed := slices.ContainsFunc(records, func(r *record) bool { return r.Boot == host.Boot && r.lapsed })
+	return lapsed && !f.outage.on() && !slices.ContainsFunc(records, func(r *record) bool { return r.BacklogBytes > 0 && !r.lapsed })
 }
 
 func (f *Fleet) review() {

@@ -52,7 +52,7 @@ func (t *tenure) takeOutage() uint64 {
 // Wall clocks count only for one that sat through an outage, which nothing else can have timed.
 func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
 	page := cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox(), answer.GetStanding().GetInbox())
-	if len(page.GetItems()) == 0 {
+	if page == nil {
 		return answer
 	}
 	now, clock := r.Clock.Now().Truncate(time.Millisecond), t.clock(r.Clock.Uptime())

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -109,7 +110,11 @@ func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
 }
 
 // withHearsay adds to an answer what only the fleet and the leader's clocks know.
-func (r *Replica) withHearsay(t *tenure, answer *pb.Answer) *pb.Answer {
+func (r *Replica) withHearsay(t *tenure, q *pb.Query, answer *pb.Answer) *pb.Answer {
+	if outcome := answer.GetOutcome(); outcome != nil && !q.Relaxed && !outcome.FirstReleaseTractor {
+		// One that is docked forwards requests, and will have the subject again.
+		outcome.FirstReleaseTractor = r.Fleet.VersionOf(q.GetOutcome().Subject) == version.First
+	}
 	if d := answer.GetDescription(); d != nil {
 		d.Tractor = r.Fleet.Of(d.Subject, d.Holder)
 		r.addCannotRead(d)

@@ -1,0 +1,16 @@
+# A rejected hand-back was credited to the wrong release
+
+**Found** by a model's test run on real processes. A tractor's call got a 500, its check closed the key, and it released the commitment again and handed that
+back, all in steps that were then rejected. The server sent the commitment under the closed key, got 410, and cancelled it.
+
+**Cause.** `salvage` took any rejected hand-back of the run for proof that the *saved* release never started. This one was about a later release.
+
+**Fix.** A rejected step that releases a commitment again marks the saved release as passed, on the commitment's row, since the hand-back may come in a later upload.
+A hand-back then proves nothing. The commitment stays in doubt, and the successor's check finds the key closed and makes a fresh one.
+
+**Tried.** Having a successor take every key for possibly closed needs no mark. But it sends again each call whose refusal came late, which a test forbids,
+and the journal would still say that a call which was sent never started.
+
+**Cost.** One number on a row, in this case only.
+
+**Test.** `shard.TestARejectedHandBackCountsOnlyForTheReleaseThatItIsAbout`.
