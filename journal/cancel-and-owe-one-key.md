@@ -9,6 +9,9 @@
 If the old one is released, the cancel is only a wish, and the key is freed a moment later or never. So a holder's shard gives no word while the holder is open
 and asked to cancel, and the claim waits until it is settled or in doubt.
 
+At first every subject's claim waited so. But a job that is reassigned wants to hear at once that the first tractor is still at work, and the freight example's test then failed by the order of two messages.
+Only a claim of the holder's own subject waits.
+
 **Cost.** Such a claim is tried again after 0.5 to 4 s. Behind a holder on an offline tractor it can wait as long as the lease.
 
 **Tests.** `shard.TestAStepMayOweAKeyBeforeItCancelsTheHolder`, `shard.TestAClaimWaitsWhileItsHolderIsBeingCancelled`.

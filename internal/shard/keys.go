@@ -68,14 +68,14 @@ func checkHolder(holder *pb.KeyHolder) *tesselv1.Refusal {
 	return cmp.Or(checkID("the key", holder.GetKey()), checkSubject(holder.GetSubject()), checkCommitmentID(holder.GetCommitment()))
 }
 
-// holderWord has no answer while the holder's cancellation is undecided, since that may well free the key.
+// holderWord has no answer for a subject that is replacing its own commitment, until it is known whether the cancel frees the key.
 func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 	if refused := checkHolder(holder); refused != nil {
 		return Refused(refused)
 	}
 	word, q := &pb.HolderWord{Of: holder}, queue{h.subject, toKey, holder.Key}
 	if row := v.commitment(h.subject, holder.Commitment); isUnsettled(row) {
-		if c := shown(row); c.CancelRequested && c.State == tesselv1.CommitmentState_OPEN && c.EchoMs == 0 {
+		if c := shown(row); holder.Own && c.CancelRequested && c.State == tesselv1.CommitmentState_OPEN && c.EchoMs == 0 {
 			return Refused(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, is being cancelled", c.Id, h.subject))
 		}
 	} else if ends, found := v.get(q.key(queueTable)); found {
@@ -116,7 +116,7 @@ func (m *Machine) claim(key, subject, id string, asked *pb.KeyHolder) (*tesselv1
 		m.write(ownerKey(key), &tesselv1.KeyVerdict{HolderSubject: subject, HolderCommitment: id})
 	case owner.HolderSubject == subject && owner.HolderCommitment == id:
 	case m.format >= 4 && (owner.HolderSubject != asked.GetSubject() || owner.HolderCommitment != asked.GetCommitment()):
-		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: owner.HolderSubject, Commitment: owner.HolderCommitment}
+		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: owner.HolderSubject, Commitment: owner.HolderCommitment, Own: owner.HolderSubject == subject}
 	default:
 		owner.Commitment = id
 		m.write(deniedKey(key, subject, id), owner)

@@ -86,8 +86,10 @@ func TestAClaimWaitsWhileItsHolderIsBeingCancelled(t *testing.T) {
 	for basis, free := range map[tesselv1.Basis]bool{unstarted: true, byReport: false} {
 		r := newRig(t)
 		holding(r)
-		wish := &st.Change{Id: "c", By: "h", Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}}
-		r.ok(r.change(job, st.Release("c"), keyed("d", "k"), wish))
+		r.ok(r.change(job, st.Release("c"), keyed("d", "k"), st.CancelRequested("c")))
+		r.ok(r.begin(other, runB, keyed("e", "k")))
+		r.deliver(r.fronts()[1])
+		require.False(t, r.verdict(other, "e").Granted, "another subject does not wait")
 		require.Nil(t, shard.DeliverHere(r.fronts()[0], r.do, r.Query))
 		r.ok(r.change(job, st.Settle("c", map[bool]tesselv1.CommitmentState{true: cancelled, false: fulfilled}[free], basis)))
 		r.carry()

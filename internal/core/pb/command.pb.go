@@ -1546,10 +1546,12 @@ func (*Parcels_Key) isParcels_Destination() {}
 
 // KeyHolder names the commitment that a key's shard takes for its holder.
 type KeyHolder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	Commitment    string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Subject    string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Commitment string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// The claim that met it is of the same subject.
+	Own           bool `protobuf:"varint,4,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1605,13 @@ func (x *KeyHolder) GetCommitment() string {
 		return x.Commitment
 	}
 	return ""
+}
+
+func (x *KeyHolder) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
 }
 
 // HolderWord is the answer of a holder's own shard.
@@ -2323,13 +2332,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcels\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x123\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holderB\r\n" +
-	"\vdestination\"W\n" +
+	"\vdestination\"i\n" +
 	"\tKeyHolder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x03 \x01(\tR\n" +
-	"commitment\"P\n" +
+	"commitment\x12\x10\n" +
+	"\x03own\x18\x04 \x01(\bR\x03own\"P\n" +
 	"\n" +
 	"HolderWord\x12)\n" +
 	"\x02of\x18\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\x02of\x12\x17\n" +
