@@ -41,7 +41,8 @@ func isTime(t reflect.Type) bool {
 
 func (c codec[T]) encode(value *T) ([]byte, error) {
 	if c.binary {
-		return any(value).(encoding.BinaryMarshaler).MarshalBinary()
+		data, err := any(value).(encoding.BinaryMarshaler).MarshalBinary()
+		return bytes.Clone(data), err // It may be part of the state, which a later event changes.
 	}
 	if c.role.exact {
 		return exactjson.Marshal(value)
@@ -52,7 +53,7 @@ func (c codec[T]) encode(value *T) ([]byte, error) {
 func (c codec[T]) decode(data []byte) (value T, err error) {
 	switch {
 	case c.binary:
-		err = any(&value).(encoding.BinaryUnmarshaler).UnmarshalBinary(data)
+		err = any(&value).(encoding.BinaryUnmarshaler).UnmarshalBinary(bytes.Clone(data)) // If it keeps them, apply may write to them.
 	case c.role.exact:
 		if err = decodeStrictly(exactjson.JSON(data), &value); err == nil {
 			err = exactjson.Patch(data, &value)

@@ -13,6 +13,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Prometheus has no figures from any Tessel server"}
+      - alert: TesselSiteUnknown
+        expr: min by (site) (tessel_site_unknown) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No running server of {{ $labels.site }} has the site's map"}
       - alert: TesselShardDown
         expr: min by (site) (tessel_shards_leaderless) > 0
         for: 15s

@@ -17,6 +17,18 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: Some shards of east have fewer than three copies}
+  - name: the only server that runs has an empty disk, and so has one of a sound site
+    interval: 1m
+    input_series:
+      - {series: 'tessel_site_unknown{site="east", instance="s1"}', values: 1+0x10}
+      - {series: 'tessel_site_unknown{site="west", instance="w1"}', values: 1+0x10}
+      - {series: 'tessel_site_unknown{site="west", instance="w2"}', values: 0+0x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TesselSiteUnknown
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: No running server of east has the site's map}
   - name: every server of one site is down, and one of another
     interval: 1m
     input_series:

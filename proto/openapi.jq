@@ -3,7 +3,7 @@
 def inline_data:
   if .properties.data.format == "byte" then
     .properties.data = {description: ([.properties.data.description, "Any JSON value, inline."] | map(values) | join(" "))}
-    | .properties.data_base64 = {type: "string", format: "byte", description: "In place of data, for bytes that are not JSON."}
+    | .properties.data_base64 = {type: "string", format: "byte", description: "In place of data, for bytes that are not JSON. Beside it, for JSON with white space."}
   else . end;
 
 def unwrap_stream:

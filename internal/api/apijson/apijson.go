@@ -3,7 +3,7 @@
 // holds JSON, and "data_base64" when it does not.
 //
 // Inline JSON keeps its numbers, escapes and key order. Only the white space
-// between its tokens is dropped.
+// between its tokens is dropped, and data that has any is given in both forms.
 //
 // It translates to and from a message's binary form, which spares it reflection; see journal/other-interfaces.md.
 package apijson

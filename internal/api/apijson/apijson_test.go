@@ -40,7 +40,7 @@ func TestLooseInput(t *testing.T) {
 
 func TestWhatCountsAsJSON(t *testing.T) {
 	for data, want := range map[string]string{
-		"{\n \"a\": 1\n}\n":      `{"data":{"a":1}}`,
+		"{\n \"a\": 1\n}\n":      `{"data_base64":"ewogImEiOiAxCn0K","data":{"a":1}}`,
 		" 1":                     `{"data_base64":"IDE="}`,
 		"\"\xff\"":               `{"data_base64":"Iv8i"}`,
 		"1 2":                    `{"data_base64":"MSAy"}`,
@@ -85,4 +85,17 @@ func TestAnyDataSurvives(t *testing.T) {
 		require.NoError(t, apijson.Unmarshal(document, &got))
 		require.True(t, proto.Equal(sent, &got), "%s", document)
 	})
+}
+
+func TestJSONWithWhiteSpaceIsGivenInBothForms(t *testing.T) {
+	event := &tesselv1.Event{Data: []byte("{\"gate\": 4}\n")}
+	const exact, inline = `"data_base64":"eyJnYXRlIjogNH0K"`, `"data":{"gate":4}`
+	text, err := apijson.Marshal(event)
+	require.NoError(t, err)
+	require.Equal(t, "{"+exact+","+inline+"}", string(text))
+	for _, both := range []string{string(text), "{" + inline + "," + exact + "}"} {
+		again := new(tesselv1.Event)
+		require.NoError(t, apijson.Unmarshal([]byte(both), again))
+		require.Equal(t, event.Data, again.Data)
+	}
 }

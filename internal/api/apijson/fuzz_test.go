@@ -1,8 +1,6 @@
 package apijson_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +31,7 @@ func FuzzUnmarshal(f *testing.F) {
 	})
 }
 
-// Any bytes can be shown, and come back the same unless they are JSON with space in it.
+// Any bytes can be shown, and come back the same.
 func FuzzData(f *testing.F) {
 	f.Add([]byte(` {"a": 1}`))
 	f.Add([]byte("\xff 1"))
@@ -42,9 +40,6 @@ func FuzzData(f *testing.F) {
 		require.NoError(t, err)
 		var again tesselv1.Event
 		require.NoError(t, apijson.Unmarshal(written, &again))
-		if compact := new(bytes.Buffer); !bytes.Equal(data, again.Data) {
-			require.NoError(t, json.Compact(compact, data))
-			require.Equal(t, compact.Bytes(), again.Data)
-		}
+		require.Equal(t, string(data), string(again.Data))
 	})
 }

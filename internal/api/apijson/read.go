@@ -31,6 +31,7 @@ func (r *reader) message(l *layout) error {
 		return fmt.Errorf("%s must be a JSON object", cmp.Or(r.pathTo(nil), "the document"))
 	}
 	var room [16]*field
+	var dataKey, data []byte // Data may come in both forms, as it is written.
 	seen, oneofs := room[:0], []protoreflect.OneofDescriptor(nil)
 	for r.at++; r.more(); {
 		key := unquote(r.next())
@@ -40,7 +41,7 @@ func (r *reader) message(l *layout) error {
 		if f == nil {
 			return fmt.Errorf("unknown field %.100q; the fields there are %s", r.pathTo(key), l.names())
 		}
-		if slices.Contains(seen, f) {
+		if slices.Contains(seen, f) && (!f.data || bytes.Equal(key, dataKey) || dataKey == nil) {
 			return fmt.Errorf("duplicate field %q", key)
 		}
 		seen = append(seen, f)
@@ -54,11 +55,32 @@ func (r *reader) message(l *layout) error {
 			}
 			oneofs = append(oneofs, oneof)
 		}
+		start := len(r.out)
 		if err := r.field(l, f, key); err != nil {
 			return err
 		}
+		switch {
+		case !f.data:
+		case dataKey == nil:
+			dataKey, data = key, r.bytesAt(start)
+		case !sameButForSpace(data, r.bytesAt(start)):
+			return fmt.Errorf("duplicate field %q, which differs from %q", key, dataKey)
+		case string(key) == inlineKey:
+			r.out = r.out[:start] // The other form is exact.
+		}
 	}
 	return nil
+}
+
+// bytesAt returns the value of the bytes field that was written at an offset.
+func (r *reader) bytesAt(offset int) []byte {
+	_, _, tag := protowire.ConsumeTag(r.out[offset:])
+	value, _ := protowire.ConsumeBytes(r.out[offset+max(tag, 0):])
+	return value
+}
+
+func sameButForSpace(a, b []byte) bool {
+	return HoldsJSON(a) && HoldsJSON(b) && bytes.Equal(appendCompact(nil, a), appendCompact(nil, b))
 }
 
 func (r *reader) field(l *layout, f *field, key []byte) error {

@@ -143,6 +143,9 @@ func (w *writer) data(data []byte) {
 		w.key(base64Key)
 		w.base64(data)
 	case s.spaced:
+		w.key(base64Key)
+		w.base64(data)
+		w.out = append(w.out, ',')
 		w.key(inlineKey)
 		w.out = appendCompact(w.out, data)
 	default:

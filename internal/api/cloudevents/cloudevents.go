@@ -47,9 +47,12 @@ func Of(entries ...*tesselv1.FeedEntry) iter.Seq[Event] {
 				// A restored site uses positions again, so the id has some of the hash too.
 				e.ID = fmt.Sprintf("%d-%d-%.8x", e.Position, i, fed.Hash)
 				e.Type, e.Version = text(cmp.Or(event.Type, untyped)), event.Version
-				if apijson.HoldsJSON(event.Data) {
+				switch isJSON := apijson.HoldsJSON(event.Data); {
+				case isJSON && fitsOnALine(event.Data):
 					e.ContentType, e.Data = "application/json", event.Data
-				} else if len(event.Data) > 0 {
+				case isJSON:
+					e.ContentType, e.Binary = "application/json", event.Data
+				case len(event.Data) > 0:
 					e.ContentType, e.Binary = "application/octet-stream", event.Data
 				}
 				if !yield(e) {
@@ -58,6 +61,11 @@ func Of(entries ...*tesselv1.FeedEntry) iter.Seq[Event] {
 			}
 		}
 	}
+}
+
+// fitsOnALine reports whether JSON can be given inline with every byte. An event may not have both forms.
+func fitsOnALine(data []byte) bool {
+	return !bytes.ContainsAny(data, "\t\r\n") && len(bytes.Trim(data, " ")) == len(data)
 }
 
 func sharedBy(fed *tesselv1.FeedEntry) Event {
@@ -97,8 +105,16 @@ func Marshal(event Event) ([]byte, error) {
 	var line bytes.Buffer
 	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(event)
-	return bytes.TrimSuffix(line.Bytes(), []byte("\n")), err
+	data := event.Data
+	event.Data = nil // The encoder would drop its spaces.
+	if err := encoder.Encode(event); err != nil {
+		return nil, err
+	}
+	open := bytes.TrimSuffix(line.Bytes(), []byte("}\n"))
+	if len(data) > 0 {
+		open = append(append(open, `,"data":`...), data...)
+	}
+	return append(open, '}'), nil
 }
 
 // Batch is the events of some entries, as an array on one line.

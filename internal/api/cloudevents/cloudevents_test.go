@@ -19,7 +19,7 @@ func TestEventsKeepTheRulesOfTheFormat(t *testing.T) {
 		&tesselv1.FeedEntry{Subject: "yard/log/idle", Hash: hash, Entry: &tesselv1.Entry{Position: 1}},
 		&tesselv1.FeedEntry{Subject: "yard/log/K 1/é?#%\uFFFF", Hash: hash, Entry: &tesselv1.Entry{
 			Position: 1 << 40, Epoch: 2, Time: timestamppb.New(time.Date(2027, 1, 5, 6, 7, 8, 9e6, time.UTC)),
-			Events: []*tesselv1.Event{{Type: "arrived", Version: 1 << 31, Data: []byte("{\r\n\"gate\": 12345678901234567890}")}},
+			Events: []*tesselv1.Event{{Type: "arrived", Version: 1 << 31, Data: []byte(`{"gate": 12345678901234567890}`)}},
 		}},
 		&tesselv1.FeedEntry{Subject: "yard/log/b", Hash: hash, Entry: &tesselv1.Entry{
 			Position: 3, Epoch: 1, Events: []*tesselv1.Event{{Type: "a\nb\u0085", Data: []byte{0xff}}, {}, {Type: "c", Data: []byte("null")}},
@@ -34,7 +34,12 @@ func TestEventsKeepTheRulesOfTheFormat(t *testing.T) {
 		{`+b+`,"id":"3-0-3031323334353637","type":"a%0Ab%C2%85","datacontenttype":"application/octet-stream","data_base64":"/w=="},
 		{`+b+`,"id":"3-1-3031323334353637","type":"tessel.untyped"},
 		{`+b+`,"id":"3-2-3031323334353637","type":"c","datacontenttype":"application/json","data":null}]`, line.String())
-	require.Contains(t, line.String(), `{"gate":12345678901234567890}`, "data must stay on the line, and keep its digits")
+	require.Contains(t, line.String(), `{"gate": 12345678901234567890}`, "data must keep its spaces and digits")
+
+	line.Reset()
+	_, err = Batch{{Subject: "yard/log/b", Entry: &tesselv1.Entry{Events: []*tesselv1.Event{{Data: []byte("{\r\n}")}}}}}.WriteTo(&line)
+	require.NoError(t, err)
+	require.Contains(t, line.String(), `"datacontenttype":"application/json","data_base64":"ew0KfQ=="}]`, "data must stay on the line, and keep its bytes")
 
 	line.Reset()
 	_, err = Batch{}.WriteTo(&line)

@@ -142,7 +142,7 @@ func TestUnfinishedBodiesAreBoundedInAll(t *testing.T) {
 			}
 			r.requireBoundedMemory()
 			r.requireServed()
-			require.Equal(r, "400 invalid", r.answer(last))
+			require.Equal(r, "503 unavailable", r.answer(last))
 			time.Sleep(time.Second)
 			require.Zero(r, r.gateway.Held())
 		})

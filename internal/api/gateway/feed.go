@@ -93,12 +93,9 @@ func (s *service) serveFeed(w http.ResponseWriter, r *http.Request, _ map[string
 	if err == nil || torn {
 		return
 	}
-	// A browser never reconnects after a status other than 200.
-	if refused := refusal.From(err); started || resumed != "" && refused.Retryable() {
-		_, _ = io.WriteString(w, "event: refusal\ndata: ")
-		writeJSON(w, bodyOf(refused))
-		_, _ = io.WriteString(w, "\n")
+	if started {
+		writeRefusalEvent(w, refusal.From(err))
 	} else {
-		writeError(w, refused)
+		writeErrorFor(w, r, refusal.From(err))
 	}
 }

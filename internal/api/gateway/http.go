@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
@@ -49,7 +50,7 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 					w.Header().Set("Connection", "close")
 					_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(lingerTimeout))
 				}
-				writeError(timedWriter{w, from}, err)
+				writeErrorFor(timedWriter{w, from}, r, err)
 			}
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -58,6 +59,22 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
+}
+
+// writeErrorFor tells a feed that resumes of a retryable error as an event, since a browser never reconnects after a status other than 200.
+func writeErrorFor(w http.ResponseWriter, r *http.Request, err error) {
+	if refused := refusal.From(err); r.URL.Path == "/v1/feed" && r.Header.Get("Last-Event-ID") != "" && refused.Retryable() {
+		startStream(w, "text/event-stream")
+		writeRefusalEvent(w, refused)
+		return
+	}
+	writeError(w, err)
+}
+
+func writeRefusalEvent(w http.ResponseWriter, refused *tesselv1.Refusal) {
+	_, _ = io.WriteString(w, "event: refusal\ndata: ")
+	writeJSON(w, bodyOf(refused))
+	_, _ = io.WriteString(w, "\n")
 }
 
 // requestKey finds the *http.Request in a call's context.
@@ -95,7 +112,7 @@ func (b *heldBody) read(w http.ResponseWriter, r *http.Request) error {
 		return bodyTooLarge()
 	}
 	if err != nil {
-		return refusal.New(refusal.Invalid, "cannot read the body: %v", err)
+		return refusal.New(refusal.Unavailable, "the body did not arrive whole: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	r.Body = io.NopCloser(bytes.NewReader(body))

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-const fileFormat = 1
+// fileFormat names what an entry's readable form has, so it rises whenever an entry gains a field.
+const fileFormat = 2
 
 // Title is the first line of an exported journal. Each later line is a JournalEntry with its raw bytes.
 type Title struct {
@@ -28,10 +28,11 @@ func NewTitle(head Head) Title { return Title{fileFormat, head} }
 // The file may have gained a byte order mark, CRLF or blank lines, or be in UTF-16.
 func File(file io.Reader) (Head, error) {
 	in := newLines(file)
-	head, err := readTitle(in)
+	title, err := readTitle(in)
 	if err != nil {
 		return Head{}, err
 	}
+	head := title.Head
 	for c := NewChain(head.Subject); ; {
 		var broken *Break
 		switch line, err := in.next(); {
@@ -42,7 +43,7 @@ func File(file io.Reader) (Head, error) {
 		case err != nil:
 			return head, err
 		default:
-			broken = c.addLine(line, head)
+			broken = c.addLine(line, title)
 		}
 		if broken != nil {
 			broken.Line = in.number
@@ -51,46 +52,45 @@ func File(file io.Reader) (Head, error) {
 	}
 }
 
-func readTitle(in *lines) (Head, error) {
-	var title Title
+func readTitle(in *lines) (title Title, _ error) {
 	line, err := in.next()
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
-		return Head{}, err
+		return title, err
 	case json.Unmarshal(line, &title) != nil || title.Format == 0:
-		return Head{}, errors.New("it does not start with the line that tessel journal export writes first")
-	case title.Format != fileFormat:
-		return Head{}, fmt.Errorf("it has format %d, and this version reads only format %d", title.Format, fileFormat)
+		return title, errors.New("it does not start with the line that tessel journal export writes first")
+	case title.Format < 1 || title.Format > fileFormat:
+		return title, fmt.Errorf("it has format %d, and this version reads only formats 1 to %d", title.Format, fileFormat)
 	}
-	_, err = subject.Parse(title.Subject)
-	return title.Head, err
+	if _, err = subject.Parse(title.Subject); err != nil {
+		return title, err
+	}
+	// A struct takes duplicates, other keys and any case, which other readers would read otherwise.
+	if again, err := json.Marshal(title); err != nil || !reflect.DeepEqual(parse(again), parse(line)) {
+		return title, errors.New("its first line must have tessel_journal, subject, position and hash, once each, and nothing else")
+	}
+	return title, nil
 }
 
-func (c *Chain) addLine(line []byte, head Head) *Break {
-	// A struct would take "Entry" for "entry", and so check what other readers do not see.
-	var fields map[string]json.RawMessage
-	var raw, hash []byte
+func (c *Chain) addLine(line []byte, title Title) *Break {
+	fields, isObject := parse(line).(object)
+	raw, rawOK := fields.bytes("raw")
+	hash, hashOK := fields.bytes("hash")
 	switch {
-	case c.position == head.Position:
-		return c.breaks("the file goes on, though its first line says that the journal ends at %d", head.Position)
-	case json.Unmarshal(line, &fields) != nil:
+	case c.position == title.Position:
+		return c.breaks("the file goes on, though its first line says that the journal ends at %d", title.Position)
+	case !isObject:
 		return c.breaks("its line is cut short, or is not a JSON object")
-	case len(fields) != 3 || json.Unmarshal(fields["raw"], &raw) != nil || json.Unmarshal(fields["hash"], &hash) != nil:
+	case len(fields) != 3 || !rawOK || !hashOK:
 		return c.breaks("its line must have entry, hash and raw, the last two in base64, and nothing else")
 	}
 	return c.add(raw, hash, func(hashed *tesselv1.Entry) bool {
-		shown, err := apijson.Marshal(hashed)
-		return err == nil && sameJSON(shown, fields["entry"])
+		text, err := apijson.Marshal(hashed)
+		shown, _ := fields.get("entry")
+		want := parse(text)
+		if title.Format == 1 {
+			want = asFormat1(hashed.ProtoReflect().Descriptor(), want, shown)
+		}
+		return err == nil && reflect.DeepEqual(want, shown)
 	})
-}
-
-// sameJSON allows for other white space, escapes and order of keys.
-func sameJSON(a, b []byte) bool {
-	decode := func(text []byte) (value any) {
-		decoder := json.NewDecoder(bytes.NewReader(text))
-		decoder.UseNumber()
-		_ = decoder.Decode(&value) // A failure leaves nil, which no entry is.
-		return value
-	}
-	return bytes.Equal(a, b) || reflect.DeepEqual(decode(a), decode(b))
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ const job = "yard/job/é 1"
 func journal(forgedFrom uint64) (links []*tesselv1.JournalEntry) {
 	hash := chain.Origin(job)
 	for position := uint64(1); position <= 5; position++ {
-		entry := &tesselv1.Entry{Position: position, Events: []*tesselv1.Event{{Type: "paid", Data: []byte(`{ "sum": 10, "to": "<é>" }`)}, {Data: []byte{0xff}}}}
+		entry := &tesselv1.Entry{Position: position, Events: []*tesselv1.Event{{Type: "paid", Data: []byte(`{ "sum": 10, "to": "<é>" }`)}, {Data: []byte{0xff}}, {Data: []byte(`{"note":"\ud800"}`)}}}
 		if position >= forgedFrom {
 			entry.Epoch = 9
 		}
@@ -74,6 +75,9 @@ func TestTheFirstBadPositionIsNamed(t *testing.T) {
 		position, line int
 	}{
 		{"readable form differs", with(3, strings.Replace(good[3], `"sum":10`, `"sum":11`, 1)), 3, 4},
+		{"readable form differs", with(3, strings.Replace(good[3], `"sum":10`, `"sum":11,"sum":10`, 1)), 3, 4},
+		{"readable form differs", with(3, strings.Replace(good[3], `"note":"\ud800"`, `"note":"\ud801"`, 1)), 3, 4},
+		{"nothing else", with(3, `{"entry":{},`+good[3][1:]), 3, 4},
 		{"nothing else", with(3, `{"entry":{},`+strings.Replace(good[3][1:], "entry", "Entry", 1)), 3, 4},
 		{"raw bytes are missing", with(2, `{"entry":{},"hash":null,"raw":null}`), 2, 3},
 		{"hash does not follow", with(3, forged[3]), 4, 5},
@@ -99,13 +103,33 @@ func TestWhatCannotBeReadIsNotCalledBroken(t *testing.T) {
 	for want, file := range map[string]io.Reader{
 		"does not start":     strings.NewReader(""),
 		"export writes":      strings.NewReader(good[1]),
-		"has format 2":       strings.NewReader(`{"tessel_journal":2}`),
+		"has format 3":       strings.NewReader(`{"tessel_journal":3}`),
+		"once each":          strings.NewReader(`{"position":"9",` + strings.Join(good, "\n")[1:]),
 		"not site/kind/name": strings.NewReader(`{"tessel_journal":1}`),
 		"disk failed":        io.MultiReader(strings.NewReader(good[0]+"\n"+good[1][:9]), iotest.ErrReader(errors.New("disk failed"))),
 	} {
 		_, err := File(file)
 		require.ErrorContains(t, err, want)
 		require.NotErrorAs(t, err, new(*Break))
+	}
+}
+
+func TestAnExportByAnEarlierReleaseIsWhole(t *testing.T) {
+	raw := pb.Encode(&tesselv1.Entry{Position: 1, NewForm: true, Events: []*tesselv1.Event{{Type: "paid", Data: []byte(`{ "new_form": 1 }`)}},
+		Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{Basis: tesselv1.Basis_KEY_CLOSED}}}}})
+	hash := chain.Next(chain.Origin(job), raw)
+	check := func(format int, data, basis, more string) error {
+		title, err := json.Marshal(Title{format, Head{job, 1, hash[:]}})
+		require.NoError(t, err)
+		_, err = File(strings.NewReader(fmt.Sprintf(`%s
+			{"entry":{"position":"1","events":[{"type":"paid","data":%s}],"commitments":[{"id":"c","settle":{"basis":%s}}]%s},"hash":%q,"raw":%q}`,
+			title, data, basis, more, base64.StdEncoding.EncodeToString(hash[:]), base64.StdEncoding.EncodeToString(raw))))
+		return err
+	}
+	require.NoError(t, check(1, `{"new_form":1}`, `5`, ``))
+	require.NoError(t, check(1, `{"new_form":1}`, `"KEY_CLOSED"`, `,"new_form":true`))
+	for _, err := range []error{check(2, `{"new_form":1}`, `5`, ``), check(1, `{}`, `5`, ``), check(1, `{"new_form":1}`, `4`, ``), check(1, `{"new_form":1}`, `5`, `,"new_form":false`)} {
+		require.ErrorContains(t, err, "readable form differs")
 	}
 }
 

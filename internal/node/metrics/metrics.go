@@ -60,13 +60,27 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
 	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
+	var unknown int64
+	if !knowsSite(status) {
+		unknown = 1
+	}
+	out.gauge("site_unknown", "1 while this server has no map of its site.", unknown)
 	s.shards(out, status)
 	s.hosts(out, status)
 	s.breakers(out, status)
 	history(out, status)
 	stalled(out, status.Stalled)
-	archive(out, status.Archive, time.Now().Add(-s.Skew()))
+	archive(out, status, time.Now().Add(-s.Skew()))
 	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())
+}
+
+func knowsSite(status *tesselv1.SiteStatus) bool { return len(status.Shards) > 0 }
+
+// siteGauge is left out by a server with no map. Alerts take the least over a site, so its zero would silence them.
+func (out sink) siteGauge(status *tesselv1.SiteStatus, name, help string, value int64) {
+	if knowsSite(status) {
+		out.gauge(name, help, value)
+	}
 }
 
 func history(out sink, status *tesselv1.SiteStatus) {
@@ -105,8 +119,8 @@ func (s Server) shards(out sink, status *tesselv1.SiteStatus) {
 		}
 	}
 	out.gauge("shards_led", "Shards that this server leads.", led)
-	out.gauge("shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
-	out.gauge("shards_degraded", "Shards of the site that are not known to have three current copies.", degraded)
+	out.siteGauge(status, "shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
+	out.siteGauge(status, "shards_degraded", "Shards of the site that are not known to have three current copies.", degraded)
 	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.Open)
 	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.InDoubt)
 	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.Overdue)
@@ -130,7 +144,7 @@ func (s Server) hosts(out sink, status *tesselv1.SiteStatus) {
 			silentTractors++
 		}
 	}
-	out.gauge("servers_silent", "Servers of the site that this one does not hear.", silentServers)
+	out.siteGauge(status, "servers_silent", "Servers of the site that this one does not hear.", silentServers)
 	out.gauge("disk_trouble", "1 while this server's disk is stalled, full or damaged.", unwell)
 	out.gauge("server_slow", "1 while this server has given up its work because it is much slower than its peers.", slow)
 	out.gauge("tractors", "Tractors that the site knows.", int64(len(status.Tractors)))

@@ -44,7 +44,7 @@ const shownInline = 100;
 /** The data of an event, promise or reply. A long one is folded, and laid out only when it is opened. */
 export function payload(holder) {
   if (holder?.data === undefined && !holder?.data_base64) return null;
-  const text = indent => visible(holder.data_base64 ? `base64 ${holder.data_base64}` : JSON.stringify(holder.data, null, indent));
+  const text = indent => visible(holder.data === undefined ? `base64 ${holder.data_base64}` : JSON.stringify(holder.data, null, indent));
   const line = text();
   if (line.length <= shownInline) return el('code.soft', line);
   const whole = el('pre');
