@@ -857,7 +857,9 @@ type Timer struct {
 	Command string                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, a timer that is due also waits for this.
-	When          *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
+	When *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
+	// Set by an echo whose handler would have chosen a shorter wait when the earlier site ran it: that wait.
+	EarlierWaitMs uint64 `protobuf:"varint,220,opt,name=earlier_wait_ms,json=earlierWaitMs,proto3" json:"earlier_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +927,13 @@ func (x *Timer) GetWhen() *TractorPresence {
 		return x.When
 	}
 	return nil
+}
+
+func (x *Timer) GetEarlierWaitMs() uint64 {
+	if x != nil {
+		return x.EarlierWaitMs
+	}
+	return 0
 }
 
 // TractorPresence says that the tractor of a subject in the same site is silent, or else that it is heard.
@@ -1129,13 +1138,14 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd0\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
-	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
+	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\x12'\n" +
+	"\x0fearlier_wait_ms\x18\xdc\x01 \x01(\x04R\rearlierWaitMs\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +

@@ -283,6 +283,7 @@ func (m *Timer) CloneVT() *Timer {
 	r.Due = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Due).CloneVT())
 	r.Command = m.Command
 	r.When = m.When.CloneVT()
+	r.EarlierWaitMs = m.EarlierWaitMs
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1086,6 +1087,13 @@ func (m *Timer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierWaitMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.When != nil {
 		size, err := m.When.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1555,6 +1563,9 @@ func (m *Timer) SizeVT() (n int) {
 	if m.When != nil {
 		l = m.When.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EarlierWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWaitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3683,6 +3694,25 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWaitMs", wireType)
+			}
+			m.EarlierWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWaitMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6104,6 +6134,25 @@ func (m *Timer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierWaitMs", wireType)
+			}
+			m.EarlierWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierWaitMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -664,6 +664,7 @@ type ReadJournalRequest struct {
 	// The last position that the reader has seen.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// If set, the read is refused unless the entry at that position has this hash.
+	// It is needed if `after` is a position that a restore has used again.
 	AfterHash []byte `protobuf:"bytes,3,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
 	// The most entries in a page. 0 means as many as fit.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -678,8 +679,10 @@ type ReadJournalRequest struct {
 	// The last provisional entry that the reader has seen, and its hash.
 	ProvisionalAfter uint64 `protobuf:"varint,9,opt,name=provisional_after,json=provisionalAfter,proto3" json:"provisional_after,omitempty"`
 	ProvisionalHash  []byte `protobuf:"bytes,10,opt,name=provisional_hash,json=provisionalHash,proto3" json:"provisional_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// `after` only says where to start, and the reader holds nothing from before it. It then needs no hash.
+	AnyHistory    bool `protobuf:"varint,11,opt,name=any_history,json=anyHistory,proto3" json:"any_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadJournalRequest) Reset() {
@@ -782,6 +785,13 @@ func (x *ReadJournalRequest) GetProvisionalHash() []byte {
 	return nil
 }
 
+func (x *ReadJournalRequest) GetAnyHistory() bool {
+	if x != nil {
+		return x.AnyHistory
+	}
+	return false
+}
+
 type JournalPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*JournalEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -793,7 +803,11 @@ type JournalPage struct {
 	Provisional []*JournalEntry `protobuf:"bytes,4,rep,name=provisional,proto3" json:"provisional,omitempty"`
 	// The provisional entries of earlier pages are withdrawn. Any of them that
 	// was saved still comes in `entries`.
-	Withdrawn     bool `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// With from_head: the hash of the entry before this page, to go on with.
+	StartHash []byte `protobuf:"bytes,6,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
+	// Set if the site was restored, and the journal has gone on since. Later positions than this may have had other entries before.
+	RestoredAfter *uint64 `protobuf:"varint,7,opt,name=restored_after,json=restoredAfter,proto3,oneof" json:"restored_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +875,20 @@ func (x *JournalPage) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *JournalPage) GetStartHash() []byte {
+	if x != nil {
+		return x.StartHash
+	}
+	return nil
+}
+
+func (x *JournalPage) GetRestoredAfter() uint64 {
+	if x != nil && x.RestoredAfter != nil {
+		return *x.RestoredAfter
+	}
+	return 0
 }
 
 type ListRejectedRequest struct {
@@ -1503,7 +1531,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"ActionWait\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12!\n" +
 	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xc7\x02\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xe8\x02\n" +
 	"\x12ReadJournalRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
@@ -1516,13 +1544,19 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12+\n" +
 	"\x11provisional_after\x18\t \x01(\x04R\x10provisionalAfter\x12)\n" +
 	"\x10provisional_hash\x18\n" +
-	" \x01(\fR\x0fprovisionalHash\"\xde\x01\n" +
+	" \x01(\fR\x0fprovisionalHash\x12\x1f\n" +
+	"\vany_history\x18\v \x01(\bR\n" +
+	"anyHistory\"\xbc\x02\n" +
 	"\vJournalPage\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.tessel.v1.JournalEntryR\aentries\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12/\n" +
 	"\bsnapshot\x18\x03 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x129\n" +
 	"\vprovisional\x18\x04 \x03(\v2\x17.tessel.v1.JournalEntryR\vprovisional\x12\x1c\n" +
-	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\"d\n" +
+	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\x12\x1d\n" +
+	"\n" +
+	"start_hash\x18\x06 \x01(\fR\tstartHash\x12*\n" +
+	"\x0erestored_after\x18\a \x01(\x04H\x00R\rrestoredAfter\x88\x01\x01B\x11\n" +
+	"\x0f_restored_after\"d\n" +
 	"\x13ListRejectedRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -1726,6 +1760,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_tractor_proto_init()
+	file_tessel_v1_subjects_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tessel_v1_subjects_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1439,6 +1439,12 @@ type Parcels struct {
 	Parcels     []*Parcel             `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
 	// To another site: the era that the sender believes it to be in. A site of any other takes nothing.
 	ToEra uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
+	// To another site: the epoch floor of the shard that sends, and where the sender's journal went on after each restore.
+	FromFloor uint64      `protobuf:"varint,220,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
+	FromEras  []*EraStart `protobuf:"bytes,221,rep,name=from_eras,json=fromEras,proto3" json:"from_eras,omitempty"`
+	// To another site: earlier parcels, which only the sender's journal still has, may have to go first.
+	// With no parcels, this asks for the receiver's marks.
+	Gap bool `protobuf:"varint,222,opt,name=gap,proto3" json:"gap,omitempty"`
 	// For a key: what its holder's shard has said, since these parcels were saved. No claim is denied without it.
 	Holder        *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1519,6 +1525,27 @@ func (x *Parcels) GetToEra() uint64 {
 		return x.ToEra
 	}
 	return 0
+}
+
+func (x *Parcels) GetFromFloor() uint64 {
+	if x != nil {
+		return x.FromFloor
+	}
+	return 0
+}
+
+func (x *Parcels) GetFromEras() []*EraStart {
+	if x != nil {
+		return x.FromEras
+	}
+	return nil
+}
+
+func (x *Parcels) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
 }
 
 func (x *Parcels) GetHolder() *HolderWord {
@@ -1668,6 +1695,123 @@ func (x *HolderWord) GetGaveUp() bool {
 	return false
 }
 
+// EraStart says that a journal's entries after a position were written since the restore that had this epoch floor.
+type EraStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraStart) Reset() {
+	*x = EraStart{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraStart) ProtoMessage() {}
+
+func (x *EraStart) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
+func (*EraStart) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *EraStart) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *EraStart) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// Marks is what a receiver keeps of a sender in another site.
+type Marks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last parcel that it took of each era, without its content.
+	Last []*Parcel `protobuf:"bytes,1,rep,name=last,proto3" json:"last,omitempty"`
+	// The highest from_floor that it has met. No earlier site of the sender's delivers any more.
+	FromFloor uint64 `protobuf:"varint,2,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
+	// Eras below this one count as taken whole, since a version that kept one mark has forgotten theirs.
+	OldestEra     uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marks) Reset() {
+	*x = Marks{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marks) ProtoMessage() {}
+
+func (x *Marks) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marks.ProtoReflect.Descriptor instead.
+func (*Marks) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Marks) GetLast() []*Parcel {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Marks) GetFromFloor() uint64 {
+	if x != nil {
+		return x.FromFloor
+	}
+	return 0
+}
+
+func (x *Marks) GetOldestEra() uint64 {
+	if x != nil {
+		return x.OldestEra
+	}
+	return 0
+}
+
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's entry, and the parcel's place in it.
@@ -1684,14 +1828,16 @@ type Parcel struct {
 	// As in tessel.v1.Entry, for the step that handles the message.
 	EchoMs uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// To another site: that site's era when the parcel first set out. It may have been taken then, and forgotten.
-	FirstSentIn   uint64 `protobuf:"varint,170,opt,name=first_sent_in,json=firstSentIn,proto3" json:"first_sent_in,omitempty"`
+	FirstSentIn uint64 `protobuf:"varint,170,opt,name=first_sent_in,json=firstSentIn,proto3" json:"first_sent_in,omitempty"`
+	// Rises when the sender's shard is forced to go on without saved steps, and so uses their positions again.
+	Leaps         uint64 `protobuf:"varint,220,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1849,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1862,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1788,6 +1934,13 @@ func (x *Parcel) GetFirstSentIn() uint64 {
 	return 0
 }
 
+func (x *Parcel) GetLeaps() uint64 {
+	if x != nil {
+		return x.Leaps
+	}
+	return 0
+}
+
 type isParcel_Content interface {
 	isParcel_Content()
 }
@@ -1833,7 +1986,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1998,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2011,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -1972,14 +2125,16 @@ type Result struct {
 	// For a BeginDecisionRequest.
 	Token *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// Never leaves the leader: the command cannot be judged without these, and is to be proposed again with them.
-	Lacks         []*Excerpt `protobuf:"bytes,160,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks []*Excerpt `protobuf:"bytes,160,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// For Parcels that ask for them.
+	Marks         *Marks `protobuf:"bytes,220,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2146,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2159,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -2126,23 +2281,32 @@ func (x *Result) GetLacks() []*Excerpt {
 	return nil
 }
 
+func (x *Result) GetMarks() *Marks {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // Sending tells a shard the era of another site, and which parcels are about to set out for it.
 type Sending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	// A queue, if any, and the last of those parcels.
-	From          string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
-	Index         uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	From     string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To       string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	Index    uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// In place of parcels: the site has, in this era, all that has left that queue and is no longer kept.
+	GapClosed     bool `protobuf:"varint,220,opt,name=gap_closed,json=gapClosed,proto3" json:"gap_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2318,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2331,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sending) GetSite() string {
@@ -2210,6 +2374,13 @@ func (x *Sending) GetIndex() uint32 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Sending) GetGapClosed() bool {
+	if x != nil {
+		return x.GapClosed
+	}
+	return false
 }
 
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
@@ -2324,13 +2495,17 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"ifAwaiting\x12\x14\n" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x18\n" +
 	"\acurrent\x18\b \x01(\bR\acurrent\x12\x18\n" +
-	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\xd1\x01\n" +
+	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\xbc\x02\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
 	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x120\n" +
 	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcels\x12\x16\n" +
-	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x123\n" +
+	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x12\x1e\n" +
+	"\n" +
+	"from_floor\x18\xdc\x01 \x01(\x04R\tfromFloor\x126\n" +
+	"\tfrom_eras\x18\xdd\x01 \x03(\v2\x18.tessel.cluster.EraStartR\bfromEras\x12\x11\n" +
+	"\x03gap\x18\xde\x01 \x01(\bR\x03gap\x123\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holderB\r\n" +
 	"\vdestination\"i\n" +
 	"\tKeyHolder\x12\x10\n" +
@@ -2343,7 +2518,16 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"HolderWord\x12)\n" +
 	"\x02of\x18\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\x02of\x12\x17\n" +
-	"\agave_up\x18\x02 \x01(\bR\x06gaveUp\"\xf9\x01\n" +
+	"\agave_up\x18\x02 \x01(\bR\x06gaveUp\"6\n" +
+	"\bEraStart\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"q\n" +
+	"\x05Marks\x12*\n" +
+	"\x04last\x18\x01 \x03(\v2\x16.tessel.cluster.ParcelR\x04last\x12\x1d\n" +
+	"\n" +
+	"from_floor\x18\x02 \x01(\x04R\tfromFloor\x12\x1d\n" +
+	"\n" +
+	"oldest_era\x18\x03 \x01(\x04R\toldestEra\"\x90\x02\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -2352,7 +2536,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aunclaim\x18\x05 \x01(\tH\x00R\aunclaim\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x17\n" +
 	"\aecho_ms\x18) \x01(\x04R\x06echoMs\x12#\n" +
-	"\rfirst_sent_in\x18\xaa\x01 \x01(\x04R\vfirstSentInB\t\n" +
+	"\rfirst_sent_in\x18\xaa\x01 \x01(\x04R\vfirstSentIn\x12\x15\n" +
+	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leapsB\t\n" +
 	"\acontent\"\xd1\x01\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
@@ -2362,7 +2547,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xfc\x04\n" +
+	"\vdestination\"\xaa\x05\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -2381,14 +2566,17 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06spared\x18\xc9\x01 \x03(\x04R\x06spared\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
-	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\"\x85\x01\n" +
+	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\x12,\n" +
+	"\x05marks\x18\xdc\x01 \x01(\v2\x15.tessel.cluster.MarksR\x05marks\"\xa5\x01\n" +
 	"\aSending\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\rR\x05index*`\n" +
+	"\x05index\x18\x06 \x01(\rR\x05index\x12\x1e\n" +
+	"\n" +
+	"gap_closed\x18\xdc\x01 \x01(\bR\tgapClosed*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -2411,7 +2599,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -2430,31 +2618,33 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Parcels)(nil),                       // 14: tessel.cluster.Parcels
 	(*KeyHolder)(nil),                     // 15: tessel.cluster.KeyHolder
 	(*HolderWord)(nil),                    // 16: tessel.cluster.HolderWord
-	(*Parcel)(nil),                        // 17: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 18: tessel.cluster.Delivered
-	(*Result)(nil),                        // 19: tessel.cluster.Result
-	(*Sending)(nil),                       // 20: tessel.cluster.Sending
-	(*Slice)(nil),                         // 21: tessel.cluster.Slice
-	(*Segment)(nil),                       // 22: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 23: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 24: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 25: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 26: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),             // 27: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 28: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 29: tessel.v1.InboxItem
-	(*tesselv1.Refusal)(nil),              // 30: tessel.v1.Refusal
-	(*tesselv1.FiredTimer)(nil),           // 31: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 32: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 33: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 34: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 35: tessel.v1.DecisionToken
+	(*EraStart)(nil),                      // 17: tessel.cluster.EraStart
+	(*Marks)(nil),                         // 18: tessel.cluster.Marks
+	(*Parcel)(nil),                        // 19: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 20: tessel.cluster.Delivered
+	(*Result)(nil),                        // 21: tessel.cluster.Result
+	(*Sending)(nil),                       // 22: tessel.cluster.Sending
+	(*Slice)(nil),                         // 23: tessel.cluster.Slice
+	(*Segment)(nil),                       // 24: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 25: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 26: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 27: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 28: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),             // 29: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 30: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 31: tessel.v1.InboxItem
+	(*tesselv1.Refusal)(nil),              // 32: tessel.v1.Refusal
+	(*tesselv1.FiredTimer)(nil),           // 33: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 34: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 35: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 36: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 37: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	21, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	23, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	22, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	23, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	24, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	25, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	4,  // 4: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 5: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 6: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
@@ -2462,40 +2652,43 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	11, // 8: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
 	13, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
 	14, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	18, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	24, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	20, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	26, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 13: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	25, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	27, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
 	8,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	26, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	28, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	12, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	20, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	22, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
 	9,  // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	27, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	28, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	27, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	29, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	29, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	30, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	29, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	31, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
 	9,  // 24: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	30, // 25: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	32, // 25: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
 	9,  // 26: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	31, // 27: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	17, // 28: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	16, // 29: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	15, // 30: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	32, // 31: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	33, // 32: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 33: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	30, // 34: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	34, // 35: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	18, // 36: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	15, // 37: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	35, // 38: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	23, // 39: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 27: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	19, // 28: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	17, // 29: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	16, // 30: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	15, // 31: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	19, // 32: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	34, // 33: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	35, // 34: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 35: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	32, // 36: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	36, // 37: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	20, // 38: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	15, // 39: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	37, // 40: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	25, // 41: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	18, // 42: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -2531,12 +2724,12 @@ func file_tessel_cluster_command_proto_init() {
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[18].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[17].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[19].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -2546,7 +2739,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,7 +26,9 @@ const (
 // that only records events leaves it as it is.
 type SubjectRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Where its journal went on after each restore, oldest first.
+	Eras  []*EraStart `protobuf:"bytes,220,rep,name=eras,proto3" json:"eras,omitempty"`
+	Epoch uint64      `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The run that began the epoch, unless it handed over or was taken over.
 	Run      uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	PinnedTo string `protobuf:"bytes,3,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
@@ -92,6 +94,13 @@ func (x *SubjectRow) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SubjectRow.ProtoReflect.Descriptor instead.
 func (*SubjectRow) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SubjectRow) GetEras() []*EraStart {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
 }
 
 func (x *SubjectRow) GetEpoch() uint64 {
@@ -875,13 +884,122 @@ func (x *SiteRow) GetBytes() uint64 {
 	return 0
 }
 
+// UnkeptRow says where a journal has the messages to one receiver in another site that were delivered, and are no longer kept.
+type UnkeptRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The era in which that site is known to have them all.
+	Era           uint64    `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Stretches     []*Unkept `protobuf:"bytes,2,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnkeptRow) Reset() {
+	*x = UnkeptRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnkeptRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnkeptRow) ProtoMessage() {}
+
+func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnkeptRow.ProtoReflect.Descriptor instead.
+func (*UnkeptRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UnkeptRow) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *UnkeptRow) GetStretches() []*Unkept {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+// Unkept is a stretch of those messages, whose parcels have one era and one count of leaps.
+type Unkept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// Without its content.
+	Last          *Parcel `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unkept) Reset() {
+	*x = Unkept{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unkept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unkept) ProtoMessage() {}
+
+func (x *Unkept) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
+func (*Unkept) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Unkept) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *Unkept) GetLast() *Parcel {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xc5\x06\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xf4\x06\n" +
 	"\n" +
-	"SubjectRow\x12\x14\n" +
+	"SubjectRow\x12-\n" +
+	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1b\n" +
 	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12.\n" +
@@ -965,7 +1083,13 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytesB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"S\n" +
+	"\tUnkeptRow\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x124\n" +
+	"\tstretches\x18\x02 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\"[\n" +
+	"\x06Unkept\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12*\n" +
+	"\x04last\x18\x02 \x01(\v2\x16.tessel.cluster.ParcelR\x04lastB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_state_proto_rawDescOnce sync.Once
@@ -979,7 +1103,7 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
 	(*Ouster)(nil),              // 1: tessel.cluster.Ouster
@@ -990,23 +1114,30 @@ var file_tessel_cluster_state_proto_goTypes = []any{
 	(*RequestRow)(nil),          // 6: tessel.cluster.RequestRow
 	(*FormsRow)(nil),            // 7: tessel.cluster.FormsRow
 	(*SiteRow)(nil),             // 8: tessel.cluster.SiteRow
-	(*Tokens)(nil),              // 9: tessel.cluster.Tokens
-	(*tesselv1.Host)(nil),       // 10: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 11: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 12: tessel.v1.Form
+	(*UnkeptRow)(nil),           // 9: tessel.cluster.UnkeptRow
+	(*Unkept)(nil),              // 10: tessel.cluster.Unkept
+	(*EraStart)(nil),            // 11: tessel.cluster.EraStart
+	(*Tokens)(nil),              // 12: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 13: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 14: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 15: tessel.v1.Form
+	(*Parcel)(nil),              // 16: tessel.cluster.Parcel
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
-	1,  // 0: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
-	3,  // 1: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	9,  // 2: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
-	10, // 3: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	11, // 4: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	12, // 5: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
+	1,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
+	3,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
+	12, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	13, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	14, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	15, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	10, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
+	16, // 8: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_state_proto_init() }
@@ -1014,6 +1145,7 @@ func file_tessel_cluster_state_proto_init() {
 	if File_tessel_cluster_state_proto != nil {
 		return
 	}
+	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_site_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1021,7 +1153,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
