@@ -77,9 +77,9 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 func knowsSite(status *tesselv1.SiteStatus) bool { return len(status.Shards) > 0 }
 
 // siteGauge is left out by a server with no map. Alerts take the least over a site, so its zero would silence them.
-func (out sink) siteGauge(status *tesselv1.SiteStatus, name, help string, value int64) {
+func (s sink) siteGauge(status *tesselv1.SiteStatus, name, help string, value int64) {
 	if knowsSite(status) {
-		out.gauge(name, help, value)
+		s.gauge(name, help, value)
 	}
 }
 
