@@ -37,7 +37,7 @@ func (c *Client) open(ctx context.Context, l *link) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err = keys.Greet(ctx, env.HeardConn{Conn: conn, Heard: &l.heard})
+	conn, err = keys.Greet(ctx, env.HeardConn{Conn: countedConn{conn, &l.inflow}, Heard: &l.heard})
 	if err != nil || keys == nil {
 		return conn, err
 	}

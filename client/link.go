@@ -28,7 +28,8 @@ type link struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
-	heard atomic.Bool
+	heard  atomic.Bool
+	inflow inflow
 	// ready wakes the writer.
 	ready syncx.Bell
 
@@ -132,6 +133,6 @@ func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
 		grpc.WithWriteBufferSize(apiwire.BatchBytes),
 		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes),
 		grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiwire.Codec{}), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(&l.inflow), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
 	)
 }

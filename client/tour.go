@@ -29,9 +29,10 @@ type tour struct {
 
 // stay is one attempt. Its context ends when its server breaks or falls silent.
 type stay struct {
-	conn  *grpc.ClientConn
-	ctx   context.Context
-	leave context.CancelFunc
+	conn   *grpc.ClientConn
+	inflow *inflow
+	ctx    context.Context
+	leave  context.CancelFunc
 }
 
 func (c *Client) newTour(req any) *tour {
@@ -100,7 +101,7 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	}
 	t.to.avoid = l.server
 	t.to.attempts++
-	s := &stay{conn: l.conn}
+	s := &stay{conn: l.conn, inflow: &l.inflow}
 	s.ctx, s.leave = context.WithCancel(ctx)
 	stop := context.AfterFunc(l.lively, s.leave)
 	context.AfterFunc(s.ctx, func() { stop() })
@@ -117,9 +118,9 @@ func (t *tour) patience(first time.Duration) time.Duration {
 	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts)
 }
 
-// within ends the stay if wait takes too long.
+// within ends the stay if wait takes too long while no large answer is arriving.
 func (s *stay) within(patience time.Duration, wait func() error) error {
-	defer time.AfterFunc(patience, s.leave).Stop()
+	defer s.inflow.afterLull(patience, s.leave)()
 	return wait()
 }
 

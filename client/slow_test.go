@@ -1,0 +1,90 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// slowConn takes in 50 KB a second.
+type slowConn struct {
+	net.Conn
+	carried *atomic.Int64
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 1000)])
+	time.Sleep(time.Duration(n) * 20 * time.Microsecond)
+	c.carried.Add(int64(n))
+	return n, err
+}
+
+func TestALargePageCrossesASlowLinkOnce(t *testing.T) {
+	const size = 500_000
+	ask := &tesselv1.ReadJournalRequest{Subject: tractor}
+	for name, read := range map[string]func(context.Context, *client.Client) error{
+		"a read": func(ctx context.Context, c *client.Client) error {
+			_, err := c.API().ReadJournal(ctx, ask)
+			return err
+		},
+		"a follower": func(ctx context.Context, c *client.Client) error {
+			for _, err := range c.Follow(ctx, ask) {
+				return err
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				var carried atomic.Int64
+				network := c.net.Boot("client")
+				slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := network.Dial(ctx, address)
+					return slowConn{conn, &carried}, err
+				}))
+				require.NoError(c, err)
+				for _, server := range c.servers {
+					server.OnQuery(func(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
+						if q.GetJournal().GetAfter() > 0 {
+							return gatewaytest.NoQuorum(ctx, shard, q)
+						}
+						entry := &tesselv1.Entry{Position: 1, Events: []*tesselv1.Event{{Data: make([]byte, size)}}}
+						page := &tesselv1.JournalPage{Head: 1, Entries: []*tesselv1.JournalEntry{{Entry: entry, Hash: make([]byte, 32)}}}
+						return &pb.Answer{Answer: &pb.Answer_Journal{Journal: page}}, nil
+					})
+				}
+				err = read(c.within(time.Minute), slow)
+				require.NoError(c, slow.Close())
+				time.Sleep(time.Second)
+				require.NoError(c, err)
+				require.Less(c, carried.Load(), int64(size*1.2))
+			})
+		})
+	}
+}
+
+func TestAReadLeavesAServerThatIsCutOffThoughItsLinkIsBusy(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		busy := c.connect(addresses)
+		c.grow(1)
+		c.servers[0].OnQuery(gatewaytest.NoQuorum)
+		sending := c.within(2 * time.Second)
+		go func() {
+			for sending.Err() == nil {
+				_, _ = busy.Send(sending, &tesselv1.SendRequest{Subject: tractor, Command: "c"})
+			}
+		}()
+		_, err := busy.API().Describe(c.within(1100*time.Millisecond), &tesselv1.DescribeRequest{Subject: tractor})
+		require.NoError(c, err)
+		time.Sleep(2 * time.Second)
+	})
+}
