@@ -18,6 +18,8 @@ type answers struct {
 	// hopeful callers have had no answer, and tracking ones a provisional one. Both are by position.
 	hopeful, tracking []*caller
 	hopeTimer         *time.Timer
+	// spared holds the positions of failures that did not stand, for as long as a caller may have to be told.
+	spared map[uint64]bool
 	// onHost counts the requests that the host has not answered.
 	onHost int
 	// due holds the answers that wait for the lock to be free.
@@ -53,6 +55,14 @@ func saved(receipt *tesselv1.Receipt) *tesselv1.Receipt {
 	return receipt
 }
 
+// asSaved is the last word on a receipt whose step is saved.
+func (l *ledger) asSaved(receipt *tesselv1.Receipt) *tesselv1.Receipt {
+	if l.spared[receipt.Position] {
+		return refusal.Receipt(errQueued(receipt.Refusal))
+	}
+	return saved(receipt)
+}
+
 func rejected(receipt *tesselv1.Receipt) *tesselv1.Receipt {
 	return &tesselv1.Receipt{Status: tesselv1.Status_REJECTED, Position: receipt.Position, Epoch: receipt.Epoch}
 }
@@ -80,7 +90,7 @@ func (l *ledger) give(to func(*tesselv1.Receipt), receipt *tesselv1.Receipt) {
 func (l *ledger) answer(c *caller) {
 	switch position := c.receipt.Position; {
 	case position <= l.saved:
-		l.give(c.first, saved(c.receipt))
+		l.give(c.first, l.asSaved(c.receipt))
 	case l.mirror == nil:
 		l.give(c.first, lostReceipt())
 	case l.inTouch():
@@ -145,7 +155,7 @@ func (l *ledger) passVerdicts() {
 	}
 	for ; decided(l.tracking); l.tracking = l.tracking[1:] {
 		if c := l.tracking[0]; c.receipt.Position <= l.saved {
-			l.give(c.verdict, saved(c.receipt))
+			l.give(c.verdict, l.asSaved(c.receipt))
 		} else {
 			l.give(c.verdict, rejected(c.receipt))
 		}
@@ -154,5 +164,8 @@ func (l *ledger) passVerdicts() {
 	for ; decided(l.hopeful); l.hopeful = l.hopeful[1:] {
 		l.answer(l.hopeful[0])
 		l.hopeful[0] = nil
+	}
+	if l.onHost == 0 || l.mirror == nil {
+		l.spared = nil
 	}
 }

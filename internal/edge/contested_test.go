@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -49,6 +50,43 @@ func TestALookupDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *testing.T
 				receipt, err = y.client.Send(y.ctx, request("shared", "on board"))
 				require.NoError(t, err)
 				require.Equal(t, saved, receipt.Status)
+			})
+		})
+	}
+}
+
+func TestNoConflictIsFinalUntilItIsKnownWhichRequestHasTheID(t *testing.T) {
+	for _, where := range []string{"at a server", "on board"} {
+		t.Run(where, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.goOffline()
+				time.Sleep(5 * time.Second)
+				first, second := tr.request("first"), tr.request("second")
+				second.RequestId, first.QueueSeconds, second.QueueSeconds = first.RequestId, 600, 600
+				_, err := tr.Send(y.ctx, first)
+				require.NoError(t, err)
+				_, err = y.direct().Send(y.ctx, second)
+				require.NoError(t, err)
+
+				api, winner, loser := y.direct(), first, second
+				if where == "on board" {
+					api, winner, loser = tr.ownAPI(), second, first
+					tr.takeOver()
+				}
+				refusedAs := func(code refusal.Code, req *tesselv1.SendRequest) {
+					_, err := api.Send(y.ctx, req)
+					refused, _ := apiwire.FromStatus(err)
+					require.EqualValues(t, code, refused.GetCode())
+				}
+				refusedAs(refusal.Unknown, winner)
+
+				tr.heal()
+				time.Sleep(time.Minute)
+				receipt, err := api.Send(y.ctx, winner)
+				require.NoError(t, err)
+				require.Equal(t, saved, receipt.Status)
+				refusedAs(refusal.IDConflict, loser)
 			})
 		})
 	}

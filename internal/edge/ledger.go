@@ -140,6 +140,8 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 		l.synced, l.saved = r.Progress.Offset, r.Progress.Saved
 	case *pb.SpoolRecord_Restored:
 		l.restored = true
+	case *pb.SpoolRecord_Spared:
+		l.applySpared(r.Spared)
 	case *pb.SpoolRecord_Report:
 	default:
 		return fmt.Errorf("the spool in %s has a kind of record that this version does not know", l.DataDir)
@@ -156,7 +158,8 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 	if entry.Parked != nil {
 		l.parkedAt = step.Position
 	}
-	if entry.Request.GetId() != nil && !l.copies[entry.Takes] {
+	// The entry that clears the copy of a request that has run is not its result.
+	if entry.Request.GetId() != nil && (entry.Takes == 0 || !shard.IsAnsweredAt(entry.Request.Refusal)) {
 		remembered := shard.Remember(entry)
 		remembered.Receipt.ProvisionalRun = entry.Run
 		l.requests.add(remembered, l.Env.Clock.Uptime())

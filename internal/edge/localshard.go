@@ -85,11 +85,11 @@ func (l *ledger) checkRepeat(entry *tesselv1.Entry) *pb.Result {
 	if id == nil {
 		return nil
 	}
-	switch known := l.requests.outcome(id.Name, id.Sequence); {
+	switch known := l.outcome(id.Name, id.Sequence); {
 	case known == nil:
-		return l.queued.spare(entry)
+		return l.spare(entry)
 	case entry.Takes == 0:
-		receipt := repeat(known, entry.Request.Digest)
+		receipt := repeat(known, id.Name, entry.Request.Digest)
 		return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Receipt: receipt, Refusal: receipt.Refusal}
 	case known.Superseded || entry.Request.Refusal != nil:
 		return nil
@@ -99,13 +99,22 @@ func (l *ledger) checkRepeat(entry *tesselv1.Entry) *pb.Result {
 	}
 }
 
+// outcome is what the tractor remembers of an id, or nil. A step that is not saved may yet leave the id to other content.
+func (l *ledger) outcome(name string, sequence uint64) *pb.Outcome {
+	known := l.requests.outcome(name, sequence)
+	if known.GetReceipt().GetPosition() > l.saved {
+		known.Undecided = true
+	}
+	return known
+}
+
 // repeat answers a request whose id is known.
-func repeat(known *pb.Outcome, digest uint64) *tesselv1.Receipt {
+func repeat(known *pb.Outcome, name string, digest uint64) *tesselv1.Receipt {
 	switch {
 	case known.Superseded:
 		return refusal.Receipt(refusal.New(refusal.Superseded, "the request's lane has gone on to a later request"))
 	case known.Digest != digest:
-		return refusal.Receipt(refusal.New(refusal.IDConflict, "the request's id was used for another request"))
+		return refusal.Receipt(shard.Conflict(known, name, digest))
 	}
 	return known.Receipt
 }
@@ -173,7 +182,7 @@ func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, 
 	defer l.mu.Unlock()
 	switch ask := q.GetOutcome(); {
 	case ask != nil:
-		known := l.requests.outcome(ask.RequestId, ask.Sequence)
+		known := l.outcome(ask.RequestId, ask.Sequence)
 		if !l.onDisk(known) {
 			// The host would answer at once. Without it, a retry waits for the step in flight.
 			known = nil

@@ -10,7 +10,7 @@ import (
 )
 
 // queuedIDs holds the requests that this tractor knows to wait in its subject's inbox, or to be parked.
-// A failure on board would be their first result, and so use up a request that was accepted.
+// A failure on board under such an id is not recorded. For any other, the shard keeps the copy and says so.
 type queuedIDs map[queuedID]bool
 
 type queuedID struct {
@@ -20,7 +20,7 @@ type queuedID struct {
 
 func (q queuedIDs) add(name string, sequence uint64) {
 	if len(q) >= 2*limits.InboxItems {
-		clear(q) // Most of them have left the inbox on another host.
+		clear(q) // Most of them have left the inbox on another host, and the shard keeps the rest.
 	}
 	q[queuedID{strings.Clone(name), sequence}] = true
 }
@@ -41,11 +41,34 @@ func (q queuedIDs) follow(entry *tesselv1.Entry) {
 	}
 }
 
-// spare denies a step that refuses a request whose copy waits, and otherwise returns nil.
-func (q queuedIDs) spare(entry *tesselv1.Entry) *pb.Result {
-	id, failure := entry.Request.GetId(), entry.Request.GetRefusal()
-	if failure == nil || entry.Takes != 0 || !q[queuedID{id.GetName(), id.GetSequence()}] {
+// spare denies a step that refuses a request whose copy is known to wait, and otherwise returns nil.
+func (l *ledger) spare(entry *tesselv1.Entry) *pb.Result {
+	id, failure := entry.Request.Id, entry.Request.Refusal
+	if failure == nil || entry.Takes != 0 || !l.queued[queuedID{id.Name, id.Sequence}] && !l.mirror.Waits(id) {
 		return nil
 	}
-	return deny(pb.Verdict_DUPLICATE, refusal.Unavailable, "the request is queued, and will be tried from the inbox; on board it met %v", failure)
+	return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Refusal: errQueued(failure)}
+}
+
+func errQueued(failure *tesselv1.Refusal) *tesselv1.Refusal {
+	return refusal.New(refusal.Unavailable, "the request is queued, and will be tried from the inbox; on board it met %v", failure)
+}
+
+// noteSpared takes the shard's word that a failure, which it has saved, is not its request's result.
+// It comes before the step counts as saved, so nobody is told that the failure is final.
+func (l *ledger) noteSpared(raw []byte) {
+	var entry tesselv1.Entry
+	_ = entry.UnmarshalVT(raw) // The shard has decoded it.
+	spared := &pb.Remembered{Id: entry.Request.GetId(), Receipt: &tesselv1.Receipt{Position: entry.Position}}
+	l.applySpared(spared)
+	if l.spared == nil {
+		l.spared = map[uint64]bool{}
+	}
+	l.spared[entry.Position] = true
+	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Spared{Spared: spared}}, nil)
+}
+
+func (l *ledger) applySpared(spared *pb.Remembered) {
+	l.requests.withdraw(spared.Id, spared.Receipt.Position)
+	l.queued.add(spared.Id.Name, spared.Id.Sequence)
 }

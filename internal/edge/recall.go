@@ -68,7 +68,7 @@ func (t *Tractor) inquire(ctx context.Context, r *trip) {
 		}
 		r.refuse(refusal.New(code, "a request with this id may have run, and only the site can tell: %s", refusal.From(err).Reason))
 	case known.GetSuperseded() || known.GetReceipt().GetPosition() > 0:
-		r.first(repeat(known, chain.Digest(req.Subject, req.Command, req.Data)))
+		r.first(repeat(known, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data)))
 	default:
 		t.route(r)
 	}

@@ -108,6 +108,16 @@ func (m *requestMemory) reject(after uint64) {
 	}
 }
 
+// withdraw treats the answer at a position as rejected. The row stays, since it may be all that is known of a lane.
+func (m *requestMemory) withdraw(id *tesselv1.RequestID, position uint64) {
+	key := keyOf(id.Name, id.Sequence)
+	if row, found := m.rows[key]; found && row.position == position {
+		r := row.decode(key)
+		r.Receipt = rejected(r.Receipt)
+		m.put(key, r, row.at)
+	}
+}
+
 // list returns each request as an encoded pb.Remembered.
 func (m *requestMemory) list(now time.Duration) [][]byte {
 	list := make([][]byte, 0, len(m.rows))

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -76,7 +77,7 @@ func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
 }
 
 // Await returns what became of a provisional receipt, even one from before a
-// reboot: the receipt as saved, or one that is REJECTED. It waits for a link.
+// reboot: the receipt as saved, or one that is REJECTED. A failure becomes retryable if the request was queued too. It waits for a link.
 func (t *Tractor) Await(ctx context.Context, receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 	if receipt.GetProvisionalRun() == 0 {
 		return receipt, nil
@@ -94,10 +95,20 @@ func (t *Tractor) Await(ctx context.Context, receipt *tesselv1.Receipt) (*tessel
 	if err != nil && !refusal.Is(err, refusal.WrongCursor) {
 		return nil, err
 	}
-	if entries := answer.GetJournal().GetEntries(); len(entries) > 0 && entries[0].Entry.Run == receipt.ProvisionalRun {
-		return saved(receipt), nil
+	entries := answer.GetJournal().GetEntries()
+	if len(entries) == 0 || entries[0].Entry.Run != receipt.ProvisionalRun {
+		return rejected(receipt), nil
 	}
-	return rejected(receipt), nil
+	if id := entries[0].Entry.Request.GetId(); id != nil && shard.IsFailure(receipt.Refusal) {
+		ask := &tesselv1.GetOutcomeRequest{Subject: t.cfg.Subject, RequestId: id.Name, Sequence: id.Sequence}
+		if answer, err = (localShard{l, t.uplink}).askSite(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}}); err != nil {
+			return nil, err
+		}
+		if result := answer.GetOutcome().GetReceipt(); result != nil && result.Position != receipt.Position {
+			return refusal.Receipt(errQueued(receipt.Refusal)), nil
+		}
+	}
+	return saved(receipt), nil
 }
 
 // trip is a request on its way.
@@ -128,13 +139,13 @@ func (t *Tractor) route(r *trip) {
 	var known *pb.Outcome
 	ours := req.Subject == t.cfg.Subject && l.trusted()
 	if ours && req.RequestId != "" {
-		known = l.requests.outcome(req.RequestId, req.Sequence)
+		known = l.outcome(req.RequestId, req.Sequence)
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
 	forgotten := lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs)
 	switch {
 	case l.onDisk(known):
-		receipt := repeat(known, chain.Digest(req.Subject, req.Command, req.Data))
+		receipt := repeat(known, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data))
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
 	case !ours || !l.holds():
 		defer t.aside(r, t.forward)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // stockroom is what the ledger knows of the part of the inbox that is on board.
@@ -14,8 +15,6 @@ type stockroom struct {
 	readAtUptime time.Duration
 	// If the request at the sequence doubted ran on board, it did so by the position doubtedAt.
 	doubted, doubtedAt uint64
-	// copies holds the sequences of the requests that have run already. The entry that takes one is not its result.
-	copies map[uint64]bool
 	// No step after parkedAt has parked an item. Such a step takes its sender's later items out of the shard's inbox.
 	parkedAt uint64
 }
@@ -57,6 +56,8 @@ func (l *ledger) vet(items []*tesselv1.InboxItem, markedThrough uint64) (sure in
 			continue
 		}
 		switch known := l.requests.outcome(id.Name, id.Sequence); {
+		case shard.IsFailure(known.GetReceipt().GetRefusal()) && known.Receipt.Position > l.saved:
+			return i // The shard will say whether that failure stands.
 		case known.GetReceipt() != nil:
 			item.AnsweredAt = known.Receipt.Position
 		case l.forgotten > markedThrough && l.seen.Has(markOf(id.Name, id.Sequence)):
@@ -78,12 +79,6 @@ func (l *ledger) applyStock(stock *pb.Stock) {
 	l.readAt, l.readAtUptime = stock.ReadAtUnixMs, l.Env.Clock.Uptime()
 	if stock.Items = stock.Items[:l.mirror.Stock(stock)]; len(stock.Items) > 0 {
 		l.stocked = stock.Items[len(stock.Items)-1].Sequence
-	}
-	l.copies = map[uint64]bool{}
-	for _, item := range stock.Items {
-		if item.AnsweredAt != 0 {
-			l.copies[item.Sequence] = true
-		}
 	}
 }
 

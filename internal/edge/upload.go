@@ -215,6 +215,9 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 		if lost = result.Verdict != pb.Verdict_ACCEPTED; lost {
 			count = uint64(result.SavedEntries)
 		}
+		for _, position := range result.Spared {
+			l.noteSpared(b.Entries[position-b.first])
+		}
 		l.saved = max(l.saved, b.first+count-1)
 		if result.QuietMs > 0 {
 			l.setQuiet(result.QuietMs)

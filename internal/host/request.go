@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // request is one attempt of a caller or, without replyTo, a queued request whose
@@ -103,7 +104,7 @@ func (a *incarnation) lookedUp(r *request, outcome *pb.Outcome) {
 		r.known = refusal.Receipt(refusal.New(refusal.Superseded, "lane %q has gone on to a later request", r.send.RequestId))
 	case outcome.GetReceipt() == nil:
 	case outcome.Digest != r.digest:
-		r.known = refusal.Receipt(refusal.New(refusal.IDConflict, "request id %q was used for other content", r.send.RequestId))
+		r.known = refusal.Receipt(shard.Conflict(outcome, r.send.RequestId, r.digest))
 	case outcome.Failure != nil && !outcome.Refusable:
 		r.known = outcome.Receipt // It is parked, and only its shard has it tried again.
 	case outcome.Receipt.Status == tesselv1.Status_QUEUED:

@@ -66,6 +66,9 @@ func (r *Mirror) Holder() uint64 { return r.h.Run }
 // InboxEmpty reports whether all that was stocked has been taken.
 func (r *Mirror) InboxEmpty() bool { return r.h.InboxItems == 0 }
 
+// Waits reports whether a request has been stocked, and not yet taken.
+func (r *Mirror) Waits(id *tesselv1.RequestID) bool { return r.m.waiting(r.h, aboutRequest(id)) != nil }
+
 // Step checks and applies a step, whose decoded form is entry. A nil result means accepted.
 func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 	if entry.Position <= r.h.position {

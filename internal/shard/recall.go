@@ -59,9 +59,9 @@ func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry
 	return nil
 }
 
-// decides reports whether an entry has a request's result. One that only clears a copy from the inbox does not.
+// decides reports whether an entry has a request's result. One that only clears a copy from the inbox does not, and nor does a failure that spared one.
 func (v *view) decides(h *head, entry *tesselv1.Entry) bool {
-	if entry.Takes == 0 || entry.Request.Refusal == nil {
+	if refused := entry.Request.Refusal; refused == nil || entry.Takes == 0 && !IsFailure(refused) {
 		return true
 	}
 	row := v.remember(h, entry.Request.Id).row

@@ -118,7 +118,7 @@ func answers(handled *tesselv1.Handled, subject string, queued *tesselv1.QueuedR
 }
 
 func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcome {
-	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded, Contested: known.row.GetContested()}
+	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded, Contested: known.row.GetContested(), Undecided: v.undecided(h, known)}
 	switch {
 	case known.row == nil:
 	case known.row.Position == 0:
@@ -133,16 +133,21 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 	return outcome
 }
 
+// undecided is for pb.Outcome.
+func (v *view) undecided(h *head, known memory) bool {
+	return known.row != nil && (known.row.Position == 0 || known.row == known.anothers) && v.mayRunOnBoard(h)
+}
+
 // repeat answers a request whose id is known. The refusal is set unless it is the same request.
-func (v *view) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memory) (*tesselv1.Receipt, *tesselv1.Refusal) {
+func (m *Machine) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memory) (*tesselv1.Receipt, *tesselv1.Refusal) {
 	var refused *tesselv1.Refusal
 	switch {
 	case known.superseded:
 		refused = refusal.New(refusal.Superseded, "lane %q has gone on from request %d to %d", id.Name, id.Sequence, known.newest)
 	case known.row.Digest != digest:
-		refused = refusal.New(refusal.IDConflict, "request id %q was used for another request", id.Name)
+		refused = Conflict(&pb.Outcome{Digest: known.row.Digest, Undecided: m.format >= 4 && m.undecided(h, known)}, id.Name, digest)
 	default:
-		outcome := v.outcome(h, id, known)
+		outcome := m.outcome(h, id, known)
 		if !outcome.Refusable {
 			return outcome.Receipt, nil
 		}
@@ -160,7 +165,7 @@ const answeredAt = "the request was answered at position"
 
 // IsAnsweredAt reports whether AnsweredAt made a refusal.
 func IsAnsweredAt(refused *tesselv1.Refusal) bool {
-	return strings.HasPrefix(refused.Reason, answeredAt)
+	return refused.GetCode() == string(refusal.WrongState) && strings.HasPrefix(refused.Reason, answeredAt)
 }
 
 func (m *Machine) draftRequest(d *draft) *pb.Result {
@@ -187,7 +192,7 @@ func (m *Machine) commitRequest(d *draft) {
 		m.applied.Handled++
 	}
 	// The first result stands, even if a tractor ran the request again.
-	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 {
+	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 || m.sparesCopy(d) {
 		return
 	}
 	id, contested := handled.Id, false

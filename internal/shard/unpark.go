@@ -53,12 +53,16 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 		return &pb.Result{QueuedAs: row.InboxSequence}
 	}
 	m.evict(h, sender, row)
+	var result *pb.Result
+	if m.format >= 4 && row.Item.GetRequest() != nil && m.mayRunOnBoard(h) {
+		result = &pb.Result{QueuedAs: row.Item.Sequence} // A retry on board may come before the discard, or have done.
+	}
 	if next := m.firstParked(h, sender); next == nil || next.Id > row.Id {
 		m.clearRetry(retry{parkedAlarm, h.subject, string(sender)})
 		m.offer(h, sender, row.Id, catchUp)
 	}
 	m.save(h)
-	return nil
+	return result
 }
 
 // withdraw takes an item that is to be discarded out of the inbox of a subject that no host runs. row may be nil.

@@ -17,6 +17,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		return refuse(refused)
 	}
 	var result *pb.Result
+	var spared []uint64
 	h, previous := m.head(u.Subject), chain.Hash{}
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
@@ -35,7 +36,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			return nil
 		}
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
-			answer.SavedEntries = uint32(i)
+			answer.SavedEntries, answer.Spared = uint32(i), spared
 			if answer.HeldBack || m.behindHeldBack(h, entry, answer.Verdict) {
 				return answer
 			}
@@ -48,6 +49,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			break
 		}
 		result = cmp.Or(answer, result)
+		if saved := &m.spare.entry.entry; m.wasSpared(h, saved) {
+			spared = append(spared, saved.Position)
+		}
 		if h.position > before {
 			previous = h.hash
 		} else {
@@ -60,6 +64,10 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	}
 	for _, report := range u.Reports {
 		m.report(u.Subject, report)
+	}
+	if spared != nil {
+		result = cmp.Or(result, new(pb.Result))
+		result.Spared = spared
 	}
 	return result
 }

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// A tractor runs requests that the shard hears of only later. So what the shard knows of a request that is merely queued
+// is not final: a retry on board, or other content under its id, may have been decided already.
+
+// mayRunOnBoard reports whether a tractor holds a subject, or may be about to.
+func (v *view) mayRunOnBoard(h *head) bool {
+	now := v.authority(h.SubjectRow)
+	return now.Holder.GetHost().IsTractor() || now.Holder == nil && now.PinnedTo != "" || v.waiting(h, aboutMove()) != nil
+}
+
+// Conflict refuses a request whose id is known with other content, and otherwise returns nil.
+func Conflict(known *pb.Outcome, name string, digest uint64) *tesselv1.Refusal {
+	switch {
+	case known.Digest == digest:
+		return nil
+	case known.Undecided:
+		return refusal.New(refusal.Unknown, "request id %q was used for another request too, and which of them stands is not known until the subject's tractor has synced", name)
+	}
+	return refusal.New(refusal.IDConflict, "request id %q was used for another request", name)
+}
+
+// IsFailure reports whether a refusal is of a sort that parks a queued request, which later code may yet handle. It may be nil.
+func IsFailure(refused *tesselv1.Refusal) bool {
+	switch refusal.Code(refused.GetCode()) {
+	case refusal.HandlerFailed, refusal.HandlerHung, refusal.UnknownCommand, refusal.Invalid, refusal.TooLarge:
+		return true
+	default:
+		return false
+	}
+}
+
+// sparesCopy reports whether a step is a failure on board that must not use up a request which was accepted.
+// A tractor before version 4 would clear the copy all the same, and take its failure for final.
+func (m *Machine) sparesCopy(d *draft) bool {
+	handled := d.entry.Request
+	return m.format >= 4 && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) &&
+		m.live[d.entry.Run].GetHost().GetVersion() >= 4 && m.queuedItem(d.head, handled.Id, d.request.parked) != nil
+}
+
+// wasSpared tells that of a saved entry, by the rows alone, so that a repeated upload is told too.
+func (m *Machine) wasSpared(h *head, entry *tesselv1.Entry) bool {
+	return m.format >= 4 && entry.Takes == 0 && entry.Request.GetId() != nil && !m.decides(h, entry)
+}
