@@ -149,7 +149,14 @@ func TestARefusedRepeatSettlesOnlyAHarmlessAction(t *testing.T) {
 				s.crane.ends(kind.Failed)
 				pass(5 * time.Minute)
 				require.Equal(t, want, s.commitment(box, id).State)
-				require.Equal(t, 2, s.crane.called(id))
+				if want == cancelled {
+					require.Equal(t, 2, s.crane.called(id))
+					return
+				}
+				refused := s.crane.called(id)
+				s.crane.ends(kind.Done)
+				pass(31 * time.Second)
+				requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, refused+1)
 			})
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -37,6 +39,8 @@ type attempt struct {
 	tries int
 	// pause comes before the next try of a release that is kept.
 	pause time.Duration
+	// notBefore is when its target allows the next call, if it has said.
+	notBefore *timestamppb.Timestamp
 	// observed means that its breaker has heard how the call ended.
 	saved, observed bool
 	report          *tesselv1.Report

@@ -37,9 +37,11 @@ const (
 	stepsPerTurn = 128
 	// hostLoads is shared out among the shards, so that one with no leader cannot use it all. A server of a large
 	// site runs the subjects of only two or three shards, so each share must be enough by itself.
-	hostLoads      = 768
-	minShardLoads  = 2
-	maxShardLoads  = 32
+	hostLoads     = 768
+	minShardLoads = 2
+	maxShardLoads = 32
+	// maxSlowLoads is how many may leave their places to others, because their kinds' code is slow.
+	maxSlowLoads   = 256
 	maxWakeBacklog = 20_000 // For each shard.
 	maxShardReads  = 32
 	actionSlots    = 1024 // For each action of each kind.
@@ -62,6 +64,8 @@ const (
 	checkTimeout       = time.Minute
 	// outboxWait is how long a refusal for a full outbox holds back steps that send.
 	outboxWait = time.Second
+	// unperformedEvery is how often a commitment that has no performer is listed anew.
+	unperformedEvery = 10 * time.Second
 	// quietPoll is how often to ask whether a long quiet time was lifted.
 	quietPoll = 5 * time.Second
 )

@@ -45,8 +45,6 @@ type retry struct {
 	// unasked means that this host recorded the doubt, and has made no check since. askedKey is the key of its last one.
 	unasked  bool
 	askedKey string
-	// refused means that a repeat was refused for good, so that another is of no use.
-	refused bool
 }
 
 // choreCause is the cause of the steps that stepChores takes.

@@ -193,7 +193,7 @@ func (f *follower) followStep(t *table, step *pb.Step, now time.Duration) {
 	}
 	switch s.steppedAt = now; {
 	case view != nil && view.EndsAt(step.PreviousHash):
-		if s.apply(view, &f.entry, chain.Next(chain.Hash(step.PreviousHash), step.Entry), len(step.Entry)) {
+		if s.apply(t, step.Subject, view, &f.entry, chain.Next(chain.Hash(step.PreviousHash), step.Entry), len(step.Entry)) {
 			s.view = view
 		}
 	case view != nil && view.Position() >= f.entry.Position, f.warming <= 0:
@@ -223,7 +223,7 @@ func (f *follower) warm(t *table, id string, s *standby, view *decide.View) *dec
 		view, s.tail = newStandbyView(hosted, id, image), tailAfter(image.Snapshot)
 	}
 	for _, saved := range image.Tail {
-		if view == nil || !s.apply(view, saved.Entry, chain.Hash(saved.Hash), saved.Entry.SizeVT()) {
+		if view == nil || !s.apply(t, id, view, saved.Entry, chain.Hash(saved.Hash), saved.Entry.SizeVT()) {
 			return nil
 		}
 	}
@@ -236,14 +236,12 @@ func newStandbyView(hosted *hostedKind, id string, image *pb.Image) *decide.View
 	return view
 }
 
-func (s *standby) apply(view *decide.View, entry *tesselv1.Entry, hash chain.Hash, bytes int) bool {
+func (s *standby) apply(t *table, id string, view *decide.View, entry *tesselv1.Entry, hash chain.Hash, bytes int) bool {
 	if view.Follow(entry, hash) != nil {
 		return false
 	}
-	if doubled := s.tail.add(entry, bytes); doubled && s.tail.worthMeasuring() {
-		s.tail.measure(view)
-	}
-	return true
+	doubled := s.tail.add(entry, bytes)
+	return !doubled || !s.tail.worthMeasuring() || t.measure(id, view, &s.tail)
 }
 
 func (t *table) followSnapshot(save *pb.SaveSnapshot) {

@@ -70,7 +70,7 @@ func (a *incarnation) leave() {
 			if !at.report.GetUnstarted() || !a.current(at) {
 				return false // It goes by a report.
 			}
-			a.draft.HandBack(at.commitment.Id)
+			a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
 			f.outcomes = append(f.outcomes, at)
 			return true
 		})

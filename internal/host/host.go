@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -89,6 +90,8 @@ type Host struct {
 	tables      []*table
 	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
 	unreadable, stopped refusal.Recent
+	// unperformed has those that owe an action which this host has no performer for.
+	unperformed refusal.Recent
 
 	inquire         func(ctx context.Context, host, subject, commitment string) bool
 	withoutBreakers bool
@@ -105,10 +108,12 @@ type Host struct {
 	sweptAt  atomic.Int64
 	failures failureLog
 	hung     atomic.Pointer[tesselv1.Stalled]
-	// slowRestores has a subject for each restore that has lasted too long.
-	slowRestores sync.Map
-	// soleTrial is full while a trial runs that must run alone.
-	soleTrial chan struct{}
+	// slowErrands has each errand that has lasted too long, and whether it was given up.
+	slowErrands sync.Map
+	// slowLoads counts those that have left their places to others.
+	slowLoads atomic.Int32
+	// trialRoom is shared by the trials that follow a death.
+	trialRoom *semaphore.Weighted
 	startedAt time.Duration
 	build     string
 	markTrial func(boot, trial uint64) (unmark func() error, _ error)
@@ -138,7 +143,7 @@ func New(config Config) *Host {
 		},
 	}
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
-	h.soleTrial, h.startedAt, h.build, h.markTrial = make(chan struct{}, 1), h.clock.Uptime(), config.Build, config.MarkTrial
+	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

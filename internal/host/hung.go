@@ -47,30 +47,15 @@ func (h *Host) watchHandlers() {
 		for _, t := range h.tables {
 			named = append(named, t.watchMembers(stalled)...)
 		}
-		h.slowRestores.Range(func(_, subject any) bool {
+		for key := range h.slowErrands.Range {
+			e := key.(errand)
 			stalled.HungHandlers++
-			stalled.HungHandlerExample = fmt.Sprintf("%s, as its state is rebuilt on %s", subject, h.self.Name)
-			return true
-		})
+			stalled.HungHandlerExample = fmt.Sprintf("%s, as its state is %s on %s", e.subject, e.what, h.self.Name)
+		}
+		stalled.NoPerformer, stalled.NoPerformerExample = h.unperformed.Summary(h.clock.Uptime())
 		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
 		h.hung.Store(stalled)
 		h.logHung(named)
-	}
-}
-
-// watchRestore names a subject whose state is not rebuilt in good time, until it is told that this has ended.
-func (h *Host) watchRestore(subject string) (ended func()) {
-	named := make(chan struct{})
-	timer := time.AfterFunc(hungAfter, func() {
-		h.log.Error("a subject's state is still being rebuilt, so one of its event handlers may hang", "subject", subject, "after", hungAfter)
-		h.slowRestores.Store(named, subject)
-		close(named)
-	})
-	return func() {
-		if fired := !timer.Stop(); fired {
-			<-named
-			h.slowRestores.Delete(named)
-		}
 	}
 }
 
@@ -89,10 +74,7 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall {
 				m.seenTurn, m.seenCall, m.seenFor, m.hung = m.turns, call, 0, ""
 			}
-			patience := giveUpAfter
-			if a.mail.hurried {
-				patience = hurriedGiveUpAfter
-			}
+			patience := a.patience()
 			if m.seenFor >= min(hungAfter, patience) && m.hung == "" {
 				m.hung = a.id
 				named = append(named, &member{goroutine: m.goroutine, hung: m.hung})
@@ -191,4 +173,29 @@ func (t *table) hurry(id string) {
 	if a := t.subjects.find(id); a != nil && a.scheduled {
 		a.mail.hurried = true
 	}
+}
+
+// hurryAll is hurry for every turn that is under way.
+func (t *table) hurryAll() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, m := range t.crew.members {
+		if m.serving != nil {
+			m.serving.mail.hurried = true
+		}
+	}
+}
+
+// patience is how long one call of the kind's code may last. The caller holds the lock. a may be nil.
+func (a *incarnation) patience() time.Duration {
+	if a != nil && a.scheduled && a.mail.hurried {
+		return hurriedGiveUpAfter
+	}
+	return giveUpAfter
+}
+
+func (t *table) patienceWith(id string) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.subjects.find(id).patience()
 }

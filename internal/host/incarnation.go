@@ -103,7 +103,7 @@ func (a *incarnation) advance() bool {
 			a.readInbox()
 			return false
 		}
-		if a.view == nil {
+		if a.view == nil || a.run != a.table.run.Load() {
 			break
 		}
 	}
@@ -113,7 +113,7 @@ func (a *incarnation) advance() bool {
 // step sees to the most pressing thing, and reports whether there was one that could be.
 func (a *incarnation) step() bool {
 	switch {
-	case len(a.ended) > 0:
+	case len(a.ended) > 0 && a.mayTakeOutcome(a.ended[0]):
 		return a.stepOutcome()
 	case a.items.Len() > 0:
 		return a.stepInbox()
@@ -122,7 +122,7 @@ func (a *incarnation) step() bool {
 		return true
 	case len(a.findings) > 0:
 		return a.mayDecide(pb.TrialInput_CHECK_INPUT) && a.stepFinding()
-	case a.choresDue:
+	case a.choresDue && a.mayDoChores():
 		a.stepChores()
 		return true
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type load struct {
 	repeats bool
 	// started guards a load that was queued again as urgent.
 	started atomic.Bool
+	// trial is set once one covers the rebuilding of the state.
+	trial *trial
 
 	run   uint64
 	image *pb.Image
@@ -88,22 +91,28 @@ func (a *incarnation) load(bare bool) {
 	}
 }
 
-var errLoadExited error = refusal.New(refusal.Stopped, "the kind's code ended its goroutine while the subject was being restored")
-
 func (l *load) do() {
-	if l.started.Swap(true) {
+	if !l.started.Swap(true) {
+		l.a.table.host.loads.Add(1)
+		l.try()
+	}
+}
+
+func (l *load) try() {
+	a, err := l.a, l.fetch()
+	if errors.Is(err, errAwaitsTrial) {
+		l.resumeOnTrial()
 		return
 	}
-	a := l.a
-	a.table.host.loads.Add(1)
-	err := errLoadExited
-	defer a.tell(func() {
+	if l.trial != nil {
+		a.table.conclude(l.trial)
+	}
+	a.tell(func() {
 		if a.loading == l {
 			a.loading = nil
 			a.loaded(l, err)
 		}
 	})
-	err = l.fetch()
 }
 
 func (a *incarnation) loaded(l *load, err error) {

@@ -16,12 +16,11 @@ func (f jobFunc) do() { f() }
 // always on its way. So a job that blocks delays no other, and a burst of short
 // jobs wakes only as many workers as it can keep busy.
 type pool struct {
-	limit      int
 	goroutines *sync.WaitGroup
 
 	mu                 sync.Mutex
 	urgent, background fifo.Queue[job]
-	workers            int
+	workers, limit     int
 	parked             []chan struct{}
 	coming, closed     bool
 }
@@ -49,6 +48,19 @@ func (p *pool) backlog() int {
 	return p.background.Len()
 }
 
+// stepAside lets another worker take the place of one whose job is slow, until back is called.
+func (p *pool) stepAside() (back func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.limit++
+	p.summon()
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.limit--
+	}
+}
+
 func (p *pool) summon() {
 	if p.coming {
 		return
@@ -71,10 +83,11 @@ func (p *pool) work() {
 	p.coming = false
 	for {
 		if j := p.next(); j != nil {
-			p.run(j)
-			continue
+			if p.run(j); p.workers <= p.limit {
+				continue
+			}
 		}
-		if p.closed {
+		if p.closed || p.workers > p.limit {
 			p.workers--
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // This file gives each action's breaker its results, its timer and its voice.
@@ -32,6 +33,9 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 	} else if gap := b.failed(at.ticket, result, now); gap > 0 {
 		s.probeAfter(gap)
 	}
+	if result.RetryAfter > 0 {
+		s.holdFor(h.clock, result)
+	}
 	if b.open && !before.open {
 		b.since = h.clock.Now()
 	}
@@ -46,6 +50,31 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 		h.log.Info("an action's calls succeed again", "kind", a.kind.Name(), "action", name, "failed_probes", before.failedProbes)
 	}
 	return after.open
+}
+
+// hold is a target's wish for no calls.
+type hold struct {
+	until  time.Duration
+	since  time.Time
+	reason string
+}
+
+// holdFor lets no call start for as long as a result asks. The caller holds the lock.
+func (s *slots) holdFor(clock env.Clock, result kind.Result) {
+	wait := min(result.RetryAfter, longestRetryAfter)
+	next := &hold{until: clock.Uptime() + wait, since: clock.Now(), reason: cmp.Or(result.Reason, "its target asked for a wait")}
+	if s.hold != nil && s.hold.until >= next.until {
+		return
+	}
+	s.hold = next
+	time.AfterFunc(wait, func() {
+		s.mu.Lock()
+		if s.hold == next {
+			s.hold = nil
+		}
+		s.mu.Unlock()
+		s.give(0)
+	})
 }
 
 // probeAfter sets the time of the next probe. The caller holds the lock.
@@ -67,7 +96,7 @@ func (s *slots) probeAfter(gap time.Duration) {
 func (s *slots) honours(t ticket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.breaker.open || t.era == s.breaker.era
+	return s.hold == nil && (!s.breaker.open || t.era == s.breaker.era)
 }
 
 // forgo lets another probe take the place of one that made no call.
@@ -87,6 +116,8 @@ func (h *Host) Breakers() (open []*tesselv1.Breaker) {
 				open = append(open, &tesselv1.Breaker{
 					Kind: kindName, Action: name, Reason: refusal.Clip(b.reason), FailedProbes: uint32(b.failedProbes), Since: timestamppb.New(b.since),
 				})
+			} else if s.hold != nil {
+				open = append(open, &tesselv1.Breaker{Kind: kindName, Action: name, Reason: refusal.Clip(s.hold.reason), Since: timestamppb.New(s.hold.since)})
 			}
 			s.mu.Unlock()
 		}

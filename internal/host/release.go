@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -20,7 +22,10 @@ import (
 func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	action := a.kind.actions[c.Promise.Action]
 	mayHaveRun := decide.InDoubt(c) || c.EchoMs > 0
-	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.delayed(c.Id) {
+	if action == nil && a.mayStart(c) {
+		a.noteUnperformed(c, "this host has no target or performer for it")
+	}
+	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.delayed(c.Id) || a.askedToWait(c) {
 		return false
 	}
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
@@ -43,6 +48,20 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 		a.table.ending.attempts.Add(1)
 	}
 	return taken
+}
+
+// askedToWait reports whether a commitment's target has asked this host or an earlier one for no call yet, and if so arranges to look again.
+func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
+	if c.NotBefore == nil {
+		return false
+	}
+	// No target can ask for so long: that time is by a clock that was wrong.
+	left := c.NotBefore.AsTime().Sub(a.table.host.clock.Now())
+	if left <= 0 || left > 2*longestRetryAfter {
+		return false
+	}
+	a.setAlarm(a.uptime() + left)
+	return true
 }
 
 // mayStart reports whether this sort of host may ever start a commitment's action.
@@ -71,7 +90,7 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 		switch change.Change.(type) {
 		case *tesselv1.CommitmentChange_Doubt:
 			r := a.retries[change.Id]
-			a.setRetry(change.Id, retry{unasked: true, askedKey: r.askedKey, refused: r.refused})
+			a.setRetry(change.Id, retry{unasked: true, askedKey: r.askedKey})
 			a.choresDue = true
 			a.withdrawFrom(change.Id)
 		case *tesselv1.CommitmentChange_CancelRequested:
@@ -181,6 +200,9 @@ func (a *incarnation) withdrawAll() {
 // end takes the result of an action that was started.
 func (a *incarnation) end(at *attempt, result kind.Result) {
 	c, unsent := at.commitment, result.Ending == kind.NotSent
+	if h := a.table.host; result.RetryAfter > 0 && !h.withoutBreakers {
+		at.notBefore = timestamppb.New(h.clock.Now().Add(min(result.RetryAfter, longestRetryAfter)))
+	}
 	if unsent && a.keepRelease(at, result.RetryAfter) {
 		return
 	}
@@ -192,8 +214,6 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 		a.setRetry(c.Id, retry{failures: 1}) // The breaker spaces its tries.
 	case unsent:
 		a.delay(c.Id)
-	case result.Ending == kind.Failed && c.Repeats > 0:
-		a.setRetry(c.Id, retry{refused: true})
 	}
 	if at.refusedAfterCheck(result) {
 		result = kind.Result{Reason: "a repeat was refused, perhaps because a check has closed its key: " + result.Reason}
@@ -206,6 +226,7 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 func (a *incarnation) record(at *attempt, result kind.Result) {
 	a.drop(at)
 	at.report = a.table.host.report(at.commitment, result)
+	at.report.NotBefore = at.notBefore
 	if at.commitment.Release.Epoch == a.epoch {
 		a.ended = append(a.ended, at)
 	} else {

@@ -1,7 +1,8 @@
 package host
 
 import (
-	"github.com/tessel-freight/tessel/api/tesselv1"
+	"errors"
+
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -40,40 +41,43 @@ func (l *load) fetch() error {
 		if l.view = decide.NewView(a.id, l.run, l.image); l.bare {
 			return nil
 		}
-		if setAside := a.table.checkTrials(l.image); setAside != nil {
-			return setAside
-		}
-		if err := a.checkReadable(l.image.Forms); err != nil {
+		if err := l.checkRunnable(); err != nil {
 			return err
+		}
+		// Without a state to rebuild, none of the kind's code runs.
+		whole := l.image.After != 0 && l.image.After == l.image.Position
+		if !whole {
+			if err := l.awaitTrial(); err != nil {
+				return err
+			}
 		}
 		forms := l.start(warm)
 		if a.kind.code != nil {
 			l.view.MarkNewForms(forms)
 		}
-		if l.image.After != 0 && l.image.After == l.image.Position {
-			return nil // None of the kind's code runs, so it needs no trial.
+		if whole {
+			return nil
 		}
-		if ask.SnapshotBefore == 0 {
-			endTrial := l.restoreOnTrial()
-			if endTrial == nil {
-				return a.table.host.ctx.Err()
-			}
-			defer endTrial()
-			defer a.table.host.watchRestore(a.id)()
+		if err := l.rebuild(); !errors.Is(err, errBadSnapshot) {
+			return err
 		}
-		if l.image.After != 0 {
-			return l.replay(l.image.After)
-		}
-		snapshot := l.image.Snapshot
-		if err = l.view.Restore(a.kind.Kind, snapshot); err == nil {
-			return l.replay(snapshot.GetPosition())
-		}
-		if snapshot == nil {
-			return a.stop("the state of %s cannot be made: %v", a.id, err)
-		}
-		a.table.host.log.Warn("a snapshot does not restore", "subject", a.id, "position", snapshot.Position, "error", err)
-		ask = &pb.Load{Subject: a.id, EventsOnly: ask.EventsOnly, SnapshotBefore: snapshot.Position}
+		ask = &pb.Load{Subject: a.id, EventsOnly: ask.EventsOnly, SnapshotBefore: l.image.Snapshot.Position}
 	}
+}
+
+// checkRunnable stops a subject that is set aside, or has an event or an unsettled action that this code does not read.
+func (l *load) checkRunnable() error {
+	// The image would show this load's own trial as one more death.
+	if l.trial == nil {
+		if setAside := l.a.table.checkTrials(l.image); setAside != nil {
+			return setAside
+		}
+	}
+	needs := kind.Forms(l.image.Forms)
+	for _, c := range l.image.Commitments {
+		needs.Add(true, c.Promise.GetAction(), c.Promise.GetVersion())
+	}
+	return l.a.checkReadable(needs)
 }
 
 // start uses up the subject's standby, which may be nil. It returns the forms that the shard is known to list.
@@ -100,36 +104,4 @@ func (l *load) usable() bool {
 		return holder.Id == l.run
 	}
 	return authority.GetPinnedTo() == "" || authority.PinnedTo == l.a.Self().Name
-}
-
-// replay applies the entries after a position, up to the image's.
-func (l *load) replay(at uint64) error {
-	for page := l.image.Tail; at < l.image.Position; at, page = at+1, page[1:] {
-		if len(page) == 0 {
-			ask := &tesselv1.ReadJournalRequest{Subject: l.a.id, After: at}
-			answer, err := l.a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Journal{Journal: ask}})
-			if err != nil {
-				return err
-			}
-			page = answer.GetJournal().GetEntries()
-		}
-		if len(page) == 0 || page[0].Entry.GetPosition() != at+1 {
-			return refusal.New(refusal.Unavailable, "the shard did not give entry %d of %s", at+1, l.a.id)
-		}
-		entry := page[0].Entry
-		if err := l.view.Apply(entry.Position, entry.Events); err != nil {
-			// The image does not list the events that the first release recorded, and a tractor's lists none.
-			var needs kind.Forms
-			needs.AddEvents(entry.Events)
-			if unreadable := l.a.checkReadable(needs); unreadable != nil {
-				return unreadable
-			}
-			return l.a.stop("entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
-		}
-		l.tail.add(entry, entry.SizeVT())
-	}
-	if l.tail.worthMeasuring() {
-		l.tail.measure(l.view)
-	}
-	return nil
 }

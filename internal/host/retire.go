@@ -55,6 +55,8 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 	t := h.tables[shard]
 	// Each subject sees in its next turn that its run is over, and sends its callers on.
 	run = t.run.Swap(rand.Uint64() | 1)
+	// That turn also reports the outcomes that wait for their steps, so no handler may put it off for long.
+	t.hurryAll()
 	for until := h.clock.Uptime() + turnsWait; t.takingTurns() && h.clock.Uptime() < until && ctx.Err() == nil; {
 		syncx.Sleep(ctx, time.Millisecond)
 	}

@@ -40,7 +40,7 @@ func (h *Host) snapshotRetirees(retired <-chan retiree) {
 		select {
 		case <-h.ctx.Done():
 		case r := <-retired:
-			if snapshot, err := encodeState(r.view); err == nil && len(snapshot.Data) <= r.tailBytes {
+			if snapshot, err := r.table.encodeState(r.id, r.view); err == nil && len(snapshot.Data) <= r.tailBytes {
 				r.table.saveSnapshot(r.id, snapshot)
 			}
 		}

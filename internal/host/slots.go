@@ -50,6 +50,8 @@ type slots struct {
 	untried, retried line
 	breaker          breaker
 	probeTimer       *time.Timer
+	// hold is nil unless the target has asked for no call yet. That outlasts whatever the breaker does meanwhile.
+	hold *hold
 	calls
 }
 
@@ -75,7 +77,7 @@ func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if i := slices.Index(a.keptSlots, l.slots); i >= 0 && !l.breaker.open {
+	if i := slices.Index(a.keptSlots, l.slots); i >= 0 && !l.breaker.open && l.hold == nil {
 		a.keptSlots = slices.Delete(a.keptSlots, i, i+1)
 		return l.breaker.issue(l == &l.retried), true
 	}

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"math/bits"
-	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -59,10 +58,13 @@ func (t *tail) due() bool {
 // worthMeasuring reports whether the tail may have changed the state's size by much.
 func (t *tail) worthMeasuring() bool { return t.bytes >= max(measureBytes, t.stateBytes/2) }
 
-func (t *tail) measure(view *decide.View) {
-	if snapshot, err := encodeState(view); err == nil {
-		t.stateBytes = len(snapshot.Data)
+// measure reports whether the view may still be used.
+func (t *table) measure(id string, view *decide.View, into *tail) (usable bool) {
+	snapshot, err := t.encodeState(id, view)
+	if err == nil {
+		into.stateBytes = len(snapshot.Data)
 	}
+	return !errors.Is(err, errGivenUp)
 }
 
 // grow accounts for a step that was just submitted. A snapshot of unsaved state
@@ -71,14 +73,17 @@ func (a *incarnation) grow(step *decide.Step) {
 	doubled := a.tail.add(&step.Entry, len(step.Raw))
 	if a.tail.due() {
 		a.snapshot()
-	} else if doubled && a.tail.worthMeasuring() {
-		a.tail.measure(a.view)
+	} else if doubled && a.tail.worthMeasuring() && !a.table.measure(a.id, a.view, &a.tail) {
+		a.discard()
 	}
 }
 
 func (a *incarnation) snapshot() {
 	h := a.table.host
-	snapshot, err := encodeState(a.view)
+	snapshot, err := a.table.encodeState(a.id, a.view)
+	if errors.Is(err, errGivenUp) {
+		a.discard()
+	}
 	if err != nil {
 		h.log.Error("a subject cannot take a snapshot, so its restores grow slower", "subject", a.id, "error", err)
 		a.tail = tail{stateBytes: a.tail.stateBytes, snapshotBytes: 2 * a.tail.bytes}
@@ -97,13 +102,14 @@ func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) {
 	})
 }
 
-var errEncoderExited = errors.New("the state's encoder ended its goroutine")
-
-// encodeState gives the application's encoder a goroutine of its own, which it may end without harm.
-func encodeState(view *decide.View) (snapshot *tesselv1.Snapshot, err error) {
-	var encoder sync.WaitGroup
-	err = errEncoderExited
-	encoder.Go(func() { snapshot, err = view.Snapshot() })
-	encoder.Wait()
-	return snapshot, err
+// encodeState leaves the view to the encoder if it returns errGivenUp.
+func (t *table) encodeState(id string, view *decide.View) (*tesselv1.Snapshot, error) {
+	var snapshot *tesselv1.Snapshot
+	var failure error
+	if err := t.runErrand(errand{id, encoded}, nil, func(calls *decide.Calls) {
+		calls.Do(func() { snapshot, failure = view.Snapshot() })
+	}); err != nil {
+		return nil, err
+	}
+	return snapshot, failure
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -16,14 +18,17 @@ import (
 // A stack overflow, or running out of memory, ends the process before it can say whose handler did it, and the next
 // host would meet the same input. So a host that takes a subject up after what may have been such a death runs its
 // first handlers on trial: it has the shard save a note first, and takes the note back when they have returned.
-// The notes that are left by processes that have ended count the deaths. After the first of those, a host first waits until it and
-// the shard are steady, and then runs one trial at a time. A server also keeps a mark on its disk while the handlers run.
+// The notes that are left by processes that have ended count the deaths. Most of those are bystanders', as any kill
+// leaves open the trials that were under way. So with each death a subject's trial has less company, which bounds how many
+// can reach the next, and the last runs alone. A server also keeps a mark on its disk while the handlers run.
 // If it comes back without one, something else killed it, and that death does not count.
 
 const (
 	// youngFor is how long after its start a host suspects every subject. The process
 	// that it replaces may have died before it had saved anything that a fence could end.
 	youngFor = 30 * time.Second
+	// mostTrials may run at once after one death, and each further death divides that by trialsNarrowBy.
+	mostTrials, trialsNarrowBy = 256, 16
 	// aloneFor bounds how long one trial keeps others waiting, as its shard may be out of reach.
 	aloneFor = time.Second
 	// steadyWrite is how soon a steady shard saves a command. Each miss doubles it, so that a site which is always slow gets its trials.
@@ -38,12 +43,14 @@ var trialBackoff = syncx.Backoff{First: 500 * time.Millisecond, Last: 2 * time.S
 // inputs is a set of pb.TrialInput.
 type inputs uint8
 
-const everyInput = 1<<pb.TrialInput_INBOX_INPUT | 1<<pb.TrialInput_REQUEST_INPUT | 1<<pb.TrialInput_CHECK_INPUT
+const everyInput = 1<<pb.TrialInput_INBOX_INPUT | 1<<pb.TrialInput_REQUEST_INPUT | 1<<pb.TrialInput_CHECK_INPUT | 1<<pb.TrialInput_OUTCOME_INPUT
 
 // suspicion is a subject's work on trials.
 type suspicion struct {
 	// suspected holds the inputs whose handlers may run only on trial.
 	suspected inputs
+	// inherited is the last position that an earlier host saved.
+	inherited uint64
 	// unended holds the trials of earlier hosts.
 	unended []*pb.Trial
 	trial   *trial
@@ -59,14 +66,18 @@ type trial struct {
 	unmark func()
 }
 
-// checkTrials refuses a subject that has killed this build too often, and has its shard show that.
+// checkTrials refuses a subject that has killed this build too often, until its next try is due, and has its shard show that.
 func (t *table) checkTrials(image *pb.Image) *tesselv1.Refusal {
 	for _, last := range image.Trials {
 		if last.Deaths() < limits.Trials || !slices.Contains(last.Builds, t.host.build) {
 			continue
 		}
+		now := t.host.clock.Now()
 		if last.Stage != pb.TrialStage_TRIAL_SET_ASIDE {
+			last.SetAsideUnixMs = now.UnixMilli()
 			t.noteTrial(last, pb.TrialStage_TRIAL_SET_ASIDE, func() {})
+		} else if last.TryDue(now) {
+			continue
 		}
 		return shard.SetAside(last)
 	}
@@ -83,8 +94,8 @@ func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
 // suspect looks at a subject that this host is about to take up. A tractor runs no other subject that it could spare.
 func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
-	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || len(image.Trials) > 0 || h.young()) {
-		a.suspected, a.unended = everyInput, slices.Clone(image.Trials)
+	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || image.AnotherFell || len(image.Trials) > 0 || h.young()) {
+		a.suspected, a.inherited, a.unended = everyInput, image.Position, slices.Clone(image.Trials)
 		// What reaches the inbox from now on cannot have killed an earlier host.
 		if len(image.Trials) == 0 && len(image.Inbox.GetItems()) == 0 && !image.Inbox.GetMore() {
 			a.suspected &^= 1 << pb.TrialInput_INBOX_INPUT
@@ -102,6 +113,24 @@ func unendedTrial(trials []*pb.Trial, input pb.TrialInput) *pb.Trial {
 // mayDecideRequest spares a request's first attempt the trial, since that cannot have killed anything yet.
 func (a *incarnation) mayDecideRequest(r *request) bool {
 	return a.suspected == 0 || !r.send.Retry && unendedTrial(a.unended, pb.TrialInput_REQUEST_INPUT) == nil || a.mayDecide(pb.TrialInput_REQUEST_INPUT)
+}
+
+// mayEnd is mayDecide for a commitment's outcome handler. One that was opened on this host has killed no other.
+func (a *incarnation) mayEnd(c *tesselv1.Commitment) bool {
+	return c.OpenedAt > a.inherited || a.mayDecide(pb.TrialInput_OUTCOME_INPUT)
+}
+
+func (a *incarnation) mayTakeOutcome(at *attempt) bool {
+	return a.suspected == 0 || shard.Weigh(at.commitment, at.report).GetSettled() == nil || a.mayEnd(at.commitment)
+}
+
+// mayDoChores is for those that cancel a commitment, and so run its handler.
+func (a *incarnation) mayDoChores() bool {
+	if a.suspected == 0 {
+		return true
+	}
+	unwanted := a.view.Owed(decide.Unwanted)
+	return len(unwanted) == 0 || a.mayEnd(unwanted[0])
 }
 
 // mayDecide reports whether handlers may run on an input now. If not, it arranges for a turn in which they may.
@@ -138,11 +167,11 @@ func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, 
 	}
 	h.goroutines.Go(func() {
 		if deaths := last.Deaths(); deaths > 0 {
-			begun.makeWay = t.awaitSoleTrial(trialBackoff.After(int(deaths)))
+			begun.makeWay = t.awaitRoomForTrial(deaths)
 			if begun.makeWay == nil {
 				return
 			}
-			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run alone", "subject", subject, "deaths", deaths)
+			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run on trial", "subject", subject, "deaths", deaths)
 		}
 		noted := make(chan *trial, 1)
 		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { noted <- begun })
@@ -177,43 +206,54 @@ func (t *table) conclude(ended *trial) {
 	t.noteTrial(ended.note, pb.TrialStage_TRIAL_ENDED, ended.makeWay)
 }
 
-// restoreOnTrial waits until the state may be rebuilt, and returns what to call when it has been, or nil if the host closes.
-// Only a young host suspects that: all hosts are young once a subject keeps killing them, and an ordinary failover then pays nothing.
-func (l *load) restoreOnTrial() (end func()) {
+// errAwaitsTrial ends a fetch whose trial follows an earlier one. That may be long in coming, so the load gives up its place meanwhile.
+var errAwaitsTrial = errors.New("the state may be rebuilt only on trial")
+
+// awaitTrial returns nil once the state may be rebuilt. That is suspected only on a young host, or after the death of
+// one that did not hold the subject, so an ordinary failover pays nothing.
+func (l *load) awaitTrial() error {
 	t, h := l.a.table, l.a.table.host
-	last := unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT)
-	suspected := last != nil || l.repeats && h.young() && l.view.Begins() && l.image.Position > 0
-	if !suspected || h.provisional != nil {
-		return func() {}
+	switch {
+	case l.trial != nil || h.provisional != nil:
+	case unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT) != nil:
+		return errAwaitsTrial
+	case l.repeats && (h.young() || l.image.AnotherFell) && l.view.Begins() && l.image.Position > 0:
+		saved := make(chan *trial, 1)
+		t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, nil, func(begun *trial) { saved <- begun })
+		if l.trial = await(h.ctx, saved); l.trial == nil {
+			return h.ctx.Err()
+		}
 	}
-	saved := make(chan *trial, 1)
-	t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, last, func(begun *trial) { saved <- begun })
-	select {
-	case begun := <-saved:
-		return func() { t.conclude(begun) }
-	case <-h.ctx.Done():
-		return nil
-	}
+	return nil
+}
+
+// resumeOnTrial queues the load again once its trial has begun. It keeps no image meanwhile, since thousands may wait.
+func (l *load) resumeOnTrial() {
+	t, last := l.a.table, unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT)
+	l.image, l.view = nil, nil
+	t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, last, func(begun *trial) {
+		l.trial = begun
+		t.loads.submit(jobFunc(l.try))
+	})
 }
 
 func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 
-// awaitSoleTrial returns once a pause has passed, no other trial runs, and the shard has just saved a command quickly.
-// A read would not do: it needs no disk, and a trial's note stands for as long as two writes take. It returns nil if the host closes first.
-func (t *table) awaitSoleTrial(pause time.Duration) (makeWay func()) {
-	h := t.host
-	for quick := steadyWrite; syncx.Sleep(h.ctx, pause); quick = min(2*quick, aloneFor) {
-		select {
-		case h.soleTrial <- struct{}{}:
-		case <-h.ctx.Done():
+// awaitRoomForTrial returns once a pause has passed, and few enough other trials run. After a second death the
+// shard must also be steady. It returns nil if the host closes first.
+func (t *table) awaitRoomForTrial(deaths uint32) (makeWay func()) {
+	h, share := t.host, int64(1)
+	for range deaths - 1 {
+		share = min(share*trialsNarrowBy, mostTrials)
+	}
+	for quick := steadyWrite; syncx.Sleep(h.ctx, trialBackoff.After(int(deaths))); quick = min(2*quick, aloneFor) {
+		if h.trialRoom.Acquire(h.ctx, share) != nil {
 			return nil
 		}
-		makeWay = sync.OnceFunc(func() { <-h.soleTrial })
+		makeWay = sync.OnceFunc(func() { h.trialRoom.Release(share) })
 		alone := time.AfterFunc(aloneFor, makeWay)
-		asked, results := h.clock.Uptime(), make(chan *pb.Result, 1)
-		t.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: t.run.Load()}}}, func(r *pb.Result) { results <- r })
-		saved := await(h.ctx, results) != nil
-		if alone.Stop() && saved && h.clock.Uptime()-asked <= quick {
+		steady := deaths == 1 || t.savesWithin(quick)
+		if alone.Stop() && steady {
 			time.AfterFunc(aloneFor, makeWay)
 			return makeWay
 		}
@@ -222,14 +262,22 @@ func (t *table) awaitSoleTrial(pause time.Duration) (makeWay func()) {
 	return nil
 }
 
+// savesWithin times a command. A read would not do: it needs no disk, and a trial's note stands for as long as two writes take.
+func (t *table) savesWithin(span time.Duration) bool {
+	h := t.host
+	asked, results := h.clock.Uptime(), make(chan *pb.Result, 1)
+	t.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: t.run.Load()}}}, func(r *pb.Result) { results <- r })
+	return await(h.ctx, results) != nil && h.clock.Uptime()-asked <= span
+}
+
 // endTrial runs at the end of a turn. One trial covers all of the inbox that was read.
 func (a *incarnation) endTrial() {
 	t := a.trial
 	if t == nil || !t.saved || t.used && t.note.Input == pb.TrialInput_INBOX_INPUT && a.items.Len() > 0 {
 		return
 	}
-	// A check's result comes late, and may be the first of several.
-	if t.used && t.note.Input != pb.TrialInput_CHECK_INPUT {
+	// The result of a check or a call comes late, and may be the first of several.
+	if t.used && t.note.Input != pb.TrialInput_CHECK_INPUT && t.note.Input != pb.TrialInput_OUTCOME_INPUT {
 		a.suspected &^= 1 << t.note.Input
 	}
 	a.trial, a.unended = nil, without(a.unended, unendedTrial(a.unended, t.note.Input))

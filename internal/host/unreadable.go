@@ -1,6 +1,8 @@
 package host
 
 import (
+	"fmt"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -23,6 +25,12 @@ func (a *incarnation) stop(format string, args ...any) error {
 	why := refusal.New(refusal.Stopped, format, args...)
 	a.table.host.stopped.Note(a.id, why.Reason, a.uptime())
 	return why
+}
+
+// noteUnperformed lists a subject whose commitment waits for other code or settings, and arranges to look again.
+func (a *incarnation) noteUnperformed(c *tesselv1.Commitment, why string) {
+	a.table.host.unperformed.Note(a.id, fmt.Sprintf("%q on %s: %s", c.Promise.Action, a.Self().Name, why), a.uptime())
+	a.setAlarm(a.uptime() + unperformedEvery)
 }
 
 // Unreadable counts, by kind, the subjects that the host has lately refused for want of newer code.

@@ -42,6 +42,9 @@ func fold(c *tesselv1.Commitment, release *tesselv1.Release, owner string, chang
 		// A subject that has heard how it ended need not hear that it was late.
 		c.HandlerFailure, c.HandlerFailures = "", 0
 	}
+	if change.NotBefore != nil || change.GetRelease() || change.GetSettle() != nil {
+		c.NotBefore = change.NotBefore
+	}
 	switch change := change.Change.(type) {
 	case *tesselv1.CommitmentChange_KeyGranted:
 		c.AwaitingKey = false

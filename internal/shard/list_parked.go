@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -92,11 +93,17 @@ func SetAside(t *pb.Trial) *tesselv1.Refusal {
 		input = "a request"
 	case pb.TrialInput_CHECK_INPUT:
 		input = "the result of a check"
+	case pb.TrialInput_OUTCOME_INPUT:
+		input = "the end of a commitment"
 	case pb.TrialInput_JOURNAL_INPUT:
 		input = "its snapshot and events"
 	default:
 	}
-	return refusal.New(refusal.Stopped, "%s is set aside, because its process died %d times in a row while it handled %s", t.Subject, t.Deaths(), input)
+	next := ""
+	if t.SetAsideUnixMs != 0 {
+		next = "; it is tried again at " + t.NextTry().UTC().Format(time.RFC3339)
+	}
+	return refusal.New(refusal.Stopped, "%s is set aside, because its process died %d times in a row while it handled %s%s", t.Subject, t.Deaths(), input, next)
 }
 
 func (v *view) listParked(q *tesselv1.ListParkedRequest) *pb.Answer {

@@ -49,6 +49,9 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
 		last.Marking, last.Alibis = nil, nil
+		if m.format >= 4 {
+			last.SetAsideUnixMs = t.SetAsideUnixMs
+		}
 		m.write(trialKey(t), last)
 	}
 	return nil

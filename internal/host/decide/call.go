@@ -23,6 +23,12 @@ func (c *Calls) leave(call uint64) {
 	}
 }
 
+// Do makes one call.
+func (c *Calls) Do(call func()) {
+	defer c.leave(c.enter())
+	call()
+}
+
 // Running returns the number of the call under way, or 0.
 func (c *Calls) Running() uint64 {
 	call := c.count.Load()

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -26,6 +27,9 @@ func InDoubt(c *tesselv1.Commitment) bool { return c.GetState() == tesselv1.Comm
 
 // releasable reports whether a commitment waits, or is in doubt and may be repeated.
 func releasable(c *tesselv1.Commitment) bool { return Waiting(c) || InDoubt(c) && shard.MayRepeat(c) }
+
+// Unwanted reports whether Tidy cancels a commitment.
+func Unwanted(c *tesselv1.Commitment) bool { return Waiting(c) && c.CancelRequested && c.EchoMs == 0 }
 
 // Tidy releases the commitments that can start, and cancels the waiting ones that are no longer wanted.
 func (d *Draft) Tidy() {
@@ -82,7 +86,21 @@ func (d *Draft) doubt(id, reason string) {
 
 func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
 	d.bytes += len(settlement.Data)
+	d.flagIfLate(d.view.owed.get(id))
 	d.notify(d.view.owed.get(id), &tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: settlement}})
+}
+
+// flagIfLate is for a commitment that is about to be settled, perhaps ahead of the shard's notice that it is overdue.
+func (d *Draft) flagIfLate(c *tesselv1.Commitment) {
+	deadline := c.GetPromise().GetDeadline()
+	if deadline == nil || c.Overdue || c.OpenedAt == d.step.Entry.Position || !d.now.After(deadline.AsTime()) {
+		return
+	}
+	d.bytes += changeBytes
+	if d.overdue(c); d.view.spoiled {
+		// The outcome handler runs again later, on a state that is whole.
+		d.Veto(refusal.New(refusal.HandlerFailed, "the decision of its overdue handler could not be applied"))
+	}
 }
 
 // cancel cancels a waiting commitment, and asks its run to give up a released one. c may be nil.

@@ -63,6 +63,9 @@ type Draft struct {
 	now  time.Time
 	veto *tesselv1.Refusal
 
+	// notBefore is from the report that the step records.
+	notBefore *timestamppb.Timestamp
+
 	// bytes is an upper bound on the entry's size.
 	bytes int
 	// cancels and releasable hold the commitments that Seal must see to.
@@ -135,6 +138,7 @@ func (d *Draft) HandOver(to, reason string) {
 
 // change records one change to a commitment, and returns the commitment after it.
 func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+	change.NotBefore = d.notBefore
 	return d.changeFrom(d.view.owed.get(change.Id), change)
 }
 

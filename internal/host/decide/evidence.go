@@ -11,6 +11,10 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 	if !shard.Concerns(report, c) {
 		return
 	}
+	if report.GetSettled() == nil { // So no handler runs, and the only change is to c.
+		d.notBefore = report.NotBefore
+		defer func() { d.notBefore = nil }()
+	}
 	switch outcome := shard.Weigh(c, report).Outcome.(type) {
 	case *tesselv1.Report_Settled:
 		// What refused a call that was in doubt may have been a closed key.

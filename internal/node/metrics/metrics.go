@@ -97,7 +97,8 @@ func stalled(out sink, s *tesselv1.Stalled) {
 	out.gauge("handlers_failing", "Commitments of the site whose handlers have failed, and will run again.", int64(s.GetFailedHandlers()))
 	out.gauge("handlers_hung", "Handlers on the site's servers, workers and linked tractors that have run for over 10 seconds.", int64(s.GetHungHandlers()))
 	out.gauge("subjects_set_aside", "Subjects of the site that are set aside for killing their process.", int64(s.GetSetAside()))
-	out.gauge("subjects_not_running", "Subjects of the site that were wanted lately, and have no host for their kind or an event that their code fails on.", int64(s.GetNotRunning()))
+	out.gauge("subjects_not_running", "Subjects of the site that were wanted lately, and have no host for their kind, an event that their code fails on, or an action that their host cannot perform.",
+		int64(s.GetNotRunning()+s.GetNoPerformer()))
 	out.gauge("message_queues_stuck", "Queues of messages or claims in the site that have not moved for 10 seconds.", int64(s.GetStuckQueues()))
 }
 

@@ -1,0 +1,69 @@
+package host
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/host/decide"
+)
+
+// errand is a run of a kind's code outside a step. It gets a goroutine of its own, which it may end or keep without harm.
+type errand struct{ subject, what string }
+
+// What an errand does to its subject's state.
+const rebuilt, encoded = "rebuilt", "encoded"
+
+var (
+	errExited = errors.New("the kind's code ended its goroutine")
+	// After errGivenUp, whatever the errand was given is still its goroutine's.
+	errGivenUp   = errors.New("the kind's code did not return")
+	errStillHung = errors.New("the kind's code has yet to return from an earlier try")
+)
+
+// runErrand waits for work, and gives it up if one of its calls hangs. It does not start one whose last try still hangs, which
+// would cost another goroutine. If slow is not nil, it is called at each look that finds a late errand in the kind's code.
+func (t *table) runErrand(e errand, slow func(), work func(*decide.Calls)) error {
+	h := t.host
+	if givenUp, _ := h.slowErrands.Load(e); givenUp == true {
+		return errStillHung
+	}
+	calls, ended := new(decide.Calls), make(chan error, 1)
+	go func() {
+		err := errExited
+		defer func() { ended <- err }()
+		work(calls)
+		err = nil
+	}()
+	// Spans count the looks, so a frozen process adds nothing.
+	looks := time.NewTicker(watchEvery)
+	defer looks.Stop()
+	var seenCall uint64
+	for age, seenFor := watchEvery, watchEvery; ; age, seenFor = age+watchEvery, seenFor+watchEvery {
+		select {
+		case err := <-ended:
+			if age > hungAfter {
+				h.slowErrands.CompareAndDelete(e, false)
+			}
+			return err
+		case <-looks.C:
+		}
+		if call := calls.Running(); call != seenCall {
+			seenCall, seenFor = call, 0
+		}
+		if seenCall != 0 && slow != nil {
+			slow()
+		}
+		if age == hungAfter {
+			h.log.Error("a subject's state is still being "+e.what+", so its code may hang", "subject", e.subject, "after", hungAfter)
+			h.slowErrands.LoadOrStore(e, false)
+		}
+		if seenFor >= t.patienceWith(e.subject) && calls.End(seenCall) {
+			h.slowErrands.Store(e, true)
+			go func() {
+				_ = <-ended
+				h.slowErrands.Delete(e)
+			}()
+			return errGivenUp
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package host_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host"
+)
+
+func TestRebuildsThatHangStopOnlyTheirOwnSubjects(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const subjects = 100
+		a := s.start("a")
+		for i := range subjects {
+			a.save(fmt.Sprint(box, i), script{Note: "hangs"})
+		}
+		a.Close()
+		s.fence(a, true)
+
+		var applied atomic.Int64
+		b := s.start("b", func(cfg *host.Config) { cfg.Kinds[0].Kind = scripted{applyTakes: time.Hour, applied: &applied} })
+		var calls []pending
+		for i := range subjects {
+			calls = append(calls, b.begin(script{}.to(fmt.Sprint(box, i))))
+		}
+		pass(time.Millisecond)
+		began := time.Now()
+		b.save(other, script{})
+		require.Less(t, time.Since(began), 5*time.Second)
+		for _, call := range calls {
+			requireCode(t, refusal.Stopped, call.wait(t))
+		}
+		pass(time.Minute)
+		requireCode(t, refusal.Stopped, b.send(script{}.to(box+"0")))
+		require.EqualValues(t, subjects, applied.Load(), "each try would cost a goroutine")
+		require.EqualValues(t, subjects, b.Stalled().HungHandlers)
+		pass(time.Hour)
+		require.Zero(t, b.Stalled().HungHandlers)
+	})
+}
+
+func TestALongRebuildThatGetsOnIsNotGivenUp(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		for range 5 {
+			a.save(box, script{Note: "slow"})
+		}
+		a.Close()
+		s.fence(a, true)
+		s.start("b", func(cfg *host.Config) { cfg.Kinds[0].Kind = scripted{applyTakes: 20 * time.Second} })
+		s.post(queued("q", script{Note: "next"}, time.Hour))
+		pass(125 * time.Second)
+		require.Len(t, s.notes(box), 6)
+	})
+}
+
+// mute is a kind whose states take an hour to encode.
+type mute struct {
+	scripted
+	encoded *atomic.Int64
+}
+
+type muteState struct {
+	kind.State
+	encoded *atomic.Int64
+}
+
+func (k mute) New() kind.State { return muteState{k.scripted.New(), k.encoded} }
+
+func (s muteState) Snapshot() (uint32, []byte, error) {
+	s.encoded.Add(1)
+	time.Sleep(time.Hour)
+	return s.State.Snapshot()
+}
+
+func TestAnEncoderThatHangsHoldsItsSubjectOnlyOnce(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var encoded atomic.Int64
+		muted := func(cfg *host.Config) { cfg.Kinds[0].Kind = mute{encoded: &encoded} }
+		large := script{Note: "large", Pad: 100 << 10}
+		// The first meets it after a step, and the second as it rebuilds the state.
+		for hosts, name := range []string{"a", "b"} {
+			n := s.start(name, muted)
+			n.begin(large.to(box))
+			pass(32 * time.Second)
+			began := time.Now()
+			for range 10 {
+				n.save(box, large)
+			}
+			require.Zero(t, time.Since(began))
+			require.EqualValues(t, hosts+1, encoded.Load())
+			require.Contains(t, n.Stalled().HungHandlerExample, "as its state is encoded")
+			n.Close()
+			s.fence(n, true)
+		}
+		pass(time.Hour)
+	})
+}

@@ -1,0 +1,91 @@
+package host
+
+import (
+	"errors"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+)
+
+// This file is the part of a load that runs the kind's code.
+
+var errBadSnapshot = errors.New("the snapshot does not restore")
+
+// rebuild brings the view's state up to the image. While the kind's code is slow, another load may have this one's place.
+func (l *load) rebuild() error {
+	t, h := l.a.table, l.a.table.host
+	var back func()
+	slow := func() {
+		if back != nil {
+			return
+		}
+		if h.slowLoads.Add(1) <= maxSlowLoads {
+			back = t.loads.stepAside()
+		} else {
+			h.slowLoads.Add(-1)
+		}
+	}
+	var failure error
+	err := t.runErrand(errand{l.a.id, rebuilt}, slow, func(calls *decide.Calls) { failure = l.restore(calls) })
+	if back != nil {
+		back()
+		h.slowLoads.Add(-1)
+	}
+	if err != nil {
+		return l.a.stop("the state of %s cannot be rebuilt: %v", l.a.id, err)
+	}
+	return failure
+}
+
+func (l *load) restore(calls *decide.Calls) error {
+	if l.image.After != 0 {
+		return l.replay(calls, l.image.After)
+	}
+	a, view, snapshot := l.a, l.view, l.image.Snapshot
+	var err error
+	calls.Do(func() { err = view.Restore(a.kind.Kind, snapshot) })
+	switch {
+	case err == nil:
+		return l.replay(calls, snapshot.GetPosition())
+	case snapshot == nil:
+		return a.stop("the state of %s cannot be made: %v", a.id, err)
+	}
+	a.table.host.log.Warn("a snapshot does not restore", "subject", a.id, "position", snapshot.Position, "error", err)
+	return errBadSnapshot
+}
+
+// replay applies the entries after a position, up to the image's.
+func (l *load) replay(calls *decide.Calls, at uint64) error {
+	for page := l.image.Tail; at < l.image.Position; at, page = at+1, page[1:] {
+		if len(page) == 0 {
+			ask := &tesselv1.ReadJournalRequest{Subject: l.a.id, After: at}
+			answer, err := l.a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Journal{Journal: ask}})
+			if err != nil {
+				return err
+			}
+			page = answer.GetJournal().GetEntries()
+		}
+		if len(page) == 0 || page[0].Entry.GetPosition() != at+1 {
+			return refusal.New(refusal.Unavailable, "the shard did not give entry %d of %s", at+1, l.a.id)
+		}
+		entry := page[0].Entry
+		var err error
+		if calls.Do(func() { err = l.view.Apply(entry.Position, entry.Events) }); err != nil {
+			// The image does not list the events that the first release recorded, and a tractor's lists none.
+			var needs kind.Forms
+			needs.AddEvents(entry.Events)
+			if unreadable := l.a.checkReadable(needs); unreadable != nil {
+				return unreadable
+			}
+			return l.a.stop("entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
+		}
+		l.tail.add(entry, entry.SizeVT())
+	}
+	if l.tail.worthMeasuring() && !l.a.table.measure(l.a.id, l.view, &l.tail) {
+		return refusal.New(refusal.Unavailable, "the state of %s is still with an encoder that hangs", l.a.id)
+	}
+	return nil
+}

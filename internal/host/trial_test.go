@@ -1,0 +1,161 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// leaveOnTrial gives subjects a journal, a queued request and no host, and leaves each with some trials that never ended.
+func (s *site) leaveOnTrial(subjects int, input pb.TrialInput, deaths uint32) (ids []string) {
+	a := s.start("a")
+	for i := range subjects {
+		ids = append(ids, fmt.Sprint(box, i))
+		a.save(ids[i], script{Note: "first"})
+	}
+	s.chosen.Store(nil)
+	a.Close()
+	s.fence(a, true)
+	var commands []*pb.Command
+	for _, id := range ids {
+		commands = append(commands, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: id, Item: queued("q", script{Note: "sound"}, time.Hour)}}})
+		for count := range deaths {
+			commands = append(commands, &pb.Command{Command: &pb.Command_Trial{Trial: &pb.Trial{Subject: id, Input: input, Id: uint64(count + 1), Count: count + 1}}})
+		}
+	}
+	s.apply(commands...)
+	return ids
+}
+
+func TestTheTrialsThatAKillLeftOpenDoNotRunOneAtATime(t *testing.T) {
+	// A kill leaves open as many trials as may run at once.
+	for deaths, subjects := range map[uint32]int{1: 800, 2: 256, 3: 16} {
+		t.Run(fmt.Sprint(deaths), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				ids := s.leaveOnTrial(subjects, pb.TrialInput_INBOX_INPUT, deaths)
+				s.start("b").delay.Store(int64(20 * time.Millisecond))
+				pass(6 * time.Second)
+				for _, id := range ids {
+					require.Equal(t, []string{"first", "sound"}, s.notes(id), id)
+				}
+			})
+		})
+	}
+}
+
+func TestTheTrialThatCanSetASubjectAsideRunsAlone(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.leaveOnTrial(8, pb.TrialInput_INBOX_INPUT, limits.Trials-1)
+		b, open, most := s.start("b"), 0, 0
+		b.setRefuse(func(c *pb.Command) *pb.Result {
+			if trial := c.GetTrial(); trial.GetCount() == limits.Trials {
+				open += map[pb.TrialStage]int{pb.TrialStage_TRIAL_BEGUN: 1, pb.TrialStage_TRIAL_ENDED: -1}[trial.Stage]
+				most = max(most, open)
+			}
+			return nil
+		})
+		b.delay.Store(int64(20 * time.Millisecond))
+		pass(time.Minute)
+		require.Equal(t, 1, most)
+	})
+}
+
+func TestRebuildsThatWaitForTheirTrialsHoldUpNoOtherLoad(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		ids := s.leaveOnTrial(100, pb.TrialInput_JOURNAL_INPUT, limits.Trials-1)
+		b := s.start("b")
+		pass(1100 * time.Millisecond)
+		began := time.Now()
+		b.save(other, script{})
+		require.Zero(t, time.Since(began))
+		pass(10 * time.Second)
+		for _, id := range ids {
+			require.Equal(t, []string{"first", "sound"}, s.notes(id))
+		}
+	})
+}
+
+func TestASubjectThatIsSetAsideIsTriedAgainAtGrowingGaps(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(queued("q", script{Note: "sound"}, time.Hour))
+		for range limits.Trials {
+			require.True(t, s.dieOnTrial())
+		}
+		require.False(t, s.dieOnTrial())
+		pass(45 * time.Second)
+		require.False(t, s.dieOnTrial())
+		pass(10 * time.Second)
+		require.True(t, s.dieOnTrial(), "after a minute")
+
+		a := s.start("a")
+		pass(9 * time.Minute)
+		requireCode(t, refusal.Stopped, a.send(script{}.to(box)))
+		require.Contains(t, s.describe(box).Parked[0].Failure.Reason, "tried again at")
+		pass(70 * time.Second)
+		require.Equal(t, []string{"sound"}, s.notes(box))
+		require.Empty(t, s.describe(box).Parked)
+	})
+}
+
+// dieInOutcome is dieOnTrial for a host that lives until it has run an outcome handler.
+func (s *site) dieInOutcome(n *node) (died bool) {
+	n.setRefuse(func(c *pb.Command) *pb.Result {
+		for _, change := range entryOf(c).Commitments {
+			died = died || change.GetSettle() != nil
+		}
+		if !died {
+			return nil
+		}
+		n.answers.shut()
+		return pb.Accepted
+	})
+	pass(10 * time.Second)
+	s.chosen.Store(nil)
+	n.Close()
+	s.fence(n, true)
+	return died
+}
+
+func TestAnOutcomeHandlerThatKeepsKillingItsHostIsSetAside(t *testing.T) {
+	for _, repeat := range []tesselv1.Repeat{tesselv1.Repeat_DEDUPLICATED, tesselv1.Repeat_HARMLESS} {
+		t.Run(repeat.String(), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				s.crane.busy.shut()
+				first := s.start("first", declaring(repeat))
+				first.oweWith(repeat)
+				time.AfterFunc(time.Second, s.crane.busy.open)
+				require.True(t, s.dieInOutcome(first))
+				for range limits.Trials {
+					require.True(t, s.dieInOutcome(s.start("doomed", declaring(repeat))))
+				}
+				require.False(t, s.dieInOutcome(s.start("spared", declaring(repeat))))
+				require.Contains(t, s.describe(box).Parked[0].Failure.Reason, "the end of a commitment")
+			})
+		})
+	}
+}
+
+func TestTheHandlerOfACancelThatKeepsKillingItsHostIsSetAside(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.busy.shut()
+		s.crane.ends(kind.NotSent)
+		first := s.start("first")
+		id := first.owe()
+		pass(time.Millisecond)
+		first.save(box, script{Cancels: []string{id}})
+		time.AfterFunc(time.Second, s.crane.busy.open)
+		require.True(t, s.dieInOutcome(first))
+		for range limits.Trials {
+			require.True(t, s.dieInOutcome(s.start("doomed")))
+		}
+		require.False(t, s.dieInOutcome(s.start("spared")))
+	})
+}
