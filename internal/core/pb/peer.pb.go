@@ -869,8 +869,11 @@ type Inquiry struct {
 	Commitment string                 `protobuf:"bytes,3,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	AtWork     bool                   `protobuf:"varint,4,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
 	// The host that is asked, and the one that asks. A server passes both ways between two that have no link.
-	Asked         string `protobuf:"bytes,5,opt,name=asked,proto3" json:"asked,omitempty"`
-	Asker         string `protobuf:"bytes,6,opt,name=asker,proto3" json:"asker,omitempty"`
+	Asked string `protobuf:"bytes,5,opt,name=asked,proto3" json:"asked,omitempty"`
+	Asker string `protobuf:"bytes,6,opt,name=asker,proto3" json:"asker,omitempty"`
+	// If set, the question is about this request, and not a commitment.
+	RequestId     string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Sequence      uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +948,20 @@ func (x *Inquiry) GetAsker() string {
 		return x.Asker
 	}
 	return ""
+}
+
+func (x *Inquiry) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Inquiry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // Lifetimes is what a server keeps on its disk of its own lifetimes and of other servers'. The lists end with the latest.
@@ -1124,7 +1141,7 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
-	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"\x9e\x01\n" +
+	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"\xd9\x01\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
@@ -1133,7 +1150,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"commitment\x12\x17\n" +
 	"\aat_work\x18\x04 \x01(\bR\x06atWork\x12\x14\n" +
 	"\x05asked\x18\x05 \x01(\tR\x05asked\x12\x14\n" +
-	"\x05asker\x18\x06 \x01(\tR\x05asker\"\xcb\x02\n" +
+	"\x05asker\x18\x06 \x01(\tR\x05asker\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\tR\trequestId\x12\x1a\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\"\xcb\x02\n" +
 	"\tLifetimes\x12\x10\n" +
 	"\x03own\x18\x01 \x03(\x06R\x03own\x12=\n" +
 	"\x06latest\x18\x02 \x03(\v2%.tessel.cluster.Lifetimes.LatestEntryR\x06latest\x12=\n" +

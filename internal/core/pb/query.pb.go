@@ -54,6 +54,8 @@ type Query struct {
 	WaitMs uint32 `protobuf:"varint,15,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Asks for Answer.validity. The query may then be empty.
 	WantsValidity bool `protobuf:"varint,13,opt,name=wants_validity,json=wantsValidity,proto3" json:"wants_validity,omitempty"`
+	// For an outcome: say that nothing is known only once the subject's host has said that it does not have the request.
+	AsksHost bool `protobuf:"varint,201,opt,name=asks_host,json=asksHost,proto3" json:"asks_host,omitempty"`
 	// For an outcome: wait for no entry that is only in the archive or on another server. A receipt that is there is given as unknown.
 	Near          bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -285,6 +287,13 @@ func (x *Query) GetWaitMs() uint32 {
 func (x *Query) GetWantsValidity() bool {
 	if x != nil {
 		return x.WantsValidity
+	}
+	return false
+}
+
+func (x *Query) GetAsksHost() bool {
+	if x != nil {
+		return x.AsksHost
 	}
 	return false
 }
@@ -815,8 +824,10 @@ type Outcome struct {
 	Undecided bool `protobuf:"varint,200,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	// The subject's tractor runs the first release.
 	FirstReleaseTractor bool `protobuf:"varint,201,opt,name=first_release_tractor,json=firstReleaseTractor,proto3" json:"first_release_tractor,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If nothing is known: the host that holds the subject, or that it is pinned to.
+	Host          string `protobuf:"bytes,202,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -903,6 +914,13 @@ func (x *Outcome) GetFirstReleaseTractor() bool {
 		return x.FirstReleaseTractor
 	}
 	return false
+}
+
+func (x *Outcome) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 // Load asks for all that an incarnation needs. A subject that does not exist
@@ -2153,7 +2171,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xe6\b\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x84\t\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2179,7 +2197,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
-	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x13\n" +
+	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x1c\n" +
+	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04nearB\a\n" +
 	"\x05query\"\xd2\b\n" +
 	"\x06Answer\x12.\n" +
@@ -2207,7 +2226,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
-	"\x06answer\"\xad\x02\n" +
+	"\x06answer\"\xc2\x02\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +
@@ -2218,7 +2237,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\afailure\x182 \x01(\v2\x12.tessel.v1.RefusalR\afailure\x12\x1c\n" +
 	"\trefusable\x183 \x01(\bR\trefusable\x12\x1d\n" +
 	"\tundecided\x18\xc8\x01 \x01(\bR\tundecided\x123\n" +
-	"\x15first_release_tractor\x18\xc9\x01 \x01(\bR\x13firstReleaseTractor\"\x9f\x01\n" +
+	"\x15first_release_tractor\x18\xc9\x01 \x01(\bR\x13firstReleaseTractor\x12\x13\n" +
+	"\x04host\x18\xca\x01 \x01(\tR\x04host\"\x9f\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
 	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +
