@@ -27,10 +27,9 @@ func (t *table) runErrand(e errand, slow func(), work func(*decide.Calls)) error
 	if givenUp, _ := h.slowErrands.Load(e); givenUp == true {
 		return errStillHung
 	}
-	calls, ended := new(decide.Calls), make(chan error, 1)
+	calls, ended, err := new(decide.Calls), make(chan struct{}), errExited
 	go func() {
-		err := errExited
-		defer func() { ended <- err }()
+		defer close(ended)
 		work(calls)
 		err = nil
 	}()
@@ -40,7 +39,7 @@ func (t *table) runErrand(e errand, slow func(), work func(*decide.Calls)) error
 	var seenCall uint64
 	for age, seenFor := watchEvery, watchEvery; ; age, seenFor = age+watchEvery, seenFor+watchEvery {
 		select {
-		case err := <-ended:
+		case <-ended:
 			if age > hungAfter {
 				h.slowErrands.CompareAndDelete(e, false)
 			}
@@ -60,7 +59,7 @@ func (t *table) runErrand(e errand, slow func(), work func(*decide.Calls)) error
 		if seenFor >= t.patienceWith(e.subject) && calls.End(seenCall) {
 			h.slowErrands.Store(e, true)
 			go func() {
-				_ = <-ended
+				<-ended
 				h.slowErrands.Delete(e)
 			}()
 			return errGivenUp
