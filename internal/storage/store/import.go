@@ -27,8 +27,10 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 	refused := in.receive(mark, &frameReader{from: from})
 	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
+		refused = in.secureTape()
+	}
+	if refused == nil && failed == nil {
 		in.next.mark, in.next.tape.end, in.next.slips.end = mark, in.tape.End(), in.slips.End()
-		in.secureTape()
 		return in.install(in.next, in.nextTape)
 	}
 	// A bad copy is the sender's fault, and must not fail the store.
@@ -170,34 +172,42 @@ func (in *intake) noteSegment(key, value []byte) {
 }
 
 // secureTape fetches those segments before the copy takes the tape's place, since a saved step may have only one other copy.
-// One that nobody can supply must not keep the replica out for good.
-func (in *intake) secureTape() {
+func (in *intake) secureTape() error {
 	for _, s := range in.replacing {
-		if info := infoOf(in.id, s); !in.store.Segments().Has(info) {
-			file, err := in.store.Fetch(in.store.ended, info)
-			if err != nil {
-				file, err = in.remake(info, err)
-			}
-			if err == nil {
-				err = in.store.Segments().Keep(file)
-			}
-			if err != nil {
-				in.store.config.Log.Warn("taking a copy without the segment that replaces this server's entries", "error", err)
-			}
+		info := infoOf(in.id, s)
+		if in.store.Segments().Has(info) {
+			continue
+		}
+		file, err := in.store.Fetch(in.store.ended, info)
+		if err == nil {
+			err = in.store.Segments().Keep(file)
+		} else {
+			err = in.remake(info, err)
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-// remake makes a segment that could not be fetched from this replica's entries, which may be its last copy.
-func (in *intake) remake(logged segment.Info, unfetched error) (file segment.File, _ error) {
-	err := in.Flush()
-	if err == nil {
-		file, _, err = in.Build(logged.After, logged.Through, nil, func(int) error { return nil })
+// remake keeps what this replica has of a segment that could not be fetched, which may be the last copy.
+// That must not keep the replica out for good, so a part will do.
+func (in *intake) remake(logged segment.Info, unfetched error) error {
+	if err := in.Flush(); err != nil {
+		return err
 	}
-	if err != nil || file.Info != logged {
-		return file, errors.Join(unfetched, err)
+	file, _, err := in.Build(max(logged.After, in.Freed()), min(logged.Through, in.Count()), nil, func(int) error { return nil })
+	switch {
+	case errors.Is(err, ErrNotOnTape):
+		return nil
+	case err != nil:
+		return err
+	case file.Info == logged:
+		return in.store.Segments().Keep(file)
 	}
-	return file, nil
+	in.store.config.Log.Warn("a segment cannot be fetched, so this server keeps what it had of it as a remnant", "remnant", file.Name(), "error", unfetched)
+	return in.store.Segments().KeepRemnant(file)
 }
 
 // install puts the copy in the shard's place, with one change of the database.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -274,6 +275,48 @@ func TestACopyTakesNoEntriesFromAReplica(t *testing.T) {
 	mark, content := r.export()
 	require.NoError(t, follower.Import(mark, bytes.NewReader(content)))
 	require.ElementsMatch(t, r.Segments()[:2], follower.store.Segments().Of(shardID))
+}
+
+// The follower has the first three of a segment's five entries, and no server supplies the segment.
+func TestACopyKeepsWhatAReplicaHadOfASegmentThatIsLost(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	r, follower, w := open(t, vfs.NewMem()), open(t, disk), newWriter(job)
+	r.record(w, 3, 100)
+	follower.replay(r.log)
+	r.record(w, 2, 100)
+	r.sealAll()
+	mark, content := r.export()
+	require.NoError(t, follower.Import(mark, bytes.NewReader(content)))
+
+	whole, err := r.store.Fetch(t.Context(), r.Segments()[0])
+	require.NoError(t, err)
+	entries := func(file segment.File) (all []string) {
+		require.NoError(t, file.Entries(nil, func(_ []byte, entry segment.Entry) bool {
+			all = append(all, string(entry.Entry))
+			return true
+		}))
+		return all
+	}
+	remnants := func(disk vfs.FS) (files []segment.File) {
+		names, err := disk.List(dir + "/segments")
+		require.NoError(t, err)
+		for _, name := range names {
+			if info, ok := segment.ParseName(strings.TrimSuffix(name, ".remnant")); ok && name != info.Name() {
+				file, err := disk.Open(dir + "/segments/" + name)
+				require.NoError(t, err)
+				data, err := io.ReadAll(file)
+				require.NoError(t, errors.Join(err, file.Close(), info.Check(data)))
+				files = append(files, segment.File{Info: info, Data: data})
+			}
+		}
+		return files
+	}
+	left := disk.CrashClone(vfs.CrashCloneCfg{})
+	require.Len(t, remnants(left), 1)
+	require.Equal(t, entries(whole)[:3], entries(remnants(left)[0]))
+
+	require.NoError(t, open(t, left).store.Segments().Keep(whole))
+	require.Empty(t, remnants(left), "the segment has turned up")
 }
 
 func TestASealThatDoesNotFollowIsIgnored(t *testing.T) {

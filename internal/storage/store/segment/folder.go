@@ -21,6 +21,7 @@ import (
 const (
 	draftSuffix   = ".draft"
 	damagedSuffix = ".damaged"
+	remnantSuffix = ".remnant"
 	// syncBytes is how much of a file is sent to the disk at a time, and so may be ahead of a flush of the Raft log.
 	syncBytes = 256 << 10
 )
@@ -39,6 +40,8 @@ type Folder struct {
 	sound   map[uint32]map[Info]struct{}
 	damaged map[Info]struct{}
 	bytes   int64
+	// remnants are parts of segments that could not be fetched. Nothing reads them, and only the whole replaces them.
+	remnants []Info
 
 	drafts, losses atomic.Uint64
 	handles        handles
@@ -55,11 +58,13 @@ func OpenFolder(files vfs.FS, dir string, log *slog.Logger) (*Folder, error) {
 	}
 	f := &Folder{fs: files, dir: dir, log: log, sound: map[uint32]map[Info]struct{}{}, damaged: map[Info]struct{}{}}
 	for _, name := range names {
-		switch segment, ok := ParseName(strings.TrimSuffix(name, damagedSuffix)); {
+		switch segment, ok := ParseName(strings.TrimSuffix(strings.TrimSuffix(name, damagedSuffix), remnantSuffix)); {
 		case strings.HasSuffix(name, draftSuffix):
 			err = errors.Join(err, files.Remove(files.PathJoin(dir, name)))
 		case ok && strings.HasSuffix(name, damagedSuffix):
 			f.damaged[segment] = struct{}{}
+		case ok && strings.HasSuffix(name, remnantSuffix):
+			f.remnants = append(f.remnants, segment)
 		case ok:
 			f.add(segment)
 		}
@@ -161,20 +166,54 @@ func (f *Folder) Install(segment Info, data []byte) error {
 
 // Keep is Install for a file that was just made or checked.
 func (f *Folder) Keep(file File) error {
-	segment, draft := file.Info, f.fs.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
-	err := f.write(draft, file.Data)
-	if err == nil {
-		err = f.fs.Rename(draft, f.path(segment))
-	}
-	if err != nil {
-		return errors.Join(err, f.remove(draft))
-	}
-	if err := env.SyncDir(f.fs, f.dir); err != nil {
+	segment := file.Info
+	if err := f.put(f.path(segment), file.Data); err != nil {
 		return err
 	}
 	f.handles.drop(segment)
 	f.add(segment)
-	return f.removeDamaged(segment)
+	return errors.Join(f.removeDamaged(segment), f.removeRemnants(segment))
+}
+
+// KeepRemnant keeps a segment of this server's own making, until a logged one has all its entries.
+func (f *Folder) KeepRemnant(file File) error {
+	if err := f.put(f.path(file.Info)+remnantSuffix, file.Data); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.remnants = append(f.remnants, file.Info)
+	return nil
+}
+
+func (f *Folder) removeRemnants(of Info) (err error) {
+	var covered []Info
+	f.mu.Lock()
+	f.remnants = slices.DeleteFunc(f.remnants, func(part Info) bool {
+		within := of.Level == 0 && part.Shard == of.Shard && part.After >= of.After && part.Through <= of.Through
+		if within {
+			covered = append(covered, part)
+		}
+		return within
+	})
+	f.mu.Unlock()
+	for _, part := range covered {
+		err = errors.Join(err, f.remove(f.path(part)+remnantSuffix))
+	}
+	return err
+}
+
+// put writes a file durably, whole or not at all.
+func (f *Folder) put(path string, data []byte) error {
+	draft := f.fs.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
+	err := f.write(draft, data)
+	if err == nil {
+		err = f.fs.Rename(draft, path)
+	}
+	if err != nil {
+		return errors.Join(err, f.remove(draft))
+	}
+	return env.SyncDir(f.fs, f.dir)
 }
 
 func (f *Folder) write(path string, data []byte) error {
