@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/internal/node/launch"
 	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/storage/archive/s3"
 )
 
@@ -36,6 +37,17 @@ type (
 // checks the result. With an empty path it uses the environment alone.
 func LoadConfig(path string) (Config, error) { return config.LoadServer(path, nil) }
 
+// Found says that the server's site is new. A server with a credential or insecure_network founds its site only after this call,
+// which must be for the first founder by name, and may come before or after its start. The founding uses the call up.
+// Make it on an operator's order and never at each start, or founders that have lost their disks begin a second, empty site.
+func Found(cfg Config) error {
+	cfg, err := cfg.Complete()
+	if err != nil {
+		return err
+	}
+	return node.AllowFounding(node.Config{Name: cfg.Name, Servers: launch.Members(cfg.Servers), DataDir: cfg.DataDir, Env: env.Real()})
+}
+
 // Run serves until ctx ends, hands its subjects and shards to other servers, and
 // returns nil. It returns an error if the server cannot start or go on.
 func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
@@ -46,6 +58,7 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	own := node.Config{
 		DataDir: cfg.DataDir, Rack: cfg.Rack, Others: map[string]node.OtherSite{}, HistoryWait: cfg.HistoryWait, SegmentBytes: int64(cfg.SegmentKiB) << 10,
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
+		FoundsOnWord: cfg.SpansMachines(),
 	}
 	if cfg.Archive != "" {
 		if own.Archive, err = s3.Open(ctx, cfg.Archive); err != nil {

@@ -3,9 +3,11 @@ package cli
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/internal/pki/ca"
 )
 
@@ -31,6 +33,12 @@ func clusterCommand() *cobra.Command {
 		fmt.Fprintln(out, "Copy each server's folder to its machine, and start it there:")
 		for _, s := range servers {
 			fmt.Fprintf(out, "  tessel serve --config %s   # %s\n", filepath.Join(*dir, s.Site, s.Name, ca.ConfigFile), s.APIListen)
+		}
+		fmt.Fprintln(out, "Found each site, once, on the machine of its first server by name:")
+		for _, s := range servers {
+			if !slices.ContainsFunc(s.Servers, func(other config.Member) bool { return other.Name < s.Name }) {
+				fmt.Fprintf(out, "  tessel server found --config %s\n", filepath.Join(*dir, s.Site, s.Name, ca.ConfigFile))
+			}
 		}
 		fmt.Fprintf(out, "Then:\n  tessel status --server %s --credential %s\n", servers[0].APIListen, filepath.Join(*dir, ca.OperatorFile))
 		fmt.Fprintf(out, "Keep %s off the servers, and back it up. It makes credentials of every role.\n", filepath.Join(*dir, ca.AuthorityFile))

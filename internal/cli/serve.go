@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 
@@ -20,6 +21,28 @@ func serveCommand() *cobra.Command {
 			return err
 		}
 		return server.Run(cmd.Context(), settings)
+	})
+	return cmd
+}
+
+func foundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "found", Short: "Say that a site is new, on the machine of its first founder", Args: cobra.NoArgs,
+		Long: "Say that a site is new, on the machine of its first founder by name, and with that server's settings.\n" +
+			"Servers with a credential or insecure_network wait for this, since founders that have lost their disks look just like new ones.\n" +
+			"The founding uses it up. Never put it in a script that runs at each start.",
+		Example: "  tessel server found --config tessel.yaml",
+	}
+	source := settingsFlags(cmd, config.ServerSettings())
+	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
+		settings, err := config.LoadServer(source())
+		if err == nil {
+			err = server.Found(settings)
+		}
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s may found the site %s, once all its founders run.\n", settings.Name, settings.Site)
+		}
+		return err
 	})
 	return cmd
 }

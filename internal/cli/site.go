@@ -49,7 +49,8 @@ func (r *remote) site(ctx context.Context, name string) (*tesselv1.SiteStatus, e
 }
 
 func serverCommand() *cobra.Command {
-	return group("server", "Drain, remove and abandon servers",
+	return group("server", "Found a site, and drain, remove and abandon its servers",
+		foundCommand(),
 		abandonCommand(),
 		serverStateCommand("drain", "Move a server's subjects and leaders away, so that it is safe to stop", tesselv1.AdminClient.DrainServer,
 			func(h *tesselv1.HostStatus) bool { return h.SafeToStop || h.Drained && !h.Heard }),

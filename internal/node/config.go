@@ -39,6 +39,8 @@ type Config struct {
 	Servers []Member
 	// Contacts are later servers to find the site through, in case no founder is left. No site is founded while one is silent.
 	Contacts []Member
+	// FoundsOnWord keeps a server from founding its site until AllowFounding is called.
+	FoundsOnWord bool
 	// Others are the cluster's other sites, by name.
 	Others map[string]OtherSite
 	// Rack keeps a shard's replicas apart from each other, if it is set.
@@ -77,8 +79,10 @@ type Config struct {
 	guest bool
 	// damage is what the lifetime before this one found wrong with the store.
 	damage error
-	Env    env.Env
-	Log    *slog.Logger
+	// superseded says that the lifetime before this one had joined a site which a restore has replaced.
+	superseded bool
+	Env        env.Env
+	Log        *slog.Logger
 }
 
 func (c *Config) isServer() bool { return c.DataDir != "" }

@@ -166,7 +166,8 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.maps, err = topology.Start(topology.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
-		Remains: func() (*pb.SiteMap, bool, error) { return n.remains(data) },
+		Remains:   func() (*pb.SiteMap, bool, error) { return n.remains(data) },
+		NeedsWord: cfg.FoundsOnWord, Archived: cfg.archived, HoldsNothing: n.holdsNothing, Clock: cfg.Env.Clock,
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/wal"
@@ -90,7 +91,7 @@ func (p *Process) begin() error {
 		p.cfg.Log.Error("waiting for room on the disk", "error", err)
 		return nil
 	}
-	p.cfg.damage = nil
+	p.cfg.damage, p.cfg.superseded = nil, false
 	p.life.Store(life)
 	return err
 }
@@ -121,7 +122,7 @@ func (p *Process) supervise(ctx context.Context) error {
 
 func restartMends(cause error) bool {
 	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || errors.Is(cause, env.ErrUnreadable) ||
-		diskhealth.NoRoom(cause) || errors.Is(cause, cloneguard.ErrReplaced)
+		diskhealth.NoRoom(cause) || errors.Is(cause, cloneguard.ErrReplaced) || errors.Is(cause, topology.ErrSuperseded)
 }
 
 // end closes a failed lifetime, or says why no other can follow it.
@@ -132,6 +133,7 @@ func (p *Process) end(life *lifetime, cause error, lasted time.Duration) error {
 	case !adopted:
 		return cause
 	}
+	p.cfg.superseded = errors.Is(cause, topology.ErrSuperseded)
 	if p.life.Store(nil); p.givesUpStore(life, cause, lasted) {
 		p.cfg.damage = cause
 	}

@@ -68,6 +68,11 @@ func (n *lifetime) openDisk() (*diskhealth.FS, *datadir.Folder, *store.Store, er
 	if err := data.CheckRestored(); err != nil {
 		return nil, nil, nil, err
 	}
+	if cfg.superseded {
+		if err := leaveSite(data); err != nil {
+			return nil, nil, nil, err
+		}
+	}
 	// Pebble spins for ever if it finds no room while it opens. The folder had some a moment ago.
 	stopWaiting := files.SetPatient()
 	state, err := n.openStore(files, data)

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/pki/ca"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 const (
@@ -152,6 +153,12 @@ func (c *Cluster) addServer(i int, options Options) error {
 	settings := config.Server{Process: c.settings(name), DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: options.Targets}
 	if settings.Credential, settings.Revocations, err = c.enrol(pki.Identity{Role: pki.Server, Name: name, Site: Site}); err != nil {
 		return err
+	}
+	// A cluster with TLS is always a new one, since its authority is.
+	if options.TLS && i == 0 {
+		if err := datadir.GiveWord(vfs.Default, settings.DataDir); err != nil {
+			return err
+		}
 	}
 	process, err := c.newProcess(name, "serve", settings)
 	if err != nil {

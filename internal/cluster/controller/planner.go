@@ -46,6 +46,7 @@ func (r *Replica) run(ctx context.Context) {
 	defer tick.Stop()
 	var sightings sightings
 	tokens := tokenKeeper{r, map[string]issue{}}
+	stamped := false
 	var held *command // It waits for shards' leaders, and later commands wait behind it.
 	for {
 		commands := r.commands
@@ -62,6 +63,7 @@ func (r *Replica) run(ctx context.Context) {
 			if r.Roster.Lead(r.Group, term); elected && term == 0 {
 				r.raft.Notify()
 			}
+			stamped = stamped || r.stamp(ctx)
 		case c := <-commands:
 			if !r.answer(ctx, &sightings, tokens, c) {
 				held = &c
@@ -81,6 +83,18 @@ func (r *Replica) run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// stamp has the map say that it outlived this process's start, and reports whether it does. If the
+// disks were old copies, that shows the fork to any server that had joined since (pb.Lineage.Forgot).
+func (r *Replica) stamp(ctx context.Context) bool {
+	current, leads := r.current()
+	if !leads || current.Lineage.GetPlannedUnixMs() >= r.Roster.View().Heard[r.Roster.Name()].StartedUnixMs {
+		return leads
+	}
+	next := current.CloneVT()
+	next.Version++
+	return r.propose(ctx, next)
 }
 
 // current returns the map to plan from. The first map is not in the log, and

@@ -45,8 +45,12 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 		}
 	}
 	status.Problems = append(status.Problems, stalledRemovals(m)...)
-	for _, name := range view.Strangers {
-		status.Problems = append(status.Problems, name+" has data from another cluster, and is ignored")
+	for _, stranger := range view.Strangers {
+		whence := "another cluster"
+		if stranger.SiteId == m.GetSiteId() {
+			whence = "another history of this site"
+		}
+		status.Problems = append(status.Problems, stranger.Link.Name+" has data from "+whence+", and is ignored")
 	}
 	troubled := map[string][]uint32{}
 	for i := range m.GetGroups() {

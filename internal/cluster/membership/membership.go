@@ -87,7 +87,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	change(own)
 
 	old := r.View()
-	heard, strangers, suspects := r.listen(old, own.SiteId)
+	heard, strangers, suspects := r.listen(old, own)
 	own.Suspects = suspects
 	own.Hears = own.Hears[:0]
 	for name := range heard {
@@ -126,7 +126,7 @@ func (r *Roster) Lead(group uint32, term uint64) {
 	})
 }
 
-func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, strangers, suspects []string) {
+func (r *Roster) listen(old *View, own *pb.Presence) (heard map[string]Member, strangers []Member, suspects []string) {
 	heard = map[string]Member{}
 	for _, peer := range r.cfg.Mesh.Peers() {
 		if peer.Silent || peer.Boot == 0 {
@@ -142,8 +142,8 @@ func (r *Roster) listen(old *View, siteID uint64) (heard map[string]Member, stra
 				continue
 			}
 		}
-		if siteID != 0 && member.SiteId != 0 && member.SiteId != siteID {
-			strangers = append(strangers, peer.Name)
+		if own.SiteId != 0 && member.SiteId != 0 && (member.SiteId != own.SiteId || own.Lineage.Forks(member.Lineage)) {
+			strangers = append(strangers, member)
 		} else {
 			heard[peer.Name] = member
 			for _, name := range member.Suspects {

@@ -52,8 +52,8 @@ type View struct {
 	Heard map[string]Member
 	// SilentSince says when this process last heard each server that it no longer does, by its wall clock.
 	SilentSince map[string]time.Time
-	// Strangers are heard too, but their data is from another site of the same name.
-	Strangers []string
+	// Strangers are heard too, but their data is from another site of the same name, or from another history of this one.
+	Strangers []Member
 	// Leaders is indexed by shard, and ends with the control group's.
 	Leaders []Leader
 	// Routes is the same knowledge for clients.

@@ -1,7 +1,7 @@
 package topology
 
 import (
-	"fmt"
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -47,7 +47,11 @@ func (k *Keeper) beginRestored(m *pb.SiteMap) error {
 	if err := k.markUnused(); err != nil {
 		return err
 	}
+	if err := k.bind(0); err != nil {
+		return err
+	}
 	m.SiteId, k.restored = rand.Uint64()|1, true
+	m.Begin(k.cfg.Clock.Now().UnixMilli())
 	m.Server(m.ID(k.cfg.Roster.Name())).FoundingDisk = k.unusedDisk
 	return k.cfg.Folder.Save(File, m)
 }
@@ -71,15 +75,21 @@ func (k *Keeper) mayFound(view *membership.View) bool {
 		return false
 	}
 	for _, member := range view.Heard {
-		if member.SiteId != 0 && member.Class == tesselv1.HostClass_SERVER {
+		if (member.SiteId != 0 || member.UnusedDisk == 0) && member.Class == tesselv1.HostClass_SERVER {
 			return false
 		}
 	}
 	return true
 }
 
-// found makes the site's first map.
-func (k *Keeper) found(view *membership.View) {
+// found makes the site's first map, unless something forbids that.
+func (k *Keeper) found(ctx context.Context) {
+	reason := k.forbidden(ctx)
+	k.forbiddance.Store(&reason)
+	view := k.cfg.Roster.View()
+	if reason != "" || !k.mayFound(view) {
+		return
+	}
 	var founders []*pb.Server
 	for _, name := range k.cfg.Founders {
 		member := view.Heard[name]
@@ -88,7 +98,9 @@ func (k *Keeper) found(view *membership.View) {
 		})
 	}
 	k.cfg.Log.Info("founding the site", "servers", k.cfg.Founders)
-	k.Offer(placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1))
+	m := placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1)
+	m.Begin(k.cfg.Clock.Now().UnixMilli())
+	k.Offer(m)
 }
 
 // unready lists the servers in the config that have not said that they hold nothing.
@@ -113,6 +125,11 @@ func (k *Keeper) Obstacles() (problems []string) {
 			problems = append(problems, who+" has data, but has lost the site's map")
 		}
 	}
+	if reason := k.forbiddance.Load(); reason != nil && *reason != "" {
+		problems = append(problems, *reason)
+	} else if len(problems) == 0 && k.awaitsWord() {
+		problems = append(problems, k.lacksWord())
+	}
 	return problems
 }
 
@@ -122,23 +139,4 @@ func (k *Keeper) mayBeOutdated(m *pb.SiteMap, view *membership.View) bool {
 		founder, heard := view.Heard[name]
 		return founder.GetEra() > m.Era || !heard && !k.cfg.Roster.Silent(name)
 	})
-}
-
-// checkSite fails a process whose map is not that of the servers around it.
-// They ignore it in any case; this tells the operator why.
-func (k *Keeper) checkSite(view *membership.View) error {
-	strangers, members := 0, 0
-	for _, server := range k.Map().GetServers() {
-		if server.State != tesselv1.ServerState_REMOVED {
-			members++
-			if slices.Contains(view.Strangers, server.Name) {
-				strangers++
-			}
-		}
-	}
-	// A restored site may have fewer servers than the map, and a process that stores nothing has nothing to lose.
-	if 2*strangers > members || k.cfg.Folder == nil && 2*strangers > len(k.cfg.Founders) {
-		return fmt.Errorf("this process's data is from another cluster than that of %v", view.Strangers)
-	}
-	return nil
 }

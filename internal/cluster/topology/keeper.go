@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -45,6 +46,13 @@ type Config struct {
 	// Remains is called if the folder has no map. It returns any other copy
 	// of one that is there, and whether the folder has ever held a replica.
 	Remains func() (_ *pb.SiteMap, used bool, _ error)
+	// NeedsWord keeps a server from founding its site until datadir.GiveWord is called.
+	NeedsWord bool
+	// Archived names something that the site's archive has of it, or nothing.
+	Archived func(context.Context) (string, error)
+	// HoldsNothing reports whether no replica of this server has had an entry.
+	HoldsNothing func() bool
+	Clock        env.Clock
 	// Mesh must not have started.
 	Mesh   *transport.Mesh
 	Roster *membership.Roster
@@ -61,6 +69,10 @@ type Keeper struct {
 	// unusedDisk is the id in unusedFile, if any. restored says that this is the first start after a restore.
 	unusedDisk uint64
 	restored   bool
+	// siteID is the one that the disk is bound to, if any.
+	siteID atomic.Uint64
+	// forbiddance is why the last attempt to found the site failed.
+	forbiddance atomic.Pointer[string]
 
 	mu      sync.Mutex
 	offered *pb.SiteMap
@@ -87,6 +99,10 @@ func Start(cfg Config) (*Keeper, error) {
 
 // load takes up the stored map. Without one, a server that holds nothing else says so.
 func (k *Keeper) load() error {
+	if err := k.checkHalted(); err != nil {
+		return err
+	}
+	k.siteID.Store(k.cfg.Folder.SiteID)
 	unused, stored := new(wrapperspb.UInt64Value), new(pb.SiteMap)
 	if _, err := k.read(unusedFile, unused); err != nil {
 		return err
@@ -101,20 +117,37 @@ func (k *Keeper) load() error {
 		if stored, used, err = k.cfg.Remains(); err != nil {
 			return err
 		}
-		if stored == nil && !used {
+		switch {
+		case stored != nil:
+		case k.siteID.Load() != 0:
+			return nil
+		case used:
+			return errors.New("the data folder has lost both its site map and its site's id, so it may be of another site; move it away, and start with an empty one")
+		default:
 			return k.announceUnused()
 		}
 	}
-	if stored == nil {
-		return nil
+	if !k.isOwn(stored.SiteId) {
+		return errors.New("the site map in the data folder is from another cluster than the rest of it")
 	}
 	if err = k.check(stored); err == nil && stored.SiteId == 0 {
 		err = k.beginRestored(stored)
 	}
-	if err == nil {
-		k.publish(stored)
+	if err != nil {
+		return err
 	}
-	return err
+	return k.publish(stored)
+}
+
+// bind comes before any replica runs, so that the disk takes no other site's map if it loses its own.
+func (k *Keeper) bind(siteID uint64) error {
+	if k.cfg.Folder == nil || k.Map() != nil {
+		return nil
+	}
+	if err := k.cfg.Folder.Remove(datadir.WordFile); err != nil || k.siteID.Swap(siteID) == siteID {
+		return err
+	}
+	return k.cfg.Folder.SetSite(siteID)
 }
 
 func (k *Keeper) read(name string, into proto.Message) (found bool, _ error) {
@@ -145,6 +178,9 @@ func (k *Keeper) Watch() (*pb.SiteMap, <-chan struct{}) {
 func (k *Keeper) Offer(m *pb.SiteMap) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if !k.isOwn(m.SiteId) {
+		return
+	}
 	if k.offered == nil || k.Map() == nil && m.Era > k.offered.Era || m.SiteId == k.offered.SiteId && m.Version > k.offered.Version {
 		k.offered = m
 		k.offers.Ring()
@@ -177,10 +213,7 @@ func (k *Keeper) run(ctx context.Context) {
 		case <-k.offers:
 		case <-listened:
 			listened = nil
-			view = k.cfg.Roster.View()
-			if k.mayFound(view) {
-				k.found(view)
-			}
+			k.found(ctx)
 		case <-complain.C:
 			if k.Map() == nil {
 				k.cfg.Log.Warn("waiting for a server that knows the site, or for all of its founders", "obstacles", k.Obstacles())
@@ -192,13 +225,13 @@ func (k *Keeper) run(ctx context.Context) {
 func (k *Keeper) adopt(view *membership.View) error {
 	k.mu.Lock()
 	m := k.offered
-	if m != nil && k.Map() == nil && k.mayBeOutdated(m, view) {
+	if m != nil && k.Map() == nil && k.siteID.Load() == 0 && k.mayBeOutdated(m, view) {
 		k.mu.Unlock()
 		return nil
 	}
 	k.offered = nil
 	k.mu.Unlock()
-	if current := k.Map(); m == nil || current != nil && (m.SiteId != current.SiteId || m.Version <= current.Version) {
+	if current := k.Map(); m == nil || current != nil && (m.SiteId != current.SiteId || m.Version <= current.Version || m.LineageNow().Forks(current.LineageNow())) {
 		return nil
 	}
 	if err := k.check(m); err != nil {
@@ -210,8 +243,7 @@ func (k *Keeper) adopt(view *membership.View) error {
 			k.cfg.Log.Warn("storing the site map", "error", err)
 		}
 	}
-	k.publish(m)
-	return nil
+	return k.publish(m)
 }
 
 // ShardsError says that the site has another number of shards than this process.
@@ -231,7 +263,10 @@ func (k *Keeper) check(m *pb.SiteMap) error {
 	return nil
 }
 
-func (k *Keeper) publish(m *pb.SiteMap) {
+func (k *Keeper) publish(m *pb.SiteMap) error {
+	if err := k.bind(m.SiteId); err != nil {
+		return err
+	}
 	addresses := map[string]string{}
 	for _, server := range m.Servers {
 		if server.State != tesselv1.ServerState_REMOVED {
@@ -245,8 +280,11 @@ func (k *Keeper) publish(m *pb.SiteMap) {
 	}
 	k.cfg.Mesh.SetPeers(addresses)
 	k.current.Store(m)
-	k.cfg.Roster.Announce(func(p *pb.Presence) { p.SiteId, p.MapVersion, p.Era = m.SiteId, m.Version, m.Era })
+	k.cfg.Roster.Announce(func(p *pb.Presence) {
+		p.SiteId, p.MapVersion, p.Era, p.Lineage = m.SiteId, m.Version, m.Era, m.LineageNow()
+	})
 	k.changes.Fire()
+	return nil
 }
 
 // spread sends the map to each process that has an older one, once for each link.

@@ -30,10 +30,13 @@ func CheckWorker(w Worker) error {
 	return errors.Join(w.check(), checkTLS(w.TLSFiles(), pki.Identity{Role: pki.Worker, Name: w.Name, Site: w.Site}))
 }
 
+// SpansMachines reports whether the server may listen beyond loopback.
+func (s Server) SpansMachines() bool { return s.Credential != "" || s.InsecureNetwork }
+
 // Complete returns the settings with their defaults filled in, or every mistake in them.
 func (s Server) Complete() (Server, error) {
 	mistakes := []error{s.check(), checkTLS(s.TLSFiles(), pki.Identity{Role: pki.Server, Name: s.Name, Site: s.Site})}
-	anywhere := s.Credential != "" || s.InsecureNetwork
+	anywhere := s.SpansMachines()
 	if s.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}

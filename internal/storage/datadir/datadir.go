@@ -42,6 +42,8 @@ func (o Owner) String() string {
 type identity struct {
 	Format int   `json:"format"`
 	Owner  Owner `json:"owner"`
+	// SiteID tells the site from others of its name. It is zero until the server has had a map.
+	SiteID uint64 `json:"site_id,omitempty"`
 	// Place tells the folder from a copy of it, whose lock proves nothing about the original.
 	Place    string   `json:"place"`
 	Boots    []uint64 `json:"boots"`
@@ -55,6 +57,8 @@ type Folder struct {
 	// StoppedBoots are the earlier lifetimes that are known to have stopped: they
 	// held this very lock, or ran on this hardware before it last booted.
 	StoppedBoots []uint64
+	// SiteID is what SetSite has recorded, or zero.
+	SiteID uint64
 
 	fs   vfs.FS
 	dir  string
@@ -89,7 +93,7 @@ func OpenOn(machine env.Env, dir string, owner Owner, boot uint64) (*Folder, err
 func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	found, err := f.readIdentity()
 	if errors.Is(err, ErrDamaged) {
-		// The rest is kept: the site map, the log and the store each say whose they are.
+		// The rest is kept. The site map says which site it is of, and a server that has lost both does not start.
 		found, err = identity{Format: format, Owner: owner}, f.SetAside(identityFile)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		found, err = identity{Format: format, Owner: owner}, nil
@@ -113,7 +117,7 @@ func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	}
 	found.Place, found.Hardware, found.Boots = place, machine.Hardware, append([]uint64{}, f.StoppedBoots...)
 	found.Boots = append(found.Boots, boot)
-	found.Format = format
+	found.Format, f.SiteID = format, found.SiteID
 	return f.writeIdentity(found)
 }
 
@@ -137,16 +141,30 @@ func StoredLayout(disk vfs.FS, dir string) string {
 
 // SetLayout corrects a layout that was only assumed when the folder was opened.
 func (f *Folder) SetLayout(layout string) error {
+	return f.amend(func(i *identity) { i.Owner.Layout = layout })
+}
+
+// SetSite records which site the folder's data is of.
+func (f *Folder) SetSite(id uint64) error {
+	f.SiteID = id
+	return f.amend(func(i *identity) { i.SiteID = id })
+}
+
+func (f *Folder) amend(change func(*identity)) error {
 	found, err := f.readIdentity()
 	if err != nil {
 		return err
 	}
-	found.Owner.Layout = layout
+	change(&found)
 	return f.writeIdentity(found)
 }
 
 func (i identity) sum() uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%d %q %q %q %q %q %d", i.Format, i.Owner.Cluster, i.Owner.Site, i.Owner.Name, i.Owner.Layout, i.Place, i.Boots))
+	summed := fmt.Appendf(nil, "%d %q %q %q %q %q %d", i.Format, i.Owner.Cluster, i.Owner.Site, i.Owner.Name, i.Owner.Layout, i.Place, i.Boots)
+	if i.SiteID != 0 {
+		summed = fmt.Appendf(summed, " %d", i.SiteID)
+	}
+	return xxhash.Sum64(summed)
 }
 
 // hasFlippedFormat reports whether the format is one bit from a known one, under which the checksum is right.
@@ -175,6 +193,12 @@ func (f *Folder) readIdentity() (found identity, _ error) {
 
 // Path returns the path of something in the folder.
 func (f *Folder) Path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+// Has reports whether something is known to be in the folder.
+func (f *Folder) Has(name string) bool {
+	_, err := f.fs.Stat(f.Path(name))
+	return err == nil
+}
 
 // Close unlocks the folder.
 func (f *Folder) Close() error { return f.lock.Close() }

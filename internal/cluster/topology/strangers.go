@@ -1,0 +1,103 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// Processes whose data is of another site, or of another history of this one, ignore each other.
+// This file decides which side must stop.
+
+// haltFile says why a server may not go on. Only an operator removes it.
+const haltFile = "halted"
+
+// ErrSuperseded says that a server which holds nothing has joined a site that has since been restored. It may begin again.
+var ErrSuperseded = errors.New("this server joined an earlier site than the one that a founder has restored")
+
+// checkSite fails a process that is on the wrong side.
+func (k *Keeper) checkSite(view *membership.View) error {
+	m := k.Map()
+	if m == nil {
+		return k.checkDisk(view)
+	}
+	var against []string
+	for _, stranger := range view.Strangers {
+		name := stranger.Link.Name
+		switch {
+		case stranger.Class != tesselv1.HostClass_SERVER:
+		case k.cfg.Folder == nil:
+			against = append(against, name)
+		case stranger.SiteId == m.SiteId:
+			if m.LineageNow().Forgot(stranger.Lineage) {
+				return k.halt(name + " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy")
+			}
+		case m.Era == 0 && m.ID(name) == 0 && stranger.Lineage.GetFoundedUnixMs() < m.Lineage.GetFoundedUnixMs():
+			return k.halt(name + " has the data of an older site of this name, so this one was founded by mistake")
+		case stranger.Era > m.Era && slices.Contains(k.cfg.Founders, name) && k.cfg.HoldsNothing():
+			return ErrSuperseded
+		case !k.outranks(m, stranger):
+			against = append(against, name)
+		}
+	}
+	against = slices.DeleteFunc(against, func(name string) bool { return !isMember(m.Server(m.ID(name))) })
+	members := len(slices.DeleteFunc(slices.Clone(m.Servers), func(s *pb.Server) bool { return !isMember(s) }))
+	// A restored site may have fewer servers than the map, and a process that stores nothing has nothing to lose.
+	if 2*len(against) > members || k.cfg.Folder == nil && 2*len(against) > len(k.cfg.Founders) {
+		return otherCluster(against)
+	}
+	return nil
+}
+
+func isMember(s *pb.Server) bool { return s != nil && s.State != tesselv1.ServerState_REMOVED }
+
+// outranks reports whether this server stays, however many such strangers it hears: those that a
+// restore has left behind, and founders that began anew without this server, which must hear it to stop.
+func (k *Keeper) outranks(m *pb.SiteMap, stranger membership.Member) bool {
+	if stranger.Era == 0 && stranger.Lineage.GetFoundedUnixMs() > m.Lineage.GetFoundedUnixMs() {
+		return !slices.Contains(k.cfg.Founders, k.cfg.Roster.Name())
+	}
+	return stranger.Era < m.Era
+}
+
+// checkDisk fails a server that has lost its map, if most founders are of another site than its data.
+func (k *Keeper) checkDisk(view *membership.View) error {
+	against := slices.DeleteFunc(slices.Clone(k.cfg.Founders), func(name string) bool { return k.isOwn(view.Heard[name].GetSiteId()) })
+	if 2*len(against) > len(k.cfg.Founders) {
+		return otherCluster(against)
+	}
+	return nil
+}
+
+// isOwn reports whether nothing on the disk is known to be of another site.
+func (k *Keeper) isOwn(siteID uint64) bool {
+	own := k.siteID.Load()
+	return own == 0 || siteID == 0 || siteID == own
+}
+
+func otherCluster(names []string) error {
+	return fmt.Errorf("this process's data is from another cluster than that of %v", names)
+}
+
+// halt outlasts a restart, which might not hear the other side.
+func (k *Keeper) halt(reason string) error {
+	return errors.Join(k.halted(reason), k.cfg.Folder.Write(haltFile, []byte(reason)))
+}
+
+func (k *Keeper) halted(reason string) error {
+	return fmt.Errorf("the site has two histories: %s; nothing was deleted, and docs/disks.md says how to choose one (this server does not start while %s exists)",
+		reason, k.cfg.Folder.Path(haltFile))
+}
+
+func (k *Keeper) checkHalted() error {
+	reason, err := k.cfg.Folder.Read(haltFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(k.halted(string(reason)), err)
+}

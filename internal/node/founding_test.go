@@ -1,0 +1,169 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+var founders = []string{"s1", "s2", "s3"}
+
+func inNewSite(t *testing.T, adjust func(*node.Config), test func(*testing.T, *nodetest.Site)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = adjust
+		test(t, s)
+	})
+}
+
+func requireFailure(t *testing.T, s *nodetest.Site, name, reason string) {
+	t.Helper()
+	select {
+	case err := <-s.Running[name].Failed():
+		require.ErrorContains(t, err, reason)
+	case <-time.After(20 * time.Second):
+		require.FailNow(t, name+" goes on")
+	}
+}
+
+func requireNoSite(t *testing.T, s *nodetest.Site, problem string) {
+	t.Helper()
+	receipt, err := trySend(t, s.Client(), precious, "usurper", 20*time.Second)
+	require.Error(t, err, receipt)
+	status, err := clientOf(t, s, "c1", "s1").Admin().GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(status.Problems), problem)
+}
+
+func TestASiteThatCanSpanMachinesIsFoundedOnlyOnAWordThatIsUsedUp(t *testing.T) {
+	inNewSite(t, func(cfg *node.Config) { cfg.FoundsOnWord = true }, func(t *testing.T, s *nodetest.Site) {
+		allow := func(name string) error {
+			return node.AllowFounding(node.Config{Name: name, Servers: s.Founders, DataDir: "/data", Env: env.Env{FS: s.Disks[name]}})
+		}
+		s.Start(founders...)
+		requireNoSite(t, s, "tessel server found")
+		require.ErrorContains(t, allow("s2"), "the first by name")
+		require.NoError(t, allow("s1"))
+		s.AwaitHealth()
+		require.NotContains(t, filesUnder(t, s.Copy("s1"), "/data"), "/data/found")
+		require.ErrorContains(t, allow("s1"), "belongs to a site already")
+
+		s.Kill(founders...)
+		s.Start(founders...)
+		save(t, s.Client(), "saved", precious)
+		wipe(s, founders...)
+		requireNoSite(t, s, "tessel server found")
+	})
+}
+
+func TestNoSiteIsFoundedThatItsArchiveAlreadyHas(t *testing.T) {
+	objects := fault.NewArchive(1)
+	inNewSite(t, func(cfg *node.Config) { cfg.Archive, cfg.ContinuousBackup = objects, true }, func(t *testing.T, s *nodetest.Site) {
+		save(t, s.Found().Client(), "saved", precious)
+		wipe(s, founders...)
+		requireNoSite(t, s, "its archive has")
+	})
+}
+
+// In each case the founders have forgotten s4, which starts long after them.
+func TestFoundersThatWentOnWithoutALaterServerStopWhenTheyHearIt(t *testing.T) {
+	for name, empty := range map[string]bool{"empty disks": true, "old disks": false} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				s.Kill(founders...)
+				old, current := map[string]*vfs.MemFS{}, map[string]*vfs.MemFS{}
+				for _, name := range founders {
+					if !empty {
+						old[name] = s.Copy(name)
+					}
+				}
+				s.Start("s1", "s2", "s3", "s4")
+				time.Sleep(30 * time.Second)
+				s.AwaitHealth()
+				save(t, s.Client(), "saved", precious)
+				s.Kill(s.Servers()...)
+				for _, name := range founders {
+					current[name], s.Disks[name] = s.Disks[name], old[name]
+				}
+				save(t, s.Found().Client(), "forked", precious)
+				s.Kill(founders...)
+				s.Found()
+
+				s.Start("s4")
+				for _, name := range founders {
+					requireFailure(t, s, name, "two histories")
+				}
+				s.Kill(founders...)
+				for _, name := range founders {
+					_, err := s.TryStart(name)
+					require.ErrorContains(t, err, "two histories")
+					s.Disks[name] = current[name]
+				}
+				require.Empty(t, s.Running["s4"].Failed())
+				s.Found()
+				events := nodetest.Events(t, s.Client(), precious)
+				require.Equal(t, []int{1, 0}, []int{count(events, "saved"), count(events, "forked")})
+			})
+		})
+	}
+}
+
+func TestAServerThatWasOffWhileOthersJoinedIsNoOtherHistory(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		s.Kill("s1")
+		s.Start("s6", "s7")
+		time.Sleep(time.Minute)
+		s.Start("s1")
+		require.Len(t, s.AwaitHealth().Hosts, 7)
+	})
+}
+
+func TestAnEarlierSitesDiskThatHasLostItsMapIsRefused(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		backup := s.Backup()
+		save(t, s.Client(), "earlier site", precious)
+		earlier := s.Copy("s1")
+		s.Restore(backup)
+		s.Kill("s1")
+		s.Disks["s1"] = earlier
+		for _, name := range []string{"/data/site-map", "/data/control-state"} {
+			rewrite(t, earlier, name, flipBits)
+		}
+		s.Start("s1")
+		requireFailure(t, s, "s1", "another cluster")
+
+		s.Kill("s1")
+		rewrite(t, s.Disks["s1"], "/data/identity.json", flipBits)
+		_, err := s.TryStart("s1")
+		require.ErrorContains(t, err, "may be of another site")
+	})
+}
+
+func TestAnEmptyServerThatJoinedASurvivorGoesOverToTheRestoredSite(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		save(t, s.Client(), "backed up", precious)
+		backup := s.Backup()
+		s.Kill("s1", "s2")
+		delete(s.Disks, "s1")
+		delete(s.Disks, "s2")
+		require.NoError(t, s.TryRestore("s1", backup))
+		s.Start("s2")
+		time.Sleep(5 * time.Second)
+		s.Start("s1")
+		requireFailure(t, s, "s3", "another cluster")
+		s.Kill("s3")
+		save(t, s.Client(), "restored", precious)
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "backed up"))
+	})
+}
