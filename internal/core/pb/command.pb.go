@@ -2109,6 +2109,8 @@ type Result struct {
 	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// For such a step: the subject is pinned to its writer.
 	Pinned bool `protobuf:"varint,60,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// For a step of a server or worker: it releases a commitment whose cancel waits in the inbox.
+	CancelWaits bool `protobuf:"varint,61,opt,name=cancel_waits,json=cancelWaits,proto3" json:"cancel_waits,omitempty"`
 	// From the control group: the version of the site map that shows the change.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// For an Upload that is denied: how many of its entries are saved all the same.
@@ -2221,6 +2223,13 @@ func (x *Result) GetQuietMs() uint64 {
 func (x *Result) GetPinned() bool {
 	if x != nil {
 		return x.Pinned
+	}
+	return false
+}
+
+func (x *Result) GetCancelWaits() bool {
+	if x != nil {
+		return x.CancelWaits
 	}
 	return false
 }
@@ -2547,7 +2556,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xaa\x05\n" +
+	"\vdestination\"\xcd\x05\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -2557,7 +2566,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x128\n" +
 	"\tcontested\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\tcontested\x12\x19\n" +
 	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x16\n" +
-	"\x06pinned\x18< \x01(\bR\x06pinned\x12\x1f\n" +
+	"\x06pinned\x18< \x01(\bR\x06pinned\x12!\n" +
+	"\fcancel_waits\x18= \x01(\bR\vcancelWaits\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +

@@ -797,6 +797,7 @@ func (m *Result) CloneVT() *Result {
 	r.Contested = m.Contested.CloneVT()
 	r.QuietMs = m.QuietMs
 	r.Pinned = m.Pinned
+	r.CancelWaits = m.CancelWaits
 	r.MapVersion = m.MapVersion
 	r.SavedEntries = m.SavedEntries
 	r.Listed = m.Listed
@@ -2987,6 +2988,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.CancelWaits {
+		i--
+		if m.CancelWaits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Pinned {
 		i--
 		if m.Pinned {
@@ -4201,6 +4214,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedAs))
 	}
 	if m.Pinned {
+		n += 3
+	}
+	if m.CancelWaits {
 		n += 3
 	}
 	if len(m.Lacks) > 0 {
@@ -9090,6 +9106,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Pinned = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelWaits = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lacks", wireType)
@@ -14451,6 +14487,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Pinned = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelWaits = bool(v != 0)
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lacks", wireType)

@@ -45,6 +45,7 @@ type Query struct {
 	//	*Query_Holder
 	//	*Query_Parked
 	//	*Query_Run
+	//	*Query_AtWork
 	//	*Query_SiteStatus
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
@@ -261,6 +262,15 @@ func (x *Query) GetRun() uint64 {
 	return 0
 }
 
+func (x *Query) GetAtWork() *AskAtWork {
+	if x != nil {
+		if x, ok := x.Query.(*Query_AtWork); ok {
+			return x.AtWork
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetSiteStatus() uint64 {
 	if x != nil {
 		if x, ok := x.Query.(*Query_SiteStatus); ok {
@@ -385,6 +395,11 @@ type Query_Run struct {
 	Run uint64 `protobuf:"fixed64,50,opt,name=run,proto3,oneof"`
 }
 
+type Query_AtWork struct {
+	// A server answers this for a tractor, and no shard does.
+	AtWork *AskAtWork `protobuf:"bytes,54,opt,name=at_work,json=atWork,proto3,oneof"`
+}
+
 type Query_SiteStatus struct {
 	// Any shard's leader answers, once it has this version of the site map.
 	SiteStatus uint64 `protobuf:"varint,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
@@ -426,6 +441,8 @@ func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
 
+func (*Query_AtWork) isQuery_Query() {}
+
 func (*Query_SiteStatus) isQuery_Query() {}
 
 type Answer struct {
@@ -451,6 +468,7 @@ type Answer struct {
 	//	*Answer_Holder
 	//	*Answer_Parked
 	//	*Answer_Run
+	//	*Answer_AtWork
 	//	*Answer_SiteStatus
 	Answer isAnswer_Answer `protobuf_oneof:"answer"`
 	// For a command that the asker will send now.
@@ -667,6 +685,15 @@ func (x *Answer) GetRun() *Run {
 	return nil
 }
 
+func (x *Answer) GetAtWork() bool {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_AtWork); ok {
+			return x.AtWork
+		}
+	}
+	return false
+}
+
 func (x *Answer) GetSiteStatus() *tesselv1.SiteStatus {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_SiteStatus); ok {
@@ -763,6 +790,10 @@ type Answer_Run struct {
 	Run *Run `protobuf:"bytes,50,opt,name=run,proto3,oneof"`
 }
 
+type Answer_AtWork struct {
+	AtWork bool `protobuf:"varint,54,opt,name=at_work,json=atWork,proto3,oneof"`
+}
+
 type Answer_SiteStatus struct {
 	SiteStatus *tesselv1.SiteStatus `protobuf:"bytes,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
 }
@@ -804,6 +835,8 @@ func (*Answer_Holder) isAnswer_Answer() {}
 func (*Answer_Parked) isAnswer_Answer() {}
 
 func (*Answer_Run) isAnswer_Answer() {}
+
+func (*Answer_AtWork) isAnswer_Answer() {}
 
 func (*Answer_SiteStatus) isAnswer_Answer() {}
 
@@ -2167,11 +2200,73 @@ func (x *Remembered) GetAgeSeconds() uint32 {
 	return 0
 }
 
+// AskAtWork asks whether a host that the site hears still has a commitment's call under way.
+type AskAtWork struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Subject    string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Commitment string                 `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// The run that it was released to.
+	Run           uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskAtWork) Reset() {
+	*x = AskAtWork{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskAtWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskAtWork) ProtoMessage() {}
+
+func (x *AskAtWork) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskAtWork.ProtoReflect.Descriptor instead.
+func (*AskAtWork) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AskAtWork) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *AskAtWork) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *AskAtWork) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x84\t\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xba\t\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2192,7 +2287,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x124\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderH\x00R\x06holder\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
-	"\x03run\x182 \x01(\x06H\x00R\x03run\x12!\n" +
+	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
+	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
 	"siteStatus\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
@@ -2200,7 +2296,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x1c\n" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04nearB\a\n" +
-	"\x05query\"\xd2\b\n" +
+	"\x05query\"\xed\b\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2222,7 +2318,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x125\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordH\x00R\x06holder\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
-	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x128\n" +
+	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12\x19\n" +
+	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
@@ -2341,7 +2438,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
-	"ageSecondsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"ageSeconds\"W\n" +
+	"\tAskAtWork\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x02 \x01(\tR\n" +
+	"commitment\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03runB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -2355,7 +2458,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -2377,108 +2480,110 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Recall)(nil),                          // 17: tessel.cluster.Recall
 	(*Recalled)(nil),                        // 18: tessel.cluster.Recalled
 	(*Remembered)(nil),                      // 19: tessel.cluster.Remembered
-	(*tesselv1.DescribeRequest)(nil),        // 20: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 21: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 22: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 23: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 24: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 25: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 26: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 27: tessel.cluster.ReadFeed
-	(*KeyHolder)(nil),                       // 28: tessel.cluster.KeyHolder
-	(*tesselv1.ListParkedRequest)(nil),      // 29: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 30: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 31: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 32: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 33: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 34: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 35: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 36: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 37: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 38: tessel.cluster.HolderWord
-	(*tesselv1.ParkedPage)(nil),             // 39: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 40: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 41: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 42: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 43: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 44: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 45: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 46: tessel.v1.Host
-	(*Trial)(nil),                           // 47: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 48: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 49: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 50: tessel.v1.RequestID
+	(*AskAtWork)(nil),                       // 20: tessel.cluster.AskAtWork
+	(*tesselv1.DescribeRequest)(nil),        // 21: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 22: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 23: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 24: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 25: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 26: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 27: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 28: tessel.cluster.ReadFeed
+	(*KeyHolder)(nil),                       // 29: tessel.cluster.KeyHolder
+	(*tesselv1.ListParkedRequest)(nil),      // 30: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 31: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 32: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 33: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 34: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 35: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 36: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 37: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 38: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 39: tessel.cluster.HolderWord
+	(*tesselv1.ParkedPage)(nil),             // 40: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 41: tessel.v1.SiteStatus
+	(*Validity)(nil),                        // 42: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 43: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 44: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 45: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 46: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 47: tessel.v1.Host
+	(*Trial)(nil),                           // 48: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 49: tessel.v1.Form
+	(*tesselv1.InboxItem)(nil),              // 50: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 51: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	20, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	21, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	22, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	23, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	24, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	21, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	22, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	23, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	24, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	25, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	25, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	26, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	15, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	17, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	26, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	27, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	27, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	28, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
-	28, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
-	29, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	30, // 17: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	31, // 18: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	32, // 19: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 20: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	33, // 21: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	34, // 22: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 23: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 24: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 25: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	35, // 26: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 27: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 28: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 29: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	36, // 30: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	37, // 31: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 32: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	38, // 33: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	39, // 34: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 35: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	40, // 36: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	41, // 37: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	42, // 38: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	30, // 39: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 40: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	43, // 41: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	44, // 42: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	33, // 43: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	45, // 44: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 45: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	46, // 46: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	47, // 47: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	48, // 48: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 49: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	46, // 50: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	49, // 51: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 52: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 53: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	33, // 54: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 55: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	48, // 56: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 57: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 58: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 59: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	50, // 60: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 61: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	50, // 62: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	42, // 63: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	29, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
+	30, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	20, // 17: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
+	31, // 18: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	32, // 19: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	33, // 20: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 21: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	34, // 22: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	35, // 23: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 24: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 25: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 26: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	36, // 27: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 28: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 29: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 30: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	37, // 31: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	38, // 32: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 33: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	39, // 34: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	40, // 35: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 36: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	41, // 37: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	42, // 38: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	43, // 39: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	31, // 40: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 41: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	44, // 42: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	45, // 43: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	34, // 44: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	46, // 45: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 46: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	47, // 47: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	48, // 48: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	49, // 49: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 50: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	47, // 51: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	50, // 52: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 53: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 54: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	34, // 55: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 56: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	49, // 57: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 58: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 59: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 60: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	51, // 61: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 62: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	51, // 63: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	43, // 64: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2508,6 +2613,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Holder)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
+		(*Query_AtWork)(nil),
 		(*Query_SiteStatus)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
@@ -2530,6 +2636,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Holder)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
+		(*Answer_AtWork)(nil),
 		(*Answer_SiteStatus)(nil),
 	}
 	type x struct{}
@@ -2538,7 +2645,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
