@@ -21,7 +21,8 @@ data_dir: data/s1
 api_listen: 127.0.0.1:7411
 
 # With no credential (`tessel cluster init` makes them) nobody is checked, so a
-# server listens only on loopback unless this is true.
+# server listens only on loopback unless this is true. With either, a new site
+# waits for `tessel server found`.
 insecure_network: false
 
 log_level: info
