@@ -53,7 +53,11 @@ func (b *browser) awaitEntries(first, last int) {
 }
 
 func (s *site) startTractor() (*devcluster.Tractor, *client.Client) {
-	tractor, err := s.AddTractor("tractor-9", 0, s.crane.Targets())
+	return s.startTractorNamed("tractor-9")
+}
+
+func (s *site) startTractorNamed(name string) (*devcluster.Tractor, *client.Client) {
+	tractor, err := s.AddTractor(name, 0, s.crane.Targets())
 	require.NoError(s.t, err)
 	require.NoError(s.t, tractor.AwaitHolding(s.t.Context()))
 	onBoard, err := client.New([]string{tractor.API})

@@ -1,4 +1,5 @@
 // The public API's HTTP form, and nothing else. Paths are relative, so that a proxy can publish the console under one of its own.
+import { parseAnswer } from './json.js';
 
 const patienceMS = 10_000;
 
@@ -16,11 +17,6 @@ export const queryOf = fields => new URLSearchParams(Object.entries(fields).filt
 /** The path of a call about one subject. Slashes are encoded, or a name with '..' in it would be tidied away. */
 export const about = (call, subject) => `v1/${call}/${encodeURIComponent(subject)}`;
 
-/** Keeps the digits of a payload's numbers that a double cannot hold. */
-const parse = text =>
-  JSON.parse(text, (_, value, context) =>
-    (typeof value === 'number' && context && context.source !== String(value) ? JSON.rawJSON(context.source) : value));
-
 async function guarded(work) {
   try {
     return await work();
@@ -31,13 +27,14 @@ async function guarded(work) {
 
 async function open(url, options) {
   const response = await fetch(url, options);
-  // An answer that is not JSON is a proxy's, and counts as none.
-  if (!response.ok) throw new Refusal(await response.json());
-  return response;
+  if (response.ok) return response;
+  // An answer that is not JSON with a code is a proxy's, and counts as none.
+  const refusal = await response.json();
+  throw typeof refusal.code === 'string' ? new Refusal(refusal) : new Error('no answer');
 }
 
 const call = (url, options) =>
-  guarded(async () => parse(await (await open(url, { ...options, signal: AbortSignal.timeout(patienceMS) })).text()));
+  guarded(async () => parseAnswer(await (await open(url, { ...options, signal: AbortSignal.timeout(patienceMS) })).text()));
 
 export const get = (path, query = {}) => call(`${path}?${queryOf(query)}`);
 export const post = (path, body) => call(path, { method: 'POST', body: JSON.stringify(body) });
@@ -68,7 +65,7 @@ export function follow(subject, query, signal, onPage) {
       timer = watch();
       const lines = (rest + value).split('\n');
       rest = lines.pop();
-      for (const page of lines.map(parse)) {
+      for (const page of lines.map(parseAnswer)) {
         if (page.error) throw new Refusal(page.error);
         onPage(page);
       }

@@ -3,7 +3,7 @@ import { get, list } from './api.js';
 import { commitmentTable } from './commitments.js';
 import { button, el, empty, fill, heading, row, said, soft, table } from './dom.js';
 import { saving, tractorTable } from './fleet.js';
-import { Card, changed, poll } from './panel.js';
+import { Card, armingMS, changed, poll } from './panel.js';
 import { breakerTable, exampleTable, failingActions, parkedTable, reporting } from './stalled.js';
 import { counted, host, link, number, subjectLink } from './words.js';
 
@@ -57,8 +57,13 @@ async function unseenRejections(site) {
   return { items, next };
 }
 
+let markedAt = -Infinity;
+
 function rejectionTable(subjects) {
-  const markSeen = s => () => {
+  const markSeen = s => event => {
+    // The next row moves under the pointer.
+    if (event.detail > 1 || (event.detail === 1 && event.timeStamp - markedAt < armingMS)) return;
+    markedAt = event.timeStamp;
     localStorage.setItem(seenKey(s.subject), s.rejected_count);
     changed();
   };

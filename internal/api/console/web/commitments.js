@@ -3,7 +3,7 @@ import { list } from './api.js';
 import { badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, field, filters, paged, tick } from './panel.js';
 import { askForRuling } from './ruling.js';
-import { named, relative, subjectLink, word } from './words.js';
+import { named, overdueAfter, relative, subjectLink, word } from './words.js';
 
 const tones = { OPEN: '', IN_DOUBT: 'bad', FULFILLED: 'good', CANCELLED: '' };
 
@@ -13,10 +13,10 @@ export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, sa
 
 function standing(c) {
   const deadline = c.promise?.deadline;
-  const late = !c.settlement && (c.overdue || new Date(deadline) < Date.now());
+  const late = !c.settlement && (c.overdue ? badge('overdue', 'warn') : deadline && overdueAfter(deadline));
   const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released');
   return [
-    stateBadge(c.state), late && badge('overdue', 'warn'), !c.settlement && c.cancel_requested && badge('cancel requested'),
+    stateBadge(c.state), late, !c.settlement && c.cancel_requested && badge('cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
@@ -37,19 +37,32 @@ export function commitmentTable(commitments, { withSubject = true } = {}) {
   return table(titles.slice(skipped), commitments.map(c => row(c.id, ...cells(c).slice(skipped))));
 }
 
-/** A key may end in a space, but a pasted one more often has one too many. */
+function decoded(key) {
+  try {
+    return decodeURIComponent(key);
+  } catch {
+    return key;
+  }
+}
+
+/**
+ * A key may end in a space, but a pasted one more often has one too many. One from a target's log is percent-encoded,
+ * and may also be another commitment's as it stands, so the first page has both.
+ */
 async function search(filter, token) {
   const find = key => list('v1/commitments', 'commitments', { ...filter, key }, 50, token);
-  const found = await find(filter.key);
-  return found.items.length || filter.key === filter.key?.trim() ? found : find(filter.key.trim());
+  let found = await find(filter.key);
+  const trimmed = filter.key?.trim();
+  if (!found.items.length && trimmed !== filter.key) found = await find(trimmed);
+  if (trimmed && !token && decoded(trimmed) !== trimmed) found.items.push(...(await find(decoded(trimmed))).items);
+  return found;
 }
 
 export function commitmentsPage({ query, site, signal, go }) {
   const { subject, states, overdue, key, kind, action } = query;
   const card = new Card('Results', 'By shard, not by time.');
-  const reload = paged(card, token => search({ site, subject, states, overdue, key, kind, action }, token),
-    found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole.')));
-  document.addEventListener('changed', reload, { signal });
+  paged(card, token => search({ site, subject, states, overdue, key, kind, action }, token),
+    found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole.')), signal);
   const option = value => el('option', { value, selected: value === (states ?? '') }, word(value) || 'any');
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),

@@ -1,9 +1,6 @@
 // A final decision by an operator: first a form with a name and a reason, and then a confirmation.
 import { announce, button, el, facts, fill, keepFocus, said, soft } from './dom.js';
-import { changed } from './panel.js';
-
-/** How long the final button ignores a click or a tap that was meant for the button before it. */
-const armingMS = 600;
+import { armingMS, changed } from './panel.js';
 
 function form(submit, ...content) {
   const onsubmit = event => {
@@ -21,7 +18,7 @@ function firstForm({ title, about, cause, choices, question }, close, review) {
     el('div.buttons', button('Close', close), el('button.primary', 'Review')));
 }
 
-function confirmationForm({ noun, about, confirmation, send }, answers, back, close) {
+function confirmationForm({ noun, about, confirmation, send }, answers, attempts, back, close) {
   const { heading, label } = confirmation(answers);
   const failure = el('p.error', { role: 'alert' });
   const confirm = el('button.primary', { disabled: true }, label);
@@ -29,13 +26,15 @@ function confirmationForm({ noun, about, confirmation, send }, answers, back, cl
   setTimeout(() => (confirm.disabled = false), armingMS);
   async function decide() {
     confirm.disabled = true;
+    announce(''); // An earlier decision's success must not stand beside this one's failure.
     try {
       announce(await send(answers));
       close();
     } catch (error) {
-      const unsure = ['unreachable', 'unknown'].includes(error.code);
-      fill(failure, unsure ? `The ${noun} may or may not be saved, and is safe to repeat: ` : `Your ${noun} was not saved: `, said(error.message), '.');
-      leave.focus();
+      attempts.unsure ||= ['unreachable', 'unknown'].includes(error.code);
+      fill(failure, attempts.unsure ? `The ${noun} may or may not be saved, and is safe to repeat: ` : `Your ${noun} was not saved: `, said(error.message), '.');
+      if (failure.isConnected) leave.focus();
+      else announce(failure.textContent); // The form was left before the answer came.
     }
     confirm.disabled = false;
     changed();
@@ -69,9 +68,11 @@ export function askForDecision(describe) {
     dialog.replaceChildren(content);
     content.querySelector(focus).focus();
   };
+  // A refusal says nothing of an earlier attempt whose answer was lost.
+  const attempts = { unsure: false };
   const first = firstForm(describe(), close, answers => {
     localStorage.setItem('by', answers.by);
-    step(confirmationForm(describe(), answers, () => step(first, 'input'), close), '.buttons button');
+    step(confirmationForm(describe(), answers, attempts, () => step(first, 'input'), close), '.buttons button');
   });
   document.querySelector('main').append(dialog);
   dialog.showModal();

@@ -13,13 +13,16 @@ const drawMS = 200;
 const positionOf = linked => Number(linked.entry.position);
 
 export class Journal {
-  started = false;
+  #started = false;
   #subject;
   #signal;
   #stream = new AbortController();
   #status = el('span');
   #toggle = button('Pause', () => (this.#paused ? this.#resume() : this.#pause()));
   #paused = false;
+  /** What is wanted while paused, as [after, limit], and whether it may have changed unseen. */
+  #page;
+  #failed = false;
   #openAt;
   /** The positions of the newest saved entry, and of the newest of all. */
   #head = 0;
@@ -51,16 +54,25 @@ export class Journal {
   /** Takes the news of where the journal ends, and begins to follow the first time. */
   async reaches(end, provisionalCount) {
     [this.#head, this.#end] = [Math.max(this.#head, end - provisionalCount), end];
-    if (this.started) {
+    if (this.#started) {
       if (this.#paused) this.#drawPager();
+      // Saved entries never change, but provisional ones are saved or withdrawn.
+      if (this.#paused && this.#page && (this.#failed || this.#provisional.length > 0)) this.#load().catch(error => this.fail(error));
       return;
     }
-    this.started = true;
+    this.#started = true;
     if (this.#openAt > 0) this.#goTo(this.#openAt);
     while (!this.#signal.aborted) {
       if (this.#paused || document.hidden) await rest(drawMS);
       else await this.#follow();
     }
+  }
+
+  /** Says that the subject cannot be read. A stream that is followed speaks for itself. */
+  fail(error) {
+    if (this.#started && !this.#paused) return;
+    this.#failed = true;
+    this.card.fail(error);
   }
 
   async #follow(fromHead = false) {
@@ -105,6 +117,8 @@ export class Journal {
   }
 
   #pause() {
+    const entries = this.#visible();
+    this.#page = entries.length > 0 && [positionOf(entries[0]) - 1, entries.length];
     this.#paused = true;
     this.#stream.abort();
     this.#toggle.textContent = 'Follow';
@@ -139,19 +153,25 @@ export class Journal {
 
   async #turnTo(after, limit) {
     this.#pause();
-    const turn = ++this.#turns;
+    this.#page = [after, limit];
     try {
-      const { head = 0, entries = [], provisional = [] } = await this.#read(after, limit);
-      if (!this.#paused || turn !== this.#turns) return;
-      this.#head = Math.max(this.#head, Number(head));
-      [this.#saved, this.#provisional] = [entries, provisional.filter(p => positionOf(p) <= after + limit)];
-      this.#remember(after + limit);
-      this.#draw();
+      await this.#load();
     } catch (error) {
       // The card's own message may be a screen away from the button.
       announce(`Those entries cannot be shown: ${error.message}.`);
-      this.card.fail(error);
+      this.fail(error);
     }
+  }
+
+  async #load() {
+    const [[after, limit], turn] = [this.#page, ++this.#turns];
+    const { head = 0, entries = [], provisional = [] } = await this.#read(after, limit);
+    if (!this.#paused || turn !== this.#turns) return;
+    this.#head = Math.max(this.#head, Number(head));
+    [this.#saved, this.#provisional] = [entries, provisional.filter(p => positionOf(p) <= after + limit)];
+    this.#failed = false;
+    this.#remember(after + limit);
+    this.#draw();
   }
 
   #row(linked) {

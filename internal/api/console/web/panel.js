@@ -3,6 +3,9 @@ import { button, el, empty, fill, keepFocus, said, soft } from './dom.js';
 
 const refreshMS = 3000;
 
+/** How long a button that cannot be undone ignores a click or a tap that was meant for the one that was there before. */
+export const armingMS = 600;
+
 /** Resolves after a time, or as soon as the page is looked at again or has changed something. */
 export function rest(ms) {
   return new Promise(resolve => {
@@ -21,7 +24,11 @@ export const changed = () => document.dispatchEvent(new Event('changed'));
 
 /** Loads again and again while the page is in view, one call at a time, and shows what differs. */
 export async function poll(signal, load, show, fail) {
-  for (let shown; !signal.aborted; await rest(refreshMS)) {
+  // A change during a call may have come too late for it.
+  let outdated = false;
+  document.addEventListener('changed', () => (outdated = true), { signal });
+  for (let shown; !signal.aborted; await rest(outdated ? 0 : refreshMS)) {
+    outdated = false;
     if (document.hidden && shown) continue;
     try {
       const value = await load();
@@ -67,29 +74,29 @@ export class Card {
   }
 }
 
-/** Shows a listing a page at a time. load(token) gives {items, next}. It returns a function that loads the page again. */
-export function paged(card, load, draw) {
+/**
+ * Shows a listing a page at a time. load(token) gives {items, next}. It returns a function that loads the page again.
+ * With a signal, the page is also kept fresh until that aborts.
+ */
+export function paged(card, load, draw, signal) {
   // The browser's history keeps the page, for Back and for a reload.
   const name = card.node.ariaLabel;
   const tokens = [...(history.state?.[name] ?? [''])];
-  async function turn() {
-    const token = tokens.at(-1);
-    try {
-      const { items, next } = await load(token);
-      if (token !== tokens.at(-1)) return;
-      const goTo = number => () => {
-        tokens.splice(0, Infinity, ...[...trail, next].slice(0, number));
-        history.replaceState({ ...history.state, [name]: tokens }, '');
-        turn();
-      };
-      const trail = [...tokens];
-      const back = trail.length > 1 && button('Previous', goTo(trail.length - 1));
-      card.show(draw(items), (back || next) && el('p.more', `Page ${trail.length} `, back, ' ', next && button('Next', goTo(trail.length + 1))));
-    } catch (error) {
-      card.fail(error);
-    }
+  const read = async () => ({ trail: [...tokens], ...(await load(tokens.at(-1))) });
+  const fail = error => card.fail(error);
+  const turn = () => read().then(show).catch(fail);
+  function show({ trail, items, next }) {
+    if (trail.at(-1) !== tokens.at(-1)) return;
+    const goTo = number => () => {
+      tokens.splice(0, Infinity, ...[...trail, next].slice(0, number));
+      history.replaceState({ ...history.state, [name]: tokens }, '');
+      turn();
+    };
+    const back = trail.length > 1 && button('Previous', goTo(trail.length - 1));
+    card.show(draw(items), (back || next) && el('p.more', `Page ${trail.length} `, back, ' ', next && button('Next', goTo(trail.length + 1))));
   }
-  turn();
+  if (signal) poll(signal, read, show, fail);
+  else turn();
   return turn;
 }
 

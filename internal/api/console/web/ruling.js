@@ -2,7 +2,7 @@
 import { post } from './api.js';
 import { askForDecision } from './dialog.js';
 import { el, said, soft } from './dom.js';
-import { named, word } from './words.js';
+import { keyInHeader, named, word } from './words.js';
 
 const choice = (value, label, meaning) =>
   el('label.choice', el('input', { type: 'radio', name: 'state', value, required: true }), el('span', label, ' ', soft(meaning)));
@@ -10,14 +10,19 @@ const choice = (value, label, meaning) =>
 export const askForRuling = c => askForDecision(() => ({
   title: 'Resolve a commitment',
   noun: 'ruling',
-  about: { Subject: said(c.subject), Action: named(c.promise?.action, c.promise), Key: el('code', said(c.idempotency_key)), Id: el('code', said(c.id)) },
+  about: {
+    Subject: said(c.subject), Action: named(c.promise?.action, c.promise), Key: el('code', said(c.idempotency_key)), Id: el('code', said(c.id)),
+    'Key in an HTTP header': keyInHeader(c.idempotency_key) !== c.idempotency_key && el('code', keyInHeader(c.idempotency_key)),
+  },
   cause: { 'In doubt because': said(c.doubt) },
   choices: el('fieldset', el('legend', 'What did you find?'),
     choice('FULFILLED', 'Fulfilled', 'The action happened.'), choice('CANCELLED', 'Cancelled', 'It did not happen, and will not.')),
   question: 'How do you know?',
   confirmation: ({ state }) => ({ heading: `Record it as ${word(state)}?`, label: `Record as ${word(state)}` }),
   async send(finding) {
-    const { pending } = await post('v1/commitments/resolve', { subject: c.subject, id: c.id, idempotency_key: c.idempotency_key, ...finding });
-    return pending ? 'The ruling is saved, and waits for the subject’s host to apply it.' : `The commitment is ${word(finding.state)}.`;
+    const { pending, commitment } = await post('v1/commitments/resolve', { subject: c.subject, id: c.id, idempotency_key: c.idempotency_key, ...finding });
+    if (pending) return 'The ruling is saved, and waits for the subject’s host to apply it.';
+    const { state, basis } = commitment.settlement;
+    return basis === 'RULING' ? `The commitment is ${word(state)}.` : `Your ruling was not recorded: the commitment was ${word(state)} already, on the basis “${word(basis)}”.`;
   },
 }));

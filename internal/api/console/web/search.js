@@ -11,7 +11,7 @@ const subjectTable = subjects =>
     [subjectLink(s.subject), ' ', s.rejected_count && badge(`${number(s.rejected_count)} rejected`, 'warn')],
     s.holder ? host(s.holder) : soft('no host'), number(s.position), number(s.owes_count), number(s.inbox_count))));
 
-export function searchPage({ query, site, go }) {
+export function searchPage({ query, site, signal, go }) {
   const { name_prefix: prefix, rejected } = query;
   const part = query.name_contains?.trim();
   const wanted = { kind: query.kind?.trim(), name_prefix: prefix, name_contains: part, host: query.host?.trim(), rejected };
@@ -19,7 +19,7 @@ export function searchPage({ query, site, go }) {
     ? 'No subject matches.'
     : 'This site has no subjects yet. A subject begins with the first request that is sent to it.';
   const card = new Card('Results', 'In order of kind and name.');
-  paged(card, token => list('v1/subjects', 'subjects', { site, ...wanted }, 50, token), found => (found.length ? subjectTable(found) : empty(nothing)));
+  paged(card, token => list('v1/subjects', 'subjects', { site, ...wanted }, 50, token), found => (found.length ? subjectTable(found) : empty(nothing)), signal);
   return [
     heading('Subjects', 'Searching wakes no subject.'),
     filters(go, field('Kind', 'kind', query, 'any'), field('Name contains', 'name_contains', query), prefix && field('Name starts with', 'name_prefix', query),

@@ -83,7 +83,6 @@ export const breakerTable = site => actions =>
 
 export function parkedPage({ site, signal }) {
   const card = new Card('Results', 'By shard, not by time.');
-  const reload = paged(card, token => list('v1/parked', 'parked', { site }, 50, token), found => (found.length ? parkedTable(found) : empty('Nothing is parked.')));
-  document.addEventListener('changed', reload, { signal });
+  paged(card, token => list('v1/parked', 'parked', { site }, 50, token), found => (found.length ? parkedTable(found) : empty('Nothing is parked.')), signal);
   return [heading('Parked work', 'Accepted, and kept for another try.'), card.node];
 }

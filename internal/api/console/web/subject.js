@@ -92,7 +92,10 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
       paged(rejected, token => list(about('rejected', id), 'steps', {}, 20, token), rejectedTable);
     }
     if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0));
-  }, error => [who, owes, !journal.started && journal.card].forEach(card => card && card.fail(error)));
+  }, error => {
+    rejectedCount = NaN; // It is loaded again when the server is back.
+    [who, owes, parked, undelivered, waiting, rejected, journal].forEach(part => part.fail(error));
+  });
 
   // Only its host knows of a hung handler, and each host names one.
   const hungOn = async () => reporting(await get('v1/site', { site }), 'hung_handlers', 'hung_handler_example').filter(r => r.example === `${id}, on ${r.host}`);

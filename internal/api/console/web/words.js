@@ -1,6 +1,7 @@
 // How the API's values are shown.
 import { queryOf } from './api.js';
-import { el, said, soft, visible } from './dom.js';
+import { badge, el, said, soft, visible } from './dom.js';
+import { indented, tokens } from './json.js';
 
 export const address = (page, query = {}) => `#/${page}?${queryOf(query)}`;
 export const link = (page, query, ...children) => el('a', { href: address(page, query) }, children);
@@ -28,7 +29,17 @@ function fromNow(time) {
 /** A time as a distance from now, which refreshTimes keeps true. */
 export const relative = time => time && el('time.relative', { dateTime: time, title: time }, fromNow(time));
 
+const isAhead = time => new Date(time) >= Date.now();
+
+/** A mark that refreshTimes shows once a deadline has passed. */
+export function overdueAfter(deadline) {
+  const mark = Object.assign(badge('overdue', 'warn'), { hidden: isAhead(deadline) });
+  mark.dataset.after = deadline;
+  return mark;
+}
+
 export function refreshTimes() {
+  for (const mark of document.querySelectorAll('[data-after][hidden]')) mark.hidden = isAhead(mark.dataset.after);
   for (const node of document.querySelectorAll('time.relative')) {
     const text = fromNow(node.dateTime);
     if (node.textContent !== text) node.textContent = text;
@@ -39,17 +50,27 @@ const clock = new Intl.DateTimeFormat('en-GB', { month: 'short', day: 'numeric',
 
 export const moment = time => time && el('time', { dateTime: time, title: time }, clock.format(new Date(time)));
 
+/** An idempotency key as an HTTP target gets it. */
+export const keyInHeader = key =>
+  encodeURIComponent(key).replaceAll('%2F', '/').replace(/[!'()*]/g, c => `%${c.charCodeAt(0).toString(16).toUpperCase()}`);
+
 const shownInline = 100;
+
+/** Sets apart each string that may run from right to left, or its neighbours would change places with it. */
+const inOrder = json => tokens(json).map(token => (/[^\0-\x7f]/.test(token) ? said(token) : visible(token)));
 
 /** The data of an event, promise or reply. A long one is folded, and laid out only when it is opened. */
 export function payload(holder) {
-  if (holder?.data === undefined && !holder?.data_base64) return null;
-  const text = indent => visible(holder.data === undefined ? `base64 ${holder.data_base64}` : JSON.stringify(holder.data, null, indent));
-  const line = text();
-  if (line.length <= shownInline) return el('code.soft', line);
+  const text = holder?.data ?? (holder?.data_base64 && `base64 ${holder.data_base64}`);
+  if (!text) return null;
+  if (text.length <= shownInline) return el('code.soft', inOrder(text));
   const whole = el('pre');
-  const ontoggle = () => whole.replaceChildren(text(2));
-  return el('details', { ontoggle }, el('summary', el('code.soft', `${line.slice(0, shownInline).toWellFormed()}…`)), whole);
+  const ontoggle = () => {
+    whole.replaceChildren();
+    for (const part of inOrder(indented(text))) whole.append(part);
+    whole.normalize();
+  };
+  return el('details', { ontoggle }, el('summary', el('code.soft', inOrder(text.slice(0, shownInline).toWellFormed()), '…')), whole);
 }
 
 /** A command, event or action with its payload. */
