@@ -12,7 +12,12 @@ import (
 
 func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	q := queueOf(front)
-	if refused := cmp.Or(q.check(), checkParcels(q, front.Parcels)); refused != nil {
+	asks := front.Gap && len(front.Parcels) == 0 && q.abroad() && m.format >= 4
+	refused := q.check()
+	if !asks {
+		refused = cmp.Or(refused, checkParcels(q, front.Parcels))
+	}
+	if refused != nil {
 		return refuse(refused)
 	}
 	if holder := front.Holder.GetOf(); front.Holder != nil && (checkHolder(holder) != nil || holder.Key != front.GetKey()) {
@@ -20,6 +25,9 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	}
 	if front.ToEra != 0 && front.ToEra != m.era() {
 		return refuse(wrongState("the site has been restored, and the sender has yet to hear of that"))
+	}
+	if asks {
+		return &pb.Result{Marks: m.receiverOf(q).marks}
 	}
 	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra}
 	taken := front.Parcels
@@ -34,7 +42,7 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 		receipt.Verdicts, taken = verdicts, taken[:count]
 	} else {
 		receipt.Destination = &pb.Delivered_To{To: strings.Clone(q.to)}
-		count, full := m.takeMessages(q, taken)
+		count, full := m.takeMessages(q, front)
 		if count == 0 {
 			return refuse(full)
 		}
@@ -69,12 +77,14 @@ func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 
 // takeMessages puts new messages in their receiver's inbox until it is full,
 // and says how many of the parcels it now has, or had.
-func (m *Machine) takeMessages(q queue, parcels []*pb.Parcel) (count int, full *tesselv1.Refusal) {
-	h, markKey := m.head(q.to), senderTable.of(q.to).last(q.from)
-	mark, _ := m.get(markKey)
+func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tesselv1.Refusal) {
+	h, to := m.head(q.to), m.receiverOf(q)
+	if refused := to.shutsOut(front); refused != nil {
+		return 0, refused
+	}
 	before, in := h.LastSequence, intake{m: m, h: h}
-	for _, parcel := range parcels {
-		if at := markOf(parcel); laterMark(at, mark) {
+	for _, parcel := range front.Parcels {
+		if to.lacks(parcel) {
 			item := &tesselv1.InboxItem{EchoMs: m.echoOfParcel(parcel), Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
@@ -82,13 +92,17 @@ func (m *Machine) takeMessages(q queue, parcels []*pb.Parcel) (count int, full *
 			if full = in.check(item); full != nil {
 				break
 			}
-			in.take(item)
-			mark = at
+			if to.mayRepeat(front, parcel) {
+				in.holdForRuling(item)
+			} else {
+				in.take(item)
+			}
+			to.take(parcel)
 		}
 		count++
 	}
 	if h.LastSequence != before {
-		m.put(markKey, mark)
+		m.saveMarks(to, front)
 		m.save(h)
 	}
 	return count, full

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
@@ -13,9 +15,27 @@ import (
 func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	set := &tesselv1.SetTimer{Timer: timer, SetAt: entry.Position}
 	if entry.EchoMs > 0 && timer.Due != nil {
-		set.EchoMs = echoAfter(entry.EchoMs, timer.Due.AsTime().UnixMilli()-entry.Time.AsTime().UnixMilli())
+		wait := timer.Due.AsTime().UnixMilli() - entry.Time.AsTime().UnixMilli()
+		if timer.EarlierWaitMs > 0 {
+			wait = min(wait, int64(timer.EarlierWaitMs))
+		}
+		set.EchoMs = echoAfter(entry.EchoMs, wait)
 	}
 	return set
+}
+
+// RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
+const RestoreSlack = time.Minute
+
+// EarliestTime is when the earlier site can first have taken the step of which an entry is the echo. A restored site's epochs
+// count on from the time of its restore. In a site that was never restored, the entry's own time has to stand for that.
+func EarliestTime(entry *tesselv1.Entry) time.Time {
+	const mostPlainEpochs = 1 << 32
+	restored := entry.Time.AsTime()
+	if entry.Epoch > mostPlainEpochs {
+		restored = time.UnixMilli(int64(entry.Epoch))
+	}
+	return restored.Add(RestoreSlack - time.Duration(entry.EchoMs)*time.Millisecond)
 }
 
 func echoAfter(echoMS uint64, waitMS int64) uint64 {

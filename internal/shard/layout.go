@@ -42,7 +42,8 @@ const (
 
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence
-	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era unless that is 0
+	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era and leaps unless those are 0
+	marksTable   table = 'M' // subject, sender in another site → Marks
 
 	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
 	callerTable      table = 'C' // subject, caller → how many requests it has waiting, and their size
@@ -55,8 +56,9 @@ const (
 	queueTable  table = 'q' // subject, destination → the first parcel and the last
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
 
-	siteTable table = 'U' // another site → SiteRow
-	keptTable table = 'X' // another site, number → Parcels that it has taken
+	siteTable   table = 'U' // another site → SiteRow
+	keptTable   table = 'X' // another site, number → Parcels that it has taken
+	unkeptTable table = 'G' // subject, receiver in another site → UnkeptRow
 
 	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive
 
@@ -74,7 +76,7 @@ const (
 // Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, callerTable, parkedCountTable, requestTable:
+	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, callerTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

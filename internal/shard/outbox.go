@@ -117,7 +117,9 @@ func (d *draft) outboxOverflow() *tesselv1.Refusal {
 func (m *Machine) commitParcels(d *draft) {
 	for _, out := range d.parcels {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
-		out.parcel.Era = m.restored.GetEpochFloor()
+		if out.parcel.Era = m.restored.GetEpochFloor(); m.format >= 4 && out.queue.kind == toSubject {
+			out.parcel.Leaps = m.term / leapTerms
+		}
 		m.write(out.queue.parcelKey(at), out.parcel)
 		m.extendQueue(d.head, out.queue, at)
 		d.head.OutboxItems++
@@ -192,7 +194,7 @@ func (v *view) front(q queue, ends span) *pb.Parcels {
 	if q.kind == toKey {
 		front.Destination = &pb.Parcels_Key{Key: q.to}
 	} else if q.abroad() {
-		front.ToEra = v.site(SiteOf(q.to)).GetEra()
+		front = v.envelope(q, v.unkept(q))
 	}
 	room := page{items: frontItems, bytes: frontBytes}
 	v.parcels(q, ends, func(parcel *pb.Parcel) bool {

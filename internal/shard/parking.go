@@ -13,7 +13,7 @@ import (
 // that its sender has there, for a queue of that sender's own. For a try, a copy goes back to the inbox under a new
 // sequence, so hosts read an inbox only forwards. The parked row stays until a step uses the copy up.
 //
-// The rows of a queue that have copies are always its first. If none has, the queue has a retry set.
+// The rows of a queue that have copies are always its first. If none has, the queue has a retry set, or its first awaits a ruling.
 
 // lastLimitRetry is the longest wait after a failure for want of room, which passes with no new code.
 const lastLimitRetry = 30 * time.Second
@@ -125,7 +125,7 @@ func (m *Machine) offer(h *head, sender Sender, after uint64, room page) {
 	var rows []*tesselv1.Parked
 	m.scan(sender.key(parkedTable, h.subject).number(after+1), sender.key(parkedTable, h.subject).end(), func(_, value []byte) bool {
 		row := decode[tesselv1.Parked](value)
-		return row.InboxSequence == 0 && gather(&room, &rows, row)
+		return row.InboxSequence == 0 && !awaitsRuling(row) && gather(&room, &rows, row)
 	})
 	for i, row := range rows {
 		if row.Item.Discard != nil {

@@ -12,7 +12,7 @@ import (
 
 // A site that is restored forgets the messages that it took after its backup. So a shard keeps its latest deliveries
 // to each other site, and puts them back on their queues when that site's era changes. The receiver drops those that
-// its backup has. It handles the rest as echoes, since each says in which era it first set out.
+// its backup has. It handles the rest as echoes, since each says in which era it first set out. For older deliveries, see unkept.go.
 
 // keptBytes bounds those deliveries, for each shard and other site.
 const keptBytes = 4 << 20
@@ -48,6 +48,9 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	if s.To != "" && (q.check() != nil || SiteOf(s.To) != s.Site) {
 		return cmp.Or(q.check(), invalid("%s is not in the site %s", s.To, s.Site))
 	}
+	if s.GapClosed && s.Era != m.site(s.Site).GetEra() {
+		return nil // It comes late.
+	}
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
 	if row := cmp.Or(m.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
 		for ; row.First < row.Next; row.First++ {
@@ -57,7 +60,9 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 		row.Era, row.Bytes = s.Era, 0
 		m.write(siteKey(s.Site), row)
 	}
-	if ends, found := m.get(q.key(queueTable)); found {
+	if s.GapClosed {
+		m.closeGap(q, s.Era)
+	} else if ends, found := m.get(q.key(queueTable)); found {
 		m.markSent(q, ends, placeOf(s.Position, s.Index), s.Era)
 	}
 	return nil
@@ -112,7 +117,9 @@ func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 	row := m.site(site)
 	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; row.First++ {
 		oldest, _ := m.get(keptKey(site, row.First))
-		row.Bytes -= uint64(len(oldest))
+		if row.Bytes -= uint64(len(oldest)); m.format >= 4 {
+			m.noteUnkept(decode[pb.Parcels](oldest), row.Era)
+		}
 		m.remove(keptKey(site, row.First))
 	}
 	m.write(keptKey(site, row.Next), kept)
@@ -120,8 +127,11 @@ func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 	m.write(siteKey(site), row)
 }
 
+// firstEra is that of a site which was never restored.
+const firstEra = 1
+
 // era is as in tesselv1.Routes.
-func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + 1 }
+func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + firstEra }
 
 // echoOfParcel makes an echo of a message that the site may have handled before its restore.
 func (m *Machine) echoOfParcel(parcel *pb.Parcel) uint64 {

@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -100,12 +98,16 @@ func (m *Machine) echoPending(h *head, echoMS uint64) {
 	}
 }
 
-// echoOutbox leaves messages for other sites alone, since those know whether they have had them.
+// echoOutbox takes messages for other sites to have set out. Those know whether they have had them, or else that they have been restored too.
 func (m *Machine) echoOutbox(h *head, echoMS uint64) {
-	site, _, _ := strings.Cut(h.subject, "/")
-	for key, parcel := range rowsUnder[pb.Parcel](m.view, parcelTable.of(h.subject).tag(toSubject).last(site+"/")) {
+	for key, parcel := range rowsUnder[pb.Parcel](m.view, parcelTable.of(h.subject).tag(toSubject)) {
 		h.OutboxBytes -= int64(parcel.SizeVT())
-		parcel.EchoMs = max(parcel.EchoMs, echoMS)
+		switch q := queueAt([]byte(key)); {
+		case !q.abroad():
+			parcel.EchoMs = max(parcel.EchoMs, echoMS)
+		case m.format >= 4:
+			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, m.site(SiteOf(q.to)).GetEra(), firstEra)
+		}
 		h.OutboxBytes += int64(parcel.SizeVT())
 		m.write(rowKey(key), parcel)
 	}
@@ -134,6 +136,13 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 	}
 }
 
+// noteEra records where a journal goes on after a restore. It comes before the entry that begins an epoch.
+func (m *Machine) noteEra(h *head, begin *tesselv1.Entry) {
+	if floor := m.restored.GetEpochFloor(); h.Epoch < floor && m.format >= 4 {
+		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: begin.Position - 1})
+	}
+}
+
 func (m *Machine) predatesRestore(entry *tesselv1.Entry) bool {
 	return entry.Epoch <= m.restored.GetEpochFloor()
 }
@@ -144,19 +153,4 @@ func (m *Machine) whyRejected(entry *tesselv1.Entry, reason string) string {
 	}
 	return fmt.Sprintf("%s, which lacks this step and perhaps some before it; the earlier site may have saved them, and carried out their commitments",
 		describeRestoration(m.restored))
-}
-
-// markOf is what a receiver keeps of the last parcel that it took from a sender.
-func markOf(parcel *pb.Parcel) rowKey {
-	mark := placeOf(parcel.Position, parcel.Index)
-	if parcel.Era > 0 {
-		mark = mark.number(parcel.Era)
-	}
-	return mark
-}
-
-// laterMark orders marks by era first, since a restored sender uses its positions again.
-func laterMark(a, b rowKey) bool {
-	era := func(mark rowKey) []byte { return mark[min(len(mark), 2*numberBytes):] }
-	return cmp.Or(bytes.Compare(era(a), era(b)), bytes.Compare(a, b)) > 0
 }

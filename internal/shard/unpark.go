@@ -25,6 +25,7 @@ func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
 	if h.position == 0 && h.InboxItems == 0 && len(m.trials(h.subject)) == 0 {
 		return refuse(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
 	}
+	m.ruleNew(h)
 	m.retryNow(h.subject)
 	m.grantTrial(h)
 	return nil

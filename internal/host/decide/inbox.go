@@ -63,10 +63,18 @@ func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64, discar
 	case answeredAt != 0:
 		d.record(r).Refusal = shard.AnsweredAt(answeredAt)
 	case queued.Expires != nil && d.host.InboxTime().After(queued.Expires.AsTime()):
-		d.record(r).Refusal = refusal.New(refusal.Expired, "the request expired in the inbox at %s", queued.Expires.AsTime().Format(time.RFC3339))
+		d.record(r).Refusal = d.expired(queued.Expires.AsTime().Format(time.RFC3339))
 	default:
 		d.queuedRequest(r, queued.Id, discard)
 	}
+}
+
+// expired says that a request did not run, unless it is an echo.
+func (d *Draft) expired(at string) *tesselv1.Refusal {
+	if d.step.Entry.EchoMs > 0 {
+		return refusal.New(refusal.Superseded, "the site was restored from a backup in which the request waited, so it may have run before it expired at %s", at)
+	}
+	return refusal.New(refusal.Expired, "the request expired in the inbox at %s", at)
 }
 
 func (d *Draft) delivered(message *tesselv1.Delivery, discard *tesselv1.Refusal) {

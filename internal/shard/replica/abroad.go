@@ -25,6 +25,8 @@ func (c *courier) sendAbroad(q *outgoing, parcels *pb.Parcels) {
 				c.end(q, trip{why: errUnrecorded})
 			}
 		})
+	case parcels.Gap:
+		c.end(q, trip{why: errGap})
 	default:
 		if unsent > 0 {
 			parcels.Parcels = parcels.Parcels[:unsent]
@@ -38,6 +40,9 @@ func (c *courier) recordSending(s *pb.Sending, done func(recorded bool)) {
 		recorded := result != nil && result.Verdict == pb.Verdict_ACCEPTED
 		if recorded {
 			c.mu.Lock()
+			if c.eras[s.Site] != s.Era {
+				c.eraChanged.Ring()
+			}
 			c.eras[s.Site] = s.Era
 			c.mu.Unlock()
 		}

@@ -34,6 +34,8 @@ type courier struct {
 	*Replica
 	tenure *tenure
 	asking chan struct{}
+	// eraChanged rings when the log has a new era for another site.
+	eraChanged syncx.Bell
 
 	mu sync.Mutex
 	// Each of the queues is ready, on a trip or resting.
@@ -63,7 +65,7 @@ type outgoing struct {
 }
 
 func newCourier(r *Replica, t *tenure) *courier {
-	return &courier{Replica: r, tenure: t, asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
+	return &courier{Replica: r, tenure: t, eraChanged: syncx.NewBell(), asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
 }
 
 func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
@@ -76,6 +78,9 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 		r.Log.Error("reading the outboxes", "shard", r.shard, "error", err)
 	}
 	c.add(queues)
+	var gaps sync.WaitGroup
+	defer gaps.Wait()
+	gaps.Go(func() { c.closeGaps(ctx) })
 	retry := time.NewTicker(courierRetry)
 	defer retry.Stop()
 	for {

@@ -13,7 +13,7 @@ import (
 )
 
 // clockSlack is by how much the clocks of a backup's site and of its restore may differ.
-const clockSlack = time.Minute
+const clockSlack = shard.RestoreSlack
 
 // Restore fills an empty store from the backup, for the site of a map. to is that site's archive, or nil if it has none.
 // now reads the wall clock. After an error the store must be deleted.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -34,6 +35,8 @@ type order struct {
 	To string
 	// After is how long a timer waits.
 	After time.Duration
+	// Timetable has it wait for the next of these times instead.
+	Timetable []time.Time
 	// Job is owed to the crane. Then follows if it is fulfilled, and Else if it is cancelled.
 	Job, Key   string
 	Then, Else *order
@@ -61,6 +64,8 @@ func defineClerk(name string) *clerk {
 			c.obey.Tell(d, o.To, *o.Then)
 		case o.After > 0:
 			c.obey.Schedule(d, "next", d.Now().Add(o.After), *o.Then)
+		case len(o.Timetable) > 0:
+			c.obey.Schedule(d, "next", o.Timetable[slices.IndexFunc(o.Timetable, d.Now().Before)], *o.Then)
 		case o.Key != "":
 			c.lift.Owe(d, *o, tessel.Key(o.Key))
 		case o.Job != "":

@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// A receiver tells a repeat by a mark: the last parcel that it took from the same sender. A sender that is restored, or
+// forced to go on, uses its positions again, so a mark also has the parcel's era and leaps. A site is restored as a whole,
+// so within one a single mark is enough. Another site's backups may come back in any order, so each of its eras has a mark.
+
+// leapTerms is fewer Raft terms than a forced recovery skips.
+const leapTerms = 1 << 29
+
+// markOf is a parcel's mark as a row.
+func markOf(parcel *pb.Parcel) rowKey {
+	mark := placeOf(parcel.Position, parcel.Index)
+	if parcel.Era > 0 || parcel.Leaps > 0 {
+		mark = mark.number(parcel.Era)
+	}
+	if parcel.Leaps > 0 {
+		mark = mark.number(parcel.Leaps)
+	}
+	return mark
+}
+
+// laterMark orders marks by era and leaps first.
+func laterMark(a, b rowKey) bool {
+	era := func(mark rowKey) []byte { return mark[min(len(mark), placeBytes):] }
+	return cmp.Or(bytes.Compare(era(a), era(b)), bytes.Compare(a, b)) > 0
+}
+
+// bare is what a mark needs of a parcel.
+func bare(parcel *pb.Parcel) *pb.Parcel {
+	return &pb.Parcel{Position: parcel.Position, Index: parcel.Index, Era: parcel.Era, Leaps: parcel.Leaps}
+}
+
+// LastTaken returns the mark for an era, or nil.
+func LastTaken(marks *pb.Marks, era uint64) *pb.Parcel {
+	if i := slices.IndexFunc(marks.Last, func(p *pb.Parcel) bool { return p.Era == era }); i >= 0 {
+		return marks.Last[i]
+	}
+	return nil
+}
+
+// Lacks reports whether a receiver in another site has yet to take a parcel.
+func Lacks(marks *pb.Marks, parcel *pb.Parcel) bool {
+	last := LastTaken(marks, parcel.Era)
+	return parcel.Era >= marks.OldestEra && (last == nil || laterMark(markOf(parcel), markOf(last)))
+}
+
+// receiver is one queue's marks, while a delivery moves them.
+type receiver struct {
+	q queue
+	// It has either the one mark, or those for another site.
+	mark  rowKey
+	marks *pb.Marks
+}
+
+func (m *Machine) receiverOf(q queue) *receiver {
+	r := &receiver{q: q}
+	abroad := q.abroad() && m.format >= 4
+	if abroad {
+		r.marks = read[pb.Marks](m.view, marksTable.of(q.to).last(q.from))
+	}
+	if r.marks == nil {
+		r.mark, _ = m.get(senderTable.of(q.to).last(q.from))
+	}
+	if abroad && r.marks == nil {
+		r.marks = marksFrom(r.mark)
+	}
+	return r
+}
+
+// marksFrom takes over the single mark of an earlier format, which may be missing.
+func marksFrom(mark rowKey) *pb.Marks {
+	if len(mark) == 0 {
+		return new(pb.Marks)
+	}
+	last := &pb.Parcel{Position: decodeNumber(mark), Index: uint32(decodeNumber(mark[numberBytes:]))}
+	if len(mark) > placeBytes {
+		last.Era = decodeNumber(mark[placeBytes:])
+	}
+	return &pb.Marks{Last: []*pb.Parcel{last}, FromFloor: last.Era, OldestEra: last.Era}
+}
+
+func (r *receiver) lacks(parcel *pb.Parcel) bool {
+	if r.marks != nil {
+		return Lacks(r.marks, parcel)
+	}
+	return laterMark(markOf(parcel), r.mark)
+}
+
+func (r *receiver) take(parcel *pb.Parcel) {
+	if r.marks == nil {
+		r.mark = markOf(parcel)
+		return
+	}
+	r.marks.Last = slices.DeleteFunc(r.marks.Last, func(p *pb.Parcel) bool { return p.Era == parcel.Era })
+	r.marks.Last = append(r.marks.Last, bare(parcel))
+}
+
+func (m *Machine) saveMarks(r *receiver, front *pb.Parcels) {
+	if r.marks == nil {
+		m.put(senderTable.of(r.q.to).last(r.q.from), r.mark)
+		return
+	}
+	r.marks.FromFloor = front.FromFloor
+	m.write(marksTable.of(r.q.to).last(r.q.from), r.marks)
+}
+
+// shutsOut refuses a survivor of a site that has been restored since.
+func (r *receiver) shutsOut(front *pb.Parcels) *tesselv1.Refusal {
+	if front.FromFloor < r.marks.GetFromFloor() {
+		return wrongState("%s has had messages from a later restore of the sender's site", r.q.to)
+	}
+	return nil
+}
+
+// mayRepeat holds for an echo from a sender whose earlier site sent this receiver something that the backup lacks.
+// The echo may be that message again. Nothing can tell, since the sender may have handled its work in another order.
+func (r *receiver) mayRepeat(front *pb.Parcels, parcel *pb.Parcel) bool {
+	return parcel.EchoMs > 0 && front.FromFloor > 0 && slices.ContainsFunc(r.marks.GetLast(), func(last *pb.Parcel) bool {
+		return last.Era != parcel.Era && !inJournal(last, front.FromEras)
+	})
+}
+
+// inJournal reports whether the entry that sent a parcel is in a journal whose eras began so.
+func inJournal(parcel *pb.Parcel, eras []*pb.EraStart) bool {
+	i := slices.IndexFunc(eras, func(e *pb.EraStart) bool { return e.Floor == parcel.Era })
+	if i < 0 && parcel.Era != 0 {
+		return false
+	}
+	return i+1 == len(eras) || parcel.Position <= eras[i+1].After
+}
+
+var errMayRepeat = refusal.New(refusal.MayRepeat,
+	"the sender's site was restored from a backup, and may have sent this message before; retry it if it is new, and otherwise discard it")
+
+// holdForRuling parks an item with no try to come. Its sender's later items wait behind it.
+func (in *intake) holdForRuling(item *tesselv1.InboxItem) {
+	in.parked, in.counted = true, true
+	in.take(item)
+	sender := SenderOf(item)
+	row := in.m.parked(in.h, sender, item.Sequence)
+	row.Failure, row.Since = errMayRepeat, timestamppb.New(time.UnixMilli(in.m.wallUnixMS))
+	in.m.writeParked(in.h, sender, row)
+}
+
+func awaitsRuling(row *tesselv1.Parked) bool {
+	return refusal.Is(row.Failure, refusal.MayRepeat) && row.Failures == 0
+}
+
+// ruleNew takes an operator's word that the held message at the front of each of a subject's queues is new.
+func (m *Machine) ruleNew(h *head) {
+	var last Sender
+	var held []*tesselv1.Parked
+	m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool {
+		if sender := SenderOf(row.Item); sender != "" && sender != last {
+			if last = sender; awaitsRuling(row) {
+				held = append(held, row)
+			}
+		}
+		return false
+	})
+	for _, row := range held {
+		row.Failure = nil
+		m.writeParked(h, SenderOf(row.Item), row)
+		m.setRetry(retry{parkedAlarm, h.subject, string(SenderOf(row.Item))}, m.clock, 0)
+	}
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+const (
+	// A shard closes this many gaps at once. Each call for one has gapTime.
+	gapsAtOnce = 16
+	gapTime    = time.Minute
+	// gapRetry is the pause after a round that left a gap open.
+	gapRetry = time.Second
+	// gapItems and gapBytes bound one delivery.
+	gapItems = 256
+	gapBytes = 256 << 10
+)
+
+var errGap = refusal.New(refusal.Unavailable, "its site was restored, and is first sent the earlier messages that it lost")
+
+// closeGaps sends restored sites, from the senders' journals, what they have lost and this shard no longer keeps.
+func (c *courier) closeGaps(ctx context.Context) {
+	for {
+		var again <-chan time.Time
+		if !c.closeEachGap(ctx) {
+			again = time.After(gapRetry)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.eraChanged:
+		case <-again:
+		}
+	}
+}
+
+// closeEachGap reports whether none is left.
+func (c *courier) closeEachGap(ctx context.Context) bool {
+	var left atomic.Bool
+	var closing sync.WaitGroup
+	turns := make(chan struct{}, gapsAtOnce)
+	for after := (shard.Queue{}); ctx.Err() == nil; {
+		gaps, last, err := c.state.Gaps(after)
+		if err != nil {
+			left.Store(true)
+			break
+		}
+		for _, gap := range gaps {
+			turns <- struct{}{}
+			closing.Go(func() {
+				if err := c.closeGap(ctx, gap); err != nil && !left.Swap(true) && ctx.Err() == nil {
+					c.Log.Warn("a restored site has yet to be sent messages that it lost", "from", gap.Envelope.From, "to", gap.Envelope.GetTo(), "error", err)
+				}
+				<-turns
+			})
+		}
+		if after = last; last.From == "" {
+			break
+		}
+	}
+	closing.Wait()
+	return !left.Load()
+}
+
+// closeGap can be cut short and repeated at any point, since the receiver's marks say how far it came.
+func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
+	e := gap.Envelope
+	asked, err := c.deliverNow(ctx, e)
+	if err != nil {
+		return err
+	}
+	if asked.Marks == nil {
+		return errNoAnswer
+	}
+	for _, stretch := range gap.Unkept.Stretches {
+		if err := c.resend(ctx, gap, stretch, asked.Marks); err != nil {
+			return err
+		}
+	}
+	closed := &pb.Sending{Site: shard.SiteOf(e.GetTo()), Era: e.ToEra, From: e.From, To: e.GetTo(), GapClosed: true}
+	_, err = await(ctx, func(done func(*pb.Result)) {
+		if !c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: closed}}), done) {
+			done(nil)
+		}
+	})
+	return err
+}
+
+// resend delivers the part of a stretch that is past the receiver's marks.
+func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept, marks *pb.Marks) error {
+	last, after := stretch.Last, stretch.FirstPosition-1
+	if !shard.Lacks(marks, last) {
+		return nil
+	}
+	if taken := shard.LastTaken(marks, last.Era); taken != nil && taken.Leaps == last.Leaps {
+		after = max(after, taken.Position-1)
+	}
+	for after < last.Position {
+		entries, err := c.entriesAfter(ctx, gap.Envelope.From, after)
+		if err != nil {
+			return err
+		}
+		var parcels []*pb.Parcel
+		for _, linked := range entries[:min(uint64(len(entries)), last.Position-after)] {
+			entry := linked.Entry
+			for i, message := range entry.Messages {
+				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) {
+					parcels = append(parcels, &pb.Parcel{
+						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
+						Era: last.Era, Leaps: last.Leaps, EchoMs: entry.EchoMs, FirstSentIn: gap.Unkept.Era,
+					})
+				}
+			}
+		}
+		if err := c.deliverAll(ctx, gap.Envelope, parcels); err != nil {
+			return err
+		}
+		after += uint64(len(entries))
+	}
+	return nil
+}
+
+func (c *courier) entriesAfter(ctx context.Context, subject string, after uint64) ([]*tesselv1.JournalEntry, error) {
+	ctx, cancel := context.WithTimeout(ctx, gapTime)
+	defer cancel()
+	answer, err := c.Ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: subject, After: after}}})
+	entries := answer.GetJournal().GetEntries()
+	if err == nil && len(entries) == 0 {
+		err = refusal.New(refusal.Internal, "the journal of %s ends at %d", subject, after)
+	}
+	return entries, err
+}
+
+// deliverAll goes on for as long as the receiver takes some.
+func (c *courier) deliverAll(ctx context.Context, envelope *pb.Parcels, parcels []*pb.Parcel) error {
+	for len(parcels) > 0 {
+		front := envelope.CloneVT()
+		for bytes := 0; len(front.Parcels) < min(len(parcels), gapItems) && bytes < gapBytes; {
+			next := parcels[len(front.Parcels)]
+			front.Parcels, bytes = append(front.Parcels, next), bytes+next.SizeVT()
+		}
+		result, err := c.deliverNow(ctx, front)
+		if err != nil {
+			return err
+		}
+		taken := slices.IndexFunc(parcels, func(p *pb.Parcel) bool {
+			return p.Position == result.Delivered.GetPosition() && p.Index == result.Delivered.GetIndex()
+		})
+		if taken < 0 {
+			return errNoAnswer
+		}
+		parcels = parcels[taken+1:]
+	}
+	return nil
+}
+
+func (c *courier) deliverNow(ctx context.Context, parcels *pb.Parcels) (*pb.Result, error) {
+	return await(ctx, func(done func(*pb.Result)) { c.Deliver(parcels, done) })
+}
+
+// await returns the result of a command, if it is accepted in time.
+func await(ctx context.Context, submit func(done func(*pb.Result))) (*pb.Result, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	results := make(chan *pb.Result, 1)
+	submit(func(result *pb.Result) { results <- result })
+	select {
+	case result := <-results:
+		if result.GetRefusal() != nil {
+			return nil, result.Refusal
+		}
+		if result != nil {
+			return result, nil
+		}
+	case <-ctx.Done():
+	case <-time.After(gapTime):
+	}
+	return nil, errNoAnswer
+}

@@ -1,0 +1,158 @@
+package backup_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+const dock = "quay/clerk/dock"
+
+// ship has one subject of the yard tell the quay's dock a note.
+func (y *yard) ship(note string) { y.send(named("voice"), order{To: dock, Then: &order{Note: note}}) }
+
+func (y *yard) awaitNote(note string) {
+	y.T.Helper()
+	y.await(note+" arrives", func() bool { return slices.Contains(y.notes(dock), note) })
+}
+
+// awaitHeld returns a subject's first parked item, which must await a ruling.
+func (y *yard) awaitHeld(subject string) (held *tesselv1.Parked) {
+	y.T.Helper()
+	y.await("a message is held", func() bool {
+		d, _ := y.client.API().Describe(y.T.Context(), &tesselv1.DescribeRequest{Subject: subject})
+		if len(d.GetParked()) > 0 {
+			held = d.Parked[0]
+		}
+		return held != nil
+	})
+	require.True(y.T, refusal.Is(held.Failure, refusal.MayRepeat), held)
+	return held
+}
+
+func TestAMessageThatWaitedInABackupStartsNothingTwiceIfBothSitesAreRestored(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		quayFile, servers := quay.Backup(), quay.Servers()
+		quay.Kill(servers...)
+		y.send(named("voice"), order{To: dock, Then: &order{Note: "job", Job: "job"}})
+		file := y.Backup()
+		quay.Start(servers...)
+		quay.awaitStart("job")
+
+		y.Kill(y.Servers()...)
+		quay.Restore(quayFile)
+		y.Restore(file)
+		quay.awaitNote("job")
+		time.Sleep(5 * time.Second)
+		quay.requireNoRepeat()
+		require.True(t, quay.awaitState("job", inDoubt).Reopened)
+	})
+}
+
+func TestAMessageInABackupIsTakenOnceThoughAnOlderBackupWasRestoredFirst(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.ship("first")
+		quay.awaitNote("first")
+		older, servers := y.Backup(), quay.Servers()
+		quay.Kill(servers...)
+		y.ship("waited")
+		newer := y.Backup()
+		y.Kill(y.Servers()...)
+		quay.Start(servers...)
+		for i, file := range [][]byte{older, newer, newer} {
+			y.Restore(file)
+			y.ship(fmt.Sprint(i))
+			quay.awaitNote(fmt.Sprint(i))
+		}
+		require.Equal(t, []string{"first", "0", "waited", "1", "2"}, quay.notes(dock))
+	})
+}
+
+func TestAnEchoThatMayRepeatAMessageAwaitsARuling(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.ship("before")
+		y.send(named("quiet"), order{To: dock, Then: &order{Note: "quiet"}})
+		quay.awaitNote("quiet")
+		y.send(named("voice"), order{After: 10 * time.Second, Then: &order{To: dock, Then: &order{Note: "once"}}})
+		y.send(named("quiet"), order{After: 50 * time.Second, Then: &order{To: dock, Then: &order{Note: "never sent"}}})
+		file := y.Backup()
+		quay.awaitNote("once")
+
+		y.Restore(file)
+		quay.awaitNote("never sent")
+		y.ship("behind")
+		// Neither time nor a new holder may stand in for the ruling.
+		quay.restart()
+		time.Sleep(time.Minute)
+		require.ElementsMatch(t, []string{"before", "quiet", "once", "never sent"}, quay.notes(dock))
+		_, err := quay.client.API().DiscardParked(t.Context(), &tesselv1.DiscardParkedRequest{Subject: dock, Id: quay.awaitHeld(dock).Id, By: "ops", Reason: "it came"})
+		require.NoError(t, err)
+		quay.awaitNote("behind")
+		require.Len(t, quay.notes(dock), 5)
+	})
+}
+
+func TestARestoredSiteIsSentMoreThanItsSendersKeep(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		const idle = "quay/clerk/idle"
+		quay := y.foundWithQuay()
+		sent := []string{"in the backup"}
+		y.ship(sent[0])
+		quay.awaitNote(sent[0])
+		file := quay.Backup()
+		y.send(named("voice"), order{To: idle, Then: &order{Note: "job", Job: "job"}})
+		quay.awaitStart("job")
+		for i := range 30 {
+			sent = append(sent, fmt.Sprint(i))
+			y.send(named("voice"), order{To: dock, Then: &order{Note: fmt.Sprint(i), Else: &order{Note: strings.Repeat("x", 200<<10)}}})
+		}
+		quay.awaitNote("29")
+
+		for _, last := range []string{"new", "newer"} {
+			quay.Kill(quay.Servers()...)
+			y.restart()
+			y.ship(last)
+			sent = append(sent, last)
+			quay.Restore(file)
+			quay.awaitNote(last)
+			require.Equal(t, sent, quay.notes(dock))
+			require.True(t, quay.awaitState("job", inDoubt).Reopened)
+			require.Equal(t, []string{"job"}, quay.notes(idle))
+			quay.requireNoRepeat()
+		}
+	})
+}
+
+func TestMessagesArriveFromPositionsThatAnAbandonmentUsesAgain(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.ship("everywhere")
+		time.Sleep(time.Second)
+		y.Kill("yard3")
+		for range 5 {
+			y.ship("on two")
+		}
+		quay.await("all have come", func() bool { return len(quay.notes(dock)) == 6 })
+		y.Kill("yard1", "yard2")
+		y.Disks["yard1"], y.Disks["yard2"] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		y.Start("yard1", "yard2", "yard3")
+		y.await("the site goes on", func() bool {
+			_, _ = y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Yes: true})
+			_, err := y.client.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: named("voice")})
+			return err == nil
+		})
+		y.ship("afterwards")
+		quay.awaitNote("afterwards")
+	})
+}

@@ -1,0 +1,12 @@
+package store
+
+import "github.com/tessel-freight/tessel/internal/shard"
+
+// Gaps is shard.Gaps.
+func (s *Shard) Gaps(after shard.Queue) (gaps []shard.Gap, last shard.Queue, err error) {
+	gaps, err = read(s, func(r shard.Reader) (found []shard.Gap, err error) {
+		found, last, err = shard.Gaps(r, after)
+		return found, err
+	})
+	return gaps, last, err
+}
