@@ -72,8 +72,12 @@ func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) 
 }
 
 func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	onHost := b.ledger.hasOnHost(q.GetOutcome())
 	own, unsynced := b.ledger.lookUp(q.GetOutcome())
-	if own == nil || own.Receipt.GetStatus() == tesselv1.Status_REJECTED {
+	if onHost && !isAnswer(own) {
+		return nil, refusal.New(refusal.Unavailable, "a request with this id is under way on this tractor")
+	}
+	if !isAnswer(own) {
 		// A rejected request may have been sent again and saved, which only the site can rule out.
 		answer, err := b.ask(ctx, q)
 		switch known := answer.GetOutcome(); {
@@ -86,6 +90,16 @@ func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 		}
 	}
 	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: own}}, nil
+}
+
+func isAnswer(own *pb.Outcome) bool {
+	return own != nil && own.Receipt.GetStatus() != tesselv1.Status_REJECTED
+}
+
+func (l *ledger) hasOnHost(ask *tesselv1.GetOutcomeRequest) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pinned[keyOf(ask.RequestId, ask.Sequence)] > 0
 }
 
 // mayHaveRun reports whether a request under this id would have to wait for the site's word.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
 )
 
@@ -51,5 +52,22 @@ func TestStatusNamesAHandlerThatHangsOnATractor(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.Zero(t, status().Stalled.GetHungHandlers())
 		require.Empty(t, status().Warnings)
+	})
+}
+
+func TestALookupOnBoardDoesNotDenyARequestThatIsInItsHandler(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg := tr.config()
+		cfg.Kinds[0].Kind = sleepy{cfg.Kinds[0].Kind}
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.awaitHolding().Track(tr.request("slow"), func(*tesselv1.Receipt) {})
+		y.await("it is saved", func() bool {
+			receipt, err := tr.lookUp("slow")
+			require.False(t, refusal.Is(err, refusal.NotFound))
+			return receipt.GetStatus() == saved
+		})
 	})
 }

@@ -13,7 +13,7 @@ func (b backend) Mapped() bool { return b.Routes().Era != 0 && b.node.closed.Err
 
 // queryInEra never says that a request is not known, if a restore may be why.
 func (b backend) queryInEra(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
-	answer, err := b.Router.Query(ctx, shard, q)
+	answer, err := b.queryWithHost(ctx, shard, q)
 	outcome := answer.GetOutcome()
 	if outcome == nil || outcome.Receipt != nil || outcome.Superseded || outcome.Refusable {
 		return answer, err

@@ -15,7 +15,7 @@ import (
 // inquiryTime bounds the wait for another host's answer.
 const inquiryTime = time.Second
 
-// inquiries lets hosts ask each other whether they are still at work on a call.
+// inquiries lets hosts ask each other whether they are still at work on a call or a request.
 type inquiries struct {
 	node *lifetime
 	// open holds a chan bool for each nonce.
@@ -30,7 +30,7 @@ func (q *inquiries) listen() {
 		switch {
 		case inquiry.UnmarshalVT(data) != nil:
 		case inquiry.Asked == n.roster.Name():
-			n.host.AtWork(inquiry.Subject, inquiry.Commitment, func(atWork bool) {
+			q.answer(inquiry, func(atWork bool) {
 				inquiry.AtWork = atWork
 				n.mesh.Send(from, membership.InquiryAnswerChannel, pb.Encode(inquiry))
 			})
@@ -52,6 +52,14 @@ func (q *inquiries) listen() {
 	})
 }
 
+func (q *inquiries) answer(inquiry *pb.Inquiry, done func(atWork bool)) {
+	if inquiry.RequestId != "" {
+		q.node.host.HasRequest(inquiry.Subject, inquiry.RequestId, inquiry.Sequence, done)
+	} else {
+		q.node.host.AtWork(inquiry.Subject, inquiry.Commitment, done)
+	}
+}
+
 // wayTo returns the host itself if it is heard, or else any server that hears it, or "".
 func (q *inquiries) wayTo(host string) string {
 	heard := q.node.roster.View().Heard
@@ -66,8 +74,14 @@ func (q *inquiries) wayTo(host string) string {
 	return ""
 }
 
-// ask is host.Config.Inquire. A host that is heard, here or by a server, and does not answer may be at work.
+// ask is host.Config.Inquire.
 func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) bool {
+	return q.put(ctx, &pb.Inquiry{Asked: host, Subject: subject, Commitment: commitment})
+}
+
+// put puts a question to a host. One that is heard, here or by a server, and does not answer may be at work.
+func (q *inquiries) put(ctx context.Context, inquiry *pb.Inquiry) bool {
+	host := inquiry.Asked
 	way := q.wayTo(host)
 	if way == "" {
 		return false
@@ -75,8 +89,11 @@ func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) b
 	nonce, answer := rand.Uint64(), make(chan bool, 1)
 	q.open.Store(nonce, answer)
 	defer q.open.Delete(nonce)
-	inquiry := &pb.Inquiry{Nonce: nonce, Subject: subject, Commitment: commitment, Asked: host, Asker: q.node.roster.Name()}
-	q.node.mesh.Send(way, membership.InquiryChannel, pb.Encode(inquiry))
+	if inquiry.Nonce, inquiry.Asker = nonce, q.node.roster.Name(); host == inquiry.Asker {
+		q.answer(inquiry, func(atWork bool) { answer <- atWork })
+	} else {
+		q.node.mesh.Send(way, membership.InquiryChannel, pb.Encode(inquiry))
+	}
 	select {
 	case atWork := <-answer:
 		return atWork

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -336,4 +337,58 @@ func TestAQueuedRequestExpiresThoughItsShardHadNoMajority(t *testing.T) {
 		s.Await("the inbox to empty", func(*tesselv1.SiteStatus) bool { return describe(t, caller, subject).InboxCount == 0 })
 		require.Empty(t, nodetest.Events(t, caller, subject), "it had 20 s to live, a minute ago")
 	})
+}
+
+// ponderous takes 25 s over a command with "ponder" in it.
+type ponderous struct{ kind.Kind }
+
+type ponderousState struct{ kind.State }
+
+func (k ponderous) New() kind.State { return ponderousState{k.Kind.New()} }
+
+func (s ponderousState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	if strings.Contains(string(in.Data), "ponder") {
+		time.Sleep(25 * time.Second)
+	}
+	return s.State.Decide(in, out)
+}
+
+func TestALookupDoesNotDenyARequestThatIsStillWithItsHost(t *testing.T) {
+	for name, held := range map[string]bool{"its subject is held": true, "it takes its subject up": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const subject = "s/log/gate"
+				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+				s.Adjust = func(cfg *node.Config) {
+					hosted := builtin.Log(nil).Hosted()
+					hosted.Kind = ponderous{hosted.Kind}
+					cfg.Kinds = []kind.Hosted{hosted}
+				}
+				if c := s.Found().Client(); held {
+					_, err := c.Send(t.Context(), nodetest.Append(subject, "first"))
+					require.NoError(t, err)
+				}
+				req := nodetest.Append(subject, "ponder")
+				req.RequestId, req.QueueSeconds = "slow", 2
+				_, err := s.Direct("s1").Send(t.Context(), req)
+				require.Error(t, err)
+
+				lookUp := func(server, id string) (*tesselv1.Receipt, *tesselv1.Refusal) {
+					receipt, err := s.Direct(server).GetOutcome(t.Context(), &tesselv1.GetOutcomeRequest{Subject: subject, RequestId: id})
+					refused, _ := apiwire.FromStatus(err)
+					return receipt, refused
+				}
+				for _, server := range s.Servers() {
+					_, refused := lookUp(server, "slow")
+					require.EqualValues(t, refusal.Unavailable, refused.GetCode())
+				}
+				time.Sleep(25 * time.Second)
+				receipt, _ := lookUp("s2", "slow")
+				require.Equal(t, tesselv1.Status_SAVED, receipt.GetStatus())
+				_, refused := lookUp("s2", "never sent")
+				require.EqualValues(t, refusal.NotFound, refused.GetCode())
+			})
+		})
+	}
 }

@@ -52,6 +52,7 @@ type lifetime struct {
 	upkeep     *reconciler.Keeper
 	router     *route.Router
 	host       *host.Host
+	inquiries  *inquiries
 	dispatcher *dispatch.Dispatcher
 	gateway    *gateway.Gateway
 	visits     visits
@@ -179,13 +180,13 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	awake, _ := cfg.cacheShares()
-	inquiries := &inquiries{node: n}
+	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas,
+		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas,
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
-	inquiries.listen()
+	n.inquiries.listen()
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router,
 		Clock: n.clock, ConfirmTime: n.clock.Confirm,

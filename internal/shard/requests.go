@@ -121,6 +121,8 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded, Contested: known.row.GetContested(), Undecided: v.undecided(h, known)}
 	switch {
 	case known.row == nil:
+		now := v.authority(h.SubjectRow)
+		outcome.Host = cmp.Or(now.Holder.GetHost().GetName(), now.PinnedTo)
 	case known.row.Position == 0:
 		outcome.Receipt = &tesselv1.Receipt{Status: tesselv1.Status_QUEUED}
 		outcome.Failure, outcome.Refusable = known.parked.GetFailure(), v.refusable(v.queuedItem(h, id, known.parked))

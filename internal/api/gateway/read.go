@@ -40,7 +40,7 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 // settledOutcome waits briefly for a request that is refusable to be decided or kept.
 func (s shard) settledOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*pb.Answer, error) {
 	for pause := 2 * time.Millisecond; ; pause *= 2 {
-		answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}})
+		answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}, AsksHost: true})
 		if !answer.GetOutcome().GetRefusable() || pause > time.Second || !syncx.Sleep(ctx, pause) {
 			return answer, err
 		}
