@@ -10,5 +10,6 @@ It is not a refusal, since the request may have run.
 **Cost.** A caller who reuses an id on a tractor's subject hears so only when the queued request is decided.
 
 **Left.** A conflict with a parked request on a server is final. If the subject is then undocked, the refused request can be sent again on board and run. It had not run when it was refused.
+The shard cannot know which subjects will go to a tractor. `edge.TestAConflictWithAParkedRequestOutlastsAnUndock` shows it.
 
 **Test.** `edge.TestNoConflictIsFinalUntilItIsKnownWhichRequestHasTheID`.

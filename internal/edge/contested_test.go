@@ -10,6 +10,8 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestALookupDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *testing.T) {
@@ -90,4 +92,46 @@ func TestNoConflictIsFinalUntilItIsKnownWhichRequestHasTheID(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALookupOnBoardDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *testing.T) {
+	knownbug.Expect(t, "the queued request is said to be saved")
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		time.Sleep(5 * time.Second)
+		queued := tr.request("queued")
+		queued.RequestId, queued.QueueSeconds = "shared", 600
+		_, err := y.direct().Send(y.ctx, queued)
+		require.NoError(t, err)
+		tr.record(provisional, "shared")
+		tr.heal()
+		y.await("the inbox is empty", func() bool { return tr.awaitHolding().describe().InboxCount == 0 })
+		_, err = tr.lookUp("shared")
+		require.True(t, refusal.Is(err, refusal.IDConflict), "the queued request is said to be saved")
+	})
+}
+
+func TestAConflictWithAParkedRequestOutlastsAnUndock(t *testing.T) {
+	knownbug.Expect(t, "it ran after its final refusal")
+	fussyServers := func(y *yard) {
+		y.Adjust = func(cfg *node.Config) {
+			cfg.Kinds, cfg.Shards = y.kinds(), 1
+			cfg.Kinds[0].Kind = fussy{cfg.Kinds[0].Kind}
+		}
+	}
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startFussy().awaitHolding()
+		parked, other := tr.request("bad"), tr.request("other")
+		parked.QueueSeconds, other.RequestId = 3600, parked.RequestId
+		_, err := y.direct().Send(y.ctx, parked)
+		require.NoError(t, err)
+		tr.dock()
+		tr.awaitAshore()
+		_, err = y.client.Send(y.ctx, other)
+		require.True(t, refusal.Is(err, refusal.IDConflict), err)
+		tr.undock()
+		_, _ = tr.awaitHolding().Send(y.ctx, other)
+		require.Empty(t, tr.events(), "it ran after its final refusal")
+	}, fussyServers)
 }

@@ -8,12 +8,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host"
 )
 
 func requireCode(t *testing.T, code refusal.Code, receipt *tesselv1.Receipt) {
@@ -298,5 +301,30 @@ func TestAHandlerThatEndsItsGoroutineStopsOnlyItsSubject(t *testing.T) {
 		for i := range 20 {
 			a.save(fmt.Sprint(box, i), script{})
 		}
+	})
+}
+
+// bloated makes the first timer of a decision too large.
+type bloated struct{ scripted }
+
+type bloatedState struct{ kind.State }
+
+func (k bloated) New() kind.State { return bloatedState{k.scripted.New()} }
+
+func (s bloatedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	refused := s.State.Decide(in, out)
+	out.Timers[0].Data = make([]byte, limits.RequestBytes+1)
+	return refused
+}
+
+func TestAnOversizedTimerThatItsStepReplacesNeverReachesTheShard(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Kind = bloated{} })
+		a.setRefuse(func(c *pb.Command) *pb.Result {
+			assert.Less(t, c.SizeVT(), limits.RequestBytes, "the shard's refusal would take the steps behind it down")
+			return nil
+		})
+		twice := script{Timers: []*tesselv1.Timer{timer("t", time.Hour, script{}), timer("t", time.Hour, script{})}}
+		requireCode(t, refusal.TooLarge, a.send(twice.to(box)))
 	})
 }

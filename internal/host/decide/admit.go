@@ -114,6 +114,9 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 	}
 	last := make(map[string]*tesselv1.Timer, len(timers))
 	for _, timer := range timers {
+		if len(timer.Data) > limits.RequestBytes { // The shard checks it even if the step replaces it.
+			return refusal.New(refusal.TooLarge, "timer %q has %d bytes; the limit is %d", timer.Name, len(timer.Data), limits.RequestBytes)
+		}
 		last[timer.Name] = timer
 	}
 	count, bytes := len(d.view.timers), d.view.timerBytes

@@ -1,0 +1,40 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+// failOnBoard queues a request, and returns the upload of its failure on a tractor of some version.
+func failOnBoard(r *rig, version uint32) *pb.Command {
+	tractor := hostOf(firstBoot)
+	tractor.Version = version
+	r.ok(r.step(job, &entry{Run: firstBoot, Begin: &tesselv1.Begin{Host: tractor}}))
+	id := &tesselv1.RequestID{Name: "x"}
+	r.ok(st.Queue(job, id, nil))
+	command := r.inbox(job)[0].GetRequest().Command
+	return r.upload(&entry{Request: &tesselv1.Handled{Id: id, Command: command, Digest: chain.Digest(job, command, nil), Refusal: refusal.New(refusal.HandlerFailed, "a bug")}})
+}
+
+func TestARepeatedUploadIsToldAgainWhichFailuresDoNotStand(t *testing.T) {
+	r := newRig(t)
+	upload := failOnBoard(r, 4)
+	require.Equal(t, []uint64{2}, r.ok(upload).Spared)
+	require.Equal(t, []uint64{2}, r.idle(upload).Spared)
+	require.Zero(t, r.inbox(job)[0].AnsweredAt)
+}
+
+func TestAFailureOnAnOlderTractorSparesAQueuedCopy(t *testing.T) {
+	knownbug.Expect(t, "the copy is used up")
+	r := newRig(t)
+	r.ok(failOnBoard(r, 3))
+	require.Zero(t, r.inbox(job)[0].AnsweredAt, "the copy is used up")
+}
