@@ -22,6 +22,8 @@ const (
 	maxUploads = 8
 	// resendPause spaces the tries of an upload that the site refuses whole.
 	resendPause = time.Second
+	// noteAfter is how long a single step's verdict waits to go to the disk with a later record.
+	noteAfter = 10 * time.Second
 )
 
 // uploader sends the spool to the shard during one session, from where the last one got to.
@@ -36,6 +38,7 @@ type uploader struct {
 	// refusal is why the shard last took an upload neither for saved nor for rejected, and resendAt when to try again.
 	refusal  *tesselv1.Refusal
 	resendAt time.Time
+	noting   *time.Timer
 }
 
 // uploadLink is what an uploader needs of an uplink.Session.
@@ -183,6 +186,7 @@ func (u *uploader) land() {
 			u.rejected = b.last
 		}
 		lost, release := u.ledger.advance(b, result)
+		u.noteSoon(b)
 		if lost {
 			u.cfg.Log.Warn("the site rejected this tractor's steps", "from", b.first+uint64(result.SavedEntries), "reason", result.Refusal)
 			u.endRun()
@@ -190,6 +194,29 @@ func (u *uploader) land() {
 		if release {
 			u.host.Resume(u.cfg.Subject)
 		}
+	}
+}
+
+// noteSoon has the spool say that steps are synced, though no record follows. A start would otherwise upload
+// them again, and by then the site may need its archive to recognise them.
+func (u *uploader) noteSoon(b *batch) {
+	if len(b.Entries) == 0 {
+		return
+	}
+	l := u.ledger
+	note := func() {
+		l.mu.Lock()
+		defer l.unlock()
+		if l.noted != l.synced && l.backlog() == 0 {
+			l.noteProgress()
+		}
+	}
+	if len(b.Entries) > 1 {
+		note()
+	} else if u.noting == nil {
+		u.noting = time.AfterFunc(noteAfter, note)
+	} else {
+		u.noting.Reset(noteAfter)
 	}
 }
 

@@ -91,7 +91,7 @@ func (a *incarnation) lookUp(r *request) {
 	r.lookups++
 	ask := &tesselv1.GetOutcomeRequest{Subject: a.id, RequestId: r.send.RequestId, Sequence: r.send.Sequence}
 	a.table.reads.submit(jobFunc(func() {
-		answer, _ := a.table.query(&pb.Query{Relaxed: true, Query: &pb.Query_Outcome{Outcome: ask}})
+		answer, _ := a.table.query(&pb.Query{Relaxed: true, Near: true, Query: &pb.Query_Outcome{Outcome: ask}})
 		a.tell(func() { a.lookedUp(r, answer.GetOutcome()) })
 	}))
 }
@@ -204,7 +204,9 @@ func (a *incarnation) answer(r *request, receipt *tesselv1.Receipt) {
 	}
 	a.queued.Add(-int64(r.weight))
 	a.kit.answered += int64(r.weight)
-	a.kit.replies.Add(r.replyTo, int(r.index), receipt)
+	if !shard.IsUnread(receipt) || !a.table.fetchReceipt(r, receipt) {
+		a.kit.replies.Add(r.replyTo, int(r.index), receipt)
+	}
 	// Requests are allocated side by side, so one that waits for long would keep what its neighbours point to.
 	r.send, r.replyTo, r.known = nil, nil, nil
 }

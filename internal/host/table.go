@@ -25,6 +25,7 @@ type table struct {
 	listeners    listeners
 	leases       leaseGauge
 	standbys     standbys
+	receipts     receipts
 	// standbysSweptTo belongs to the sweep.
 	standbysSweptTo hashmap.Print
 
@@ -62,6 +63,7 @@ func newTable(h *Host, shard uint32, shards int) *table {
 		reads: newPool(maxShardReads, &h.goroutines),
 	}
 	t.crew.wake, t.standbys.total = make(chan struct{}, 1), &h.standbyBytes
+	t.receipts.asking = make(chan struct{}, receiptsAtOnce)
 	t.run.Store(h.self.Boot)
 	return t
 }

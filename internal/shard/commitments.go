@@ -89,6 +89,7 @@ func (m *Machine) editable(e *edit[pb.CommitmentRow]) *pb.CommitmentRow {
 		if row := e.before; row != nil {
 			p.row.Ordinal, p.row.Orphaned, p.row.RetryUnixMs = row.Ordinal, row.Orphaned, row.RetryUnixMs
 			p.row.PassedRelease = row.PassedRelease
+			p.row.OpenedUnixNs = row.OpenedUnixNs
 			copyCommitment(&p.commitment, row.Commitment)
 		}
 	}
@@ -109,7 +110,7 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 		m.draftRetry(d, change, e.after)
 		if change.GetOpen() != nil {
 			opened++
-			e.after.Ordinal = opened
+			e.after.Ordinal, e.after.OpenedUnixNs = opened, m.openingTime(d.entry)
 		}
 		d.draftClaim(i, change, e.after.Commitment)
 	}

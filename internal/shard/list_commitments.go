@@ -112,13 +112,20 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	}
 	v.scan(from, index.to, func(key, id []byte) bool {
 		subject, _ := cutText(key[index.subjectAt:])
-		c := shown(v.indexedCommitment(subject, id))
-		if effort.fits(c.SizeVT()) {
-			wanted := passes(c, q) && (q.GetOpenedBefore() == nil || v.openedAt(headOf(subject), c, &effort).Before(q.OpenedBefore.AsTime()))
+		row := v.indexedCommitment(subject, id)
+		if c, first := shown(row), !effort.used; effort.fits(c.SizeVT()) {
+			wanted := passes(c, q)
+			var unread *SealedError
+			if wanted && q.GetOpenedBefore() != nil {
+				unread = stopsAtSealed(func() { wanted = v.openedAt(headOf(subject), row, &effort).Before(q.OpenedBefore.AsTime()) })
+			}
+			if unread != nil && first {
+				must(unread) // A later one only ends the page, which keeps the work so far.
+			}
 			if wanted && !c.State.Settled() {
 				c = v.explained(headOf(subject), c)
 			}
-			if !wanted || gather(&room, &list.Commitments, c) {
+			if unread == nil && (!wanted || gather(&room, &list.Commitments, c)) {
 				return true
 			}
 		}
@@ -128,11 +135,43 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: list}}
 }
 
-// openedAt reads the time of the entry that opened a commitment, and counts that against a listing's effort.
-func (v *view) openedAt(h *head, c *tesselv1.Commitment, effort *page) (at time.Time) {
+// openingTime is for the row of a commitment that an entry opens.
+func (m *Machine) openingTime(entry *tesselv1.Entry) int64 {
+	if m.format < 4 {
+		return 0
+	}
+	return entry.Time.AsTime().UnixNano()
+}
+
+// openedAt returns the time of the entry that opened a commitment. For an older row it reads that entry, and counts it against a listing's effort.
+func (v *view) openedAt(h *head, row *pb.CommitmentRow, effort *page) (at time.Time) {
+	c := row.Commitment
+	if row.OpenedUnixNs != 0 {
+		return time.Unix(0, row.OpenedUnixNs)
+	}
+	if OfRejectedStep(c) {
+		return v.rejectedOpening(h, c, effort)
+	}
 	v.links(h, c.OpenedAt-1, func(link Link) bool {
 		effort.bytes -= len(link.Entry)
 		at = decode[tesselv1.Entry](link.Entry).Time.AsTime()
+		return false
+	})
+	return at
+}
+
+// rejectedOpening finds that time among the rejected steps, whose positions are not the journal's.
+func (v *view) rejectedOpening(h *head, c *tesselv1.Commitment, effort *page) (at time.Time) {
+	v.scanUnder(rejectedTable.of(h.subject), func(rest, value []byte) bool {
+		if decodeNumber(rest[numberBytes:2*numberBytes]) != c.OpenedAt {
+			return true
+		}
+		effort.bytes -= len(value)
+		entry := decode[tesselv1.RejectedStep](value).Entry
+		if !slices.ContainsFunc(entry.Commitments, func(change *tesselv1.CommitmentChange) bool { return change.Id == c.Id }) {
+			return true
+		}
+		at = entry.Time.AsTime()
 		return false
 	})
 	return at

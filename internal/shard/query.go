@@ -28,7 +28,7 @@ func Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables
 func query(tables Reader, memo *Memo, q *pb.Query) (answer *pb.Answer, err error) {
 	err = guard(func() {
 		v := newView(tables)
-		v.memo = memo
+		v.memo, v.history.near = memo, q.GetNear()
 		answer = v.answer(q)
 	})
 	return answer, err

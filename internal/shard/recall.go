@@ -22,41 +22,50 @@ const (
 
 func (v *view) recallIDs(h *head, q *pb.Recall) *pb.Answer {
 	recalled, room := new(pb.Recalled), page{items: unbounded, bytes: recallBytes}
-	recalled.Rest = v.requestsIn(h, q, func(entry *tesselv1.Entry) bool { return gather(&room, &recalled.Ids, entry.Request.Id) })
+	rest, unread := v.requestsIn(h, q, func(entry *tesselv1.Entry) bool { return gather(&room, &recalled.Ids, entry.Request.Id) })
+	// The tractor would ask for the same stretch again at once.
+	if recalled.Rest = rest; rest.GetThrough() == min(q.Through, h.position) {
+		must(unread)
+	}
 	return &pb.Answer{Answer: &pb.Answer_Recalled{Recalled: recalled}}
 }
 
 // requestsIn reads a stretch of the journal backwards, and offers the last day's entries that name a request id.
-// It returns what is left of the stretch if take has no more room, or much has been read.
-func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry) bool) (rest *pb.Recall) {
+// It returns what is left of the stretch if take has no more room, much has been read, or sealed entries are unread.
+func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry) bool) (rest *pb.Recall, unread error) {
 	age, read := time.Duration(stretch.AgeSeconds)*time.Second, 0
 	var later time.Time
 	restFrom := func(position uint64) *pb.Recall {
 		return &pb.Recall{Subject: h.subject, After: stretch.After, Through: position, AgeSeconds: uint32(age / time.Second)}
 	}
-	for end := min(stretch.Through, h.position); end > stretch.After; {
+	// A stride counts only if it is read whole, so they start small enough for a slow archive.
+	for end, stride := min(stretch.Through, h.position), uint64(1); end > stretch.After; stride = min(2*stride, recallStride) {
 		if read >= recallReadBytes {
-			return restFrom(end)
+			return restFrom(end), nil
 		}
-		start := max(stretch.After, end-min(end, recallStride))
+		start := max(stretch.After, end-min(end, stride))
 		var entries []*tesselv1.Entry
-		v.links(h, start, func(link Link) bool {
-			entry := decode[tesselv1.Entry](link.Entry)
-			entry.Events, entries, read = nil, append(entries, entry), read+len(link.Entry)
-			return link.Position < end
-		})
+		if sealed := stopsAtSealed(func() {
+			v.links(h, start, func(link Link) bool {
+				entry := decode[tesselv1.Entry](link.Entry)
+				entry.Events, entries, read = nil, append(entries, entry), read+len(link.Entry)
+				return link.Position < end
+			})
+		}); sealed != nil {
+			return restFrom(end), sealed
+		}
 		for _, entry := range slices.Backward(entries) {
 			age += min(max(later.Sub(entry.Time.AsTime()), 0), recallGap)
 			if later = entry.Time.AsTime(); age > limits.RequestMemory+recallSlack {
-				return nil
+				return nil, nil
 			}
 			if entry.Request.GetId() != nil && !take(entry) {
-				return restFrom(entry.Position)
+				return restFrom(entry.Position), nil
 			}
 		}
 		end = start
 	}
-	return nil
+	return nil, nil
 }
 
 // decides reports whether an entry has a request's result. One that only clears a copy from the inbox does not, and nor does a failure that spared one.

@@ -48,6 +48,8 @@ type history struct {
 	excerpts, lacks []*pb.Excerpt
 	// blindThrough is the last position that the command may not look up.
 	blindThrough uint64
+	// near is the query's.
+	near bool
 }
 
 // Segments lists a shard's segments, in the order of its log.
@@ -160,12 +162,20 @@ func (v *view) linkAt(h *head, position uint64, whole bool) (link Link, found bo
 
 // unlessSealed runs work, which may stop at entries that were not read. It returns the last of those, or 0.
 func unlessSealed(work func()) (through uint64) {
-	err := guard(work)
-	if sealed, ok := errors.AsType[*SealedError](err); ok {
+	if sealed := stopsAtSealed(work); sealed != nil {
 		return sealed.Through
 	}
-	must(err)
 	return 0
+}
+
+// stopsAtSealed returns nil if work ran to its end.
+func stopsAtSealed(work func()) *SealedError {
+	err := guard(work)
+	sealed, ok := errors.AsType[*SealedError](err)
+	if !ok {
+		must(err)
+	}
+	return sealed
 }
 
 // Excerpt fills in what a command lacked, as far as the journal goes.
@@ -194,12 +204,25 @@ func Tail(tables Reader, subject string) (after, through uint64, err error) {
 	return after, through, err
 }
 
-// receiptAt returns the receipt of a saved request. The one that stands in for it is given only if no source has its entry.
+// receiptAt returns the receipt of a saved request. The one that stands in for it is given only to a machine or a near query.
 func (v *view) receiptAt(h *head, position uint64) *tesselv1.Receipt {
-	if link, found := v.linkAt(h, position, true); found {
+	var link Link
+	var found bool
+	if sealed := stopsAtSealed(func() { link, found = v.linkAt(h, position, true) }); sealed != nil && !v.history.near {
+		must(sealed)
+	}
+	if found {
 		return decode[tesselv1.Entry](link.Entry).Receipt()
 	}
-	return refusal.Receipt(refusal.New(refusal.Unknown, "the request was answered at position %d, which cannot be read now", position))
+	return refusal.Receipt(refusal.New(refusal.Unknown, "%s %d%s", answeredAt, position, unreadNow))
+}
+
+const unreadNow = ", which cannot be read now"
+
+// IsUnread reports whether a receipt stands in for one in an entry that was not at hand.
+func IsUnread(receipt *tesselv1.Receipt) bool {
+	refused := receipt.GetRefusal()
+	return refused != nil && refusal.Is(refused, refusal.Unknown) && IsAnsweredAt(refused) && strings.HasSuffix(refused.Reason, unreadNow)
 }
 
 // repeats reports whether a step that is not past the head is in the journal already. One that asks for a lease changes the state if it is.

@@ -89,7 +89,8 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 		stretch.After = q.RequestsAfter
 	}
 	room := page{items: unbounded, bytes: recallBytes}
-	base.Rest = v.requestsIn(h, stretch, func(entry *tesselv1.Entry) bool {
+	// The tractor learns what is unread later, and until then asks the site about each id.
+	base.Rest, _ = v.requestsIn(h, stretch, func(entry *tesselv1.Entry) bool {
 		return !v.decides(h, entry) || gather(&room, &base.Requests, Remember(entry))
 	})
 	return &pb.Answer{Answer: &pb.Answer_Base{Base: base}}

@@ -125,7 +125,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 	if row == nil {
 		// The site that was backed up may have saved such a step, and started the action.
 		if change.GetOpen() != nil && !m.predatesRestore(entry) {
-			m.cancelRejected(h, Fold(nil, h.subject, change, entry))
+			m.cancelRejected(h, Fold(nil, h.subject, change, entry), entry)
 		}
 		return
 	}
@@ -164,10 +164,10 @@ func OfRejectedStep(c *tesselv1.Commitment) bool {
 
 // cancelRejected lists a commitment that was opened in a rejected step. It never
 // started, since no release of it was ever saved.
-func (m *Machine) cancelRejected(h *head, c *tesselv1.Commitment) {
+func (m *Machine) cancelRejected(h *head, c *tesselv1.Commitment, entry *tesselv1.Entry) {
 	c.State, c.AwaitingKey = tesselv1.CommitmentState_CANCELLED, false
 	c.Settlement = &tesselv1.Settlement{State: c.State, Basis: tesselv1.Basis_UNSTARTED, Reason: stepRejected}
-	opened := &edit[pb.CommitmentRow]{name: c.Id, after: &pb.CommitmentRow{Commitment: c, Ordinal: h.Opened + 1}}
+	opened := &edit[pb.CommitmentRow]{name: c.Id, after: &pb.CommitmentRow{Commitment: c, Ordinal: h.Opened + 1, OpenedUnixNs: m.openingTime(entry)}}
 	m.write(commitmentKey(h.subject, c.Id), opened.after)
 	m.indexCommitment(h, opened)
 	m.raiseUnsettledFloor(h)

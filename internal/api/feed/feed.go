@@ -120,6 +120,9 @@ func (s Site) start(req *tesselv1.FollowFeedRequest) ([]*pb.FeedPlace, error) {
 
 func (s Site) ask(ctx context.Context, shard uint32, q *pb.Query) (*pb.FeedPart, error) {
 	answer, err := s.Query(ctx, shard, q)
+	for answer.GetFeed().GetFetching() {
+		answer, err = s.Query(ctx, shard, q)
+	}
 	if found := answer.GetFeed(); err != nil || found != nil {
 		return found, err
 	}

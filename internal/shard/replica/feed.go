@@ -2,16 +2,22 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/api/feed/gather"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
-// feedReadsAtOnce is how many of a server's cores all feeds together can take from its writers.
-const feedReadsAtOnce = 2
+const (
+	// feedReadsAtOnce is how many of a server's cores all feeds together can take from its writers.
+	feedReadsAtOnce = 2
+	// loanWait is how long a read waits for a segment before it says that it is still being fetched. Its asker would soon give it up.
+	loanWait = time.Second
+)
 
 // feed returns nil unless this replica leads. turns bounds the reads of all of the server's shards.
 func (r *Replica) feed(ctx context.Context, q *pb.Query, turns chan struct{}) *pb.Answer {
@@ -27,13 +33,7 @@ func (r *Replica) feed(ctx context.Context, q *pb.Query, turns chan struct{}) *p
 		r.awaitEntry(ctx, t, after, time.Duration(q.WaitMs)*time.Millisecond)
 		return &pb.Answer{Answer: &pb.Answer_Feed{Feed: &pb.FeedPart{Count: r.state.Count()}}}
 	}
-	select {
-	case turns <- struct{}{}:
-		defer func() { <-turns }()
-	case <-ctx.Done():
-		return nil
-	}
-	part, err := gather.Read(r.state, read)
+	part, err := r.feedPart(ctx, read, turns)
 	switch {
 	case err == nil:
 		return &pb.Answer{Answer: &pb.Answer_Feed{Feed: part}}
@@ -41,6 +41,30 @@ func (r *Replica) feed(ctx context.Context, q *pb.Query, turns chan struct{}) *p
 		return shard.Refused(refusal.From(err))
 	}
 	return nil // The store has failed or closed, and the next leader will answer.
+}
+
+// feedPart holds no turn while a segment is fetched.
+func (r *Replica) feedPart(ctx context.Context, read *pb.ReadFeed, turns chan struct{}) (*pb.FeedPart, error) {
+	waiting, cancel := context.WithTimeout(ctx, loanWait)
+	defer cancel()
+	for {
+		select {
+		case turns <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		part, err := gather.Read(r.state, read)
+		<-turns
+		loan, far := errors.AsType[*segment.Loan](err)
+		if !far {
+			return part, err
+		}
+		if ended, err := loan.Await(waiting); err != nil {
+			return nil, refusal.New(refusal.Unavailable, "%v", &shard.SealedError{Cause: err})
+		} else if !ended {
+			return &pb.FeedPart{Fetching: true}, nil
+		}
+	}
 }
 
 func (r *Replica) awaitEntry(ctx context.Context, t *tenure, after uint64, patience time.Duration) {

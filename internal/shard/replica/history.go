@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
@@ -14,8 +15,6 @@ import (
 const (
 	// sealingSince is the first format of batch that may seal.
 	sealingSince = 3
-	// excerptTime bounds how long a submission waits for old entries. Its sender then repeats it.
-	excerptTime = time.Second
 	// mostExcerptRounds allows for an upload that lacks entries, then its snapshot's, and for a head that moves meanwhile.
 	mostExcerptRounds = 4
 	// repairGap is how long after a repair's last piece saves are usual again.
@@ -70,8 +69,6 @@ func lacks(result *pb.Result) bool { return len(result.GetLacks()) > 0 }
 
 // supplyAll returns nil if the outcome of some command is still unknown.
 func (r *Replica) supplyAll(ctx context.Context, commands [][]byte, results []*pb.Result) []*pb.Result {
-	ctx, cancel := context.WithTimeout(ctx, excerptTime)
-	defer cancel()
 	var supplying sync.WaitGroup
 	for i, result := range results {
 		if lacks(result) {
@@ -89,9 +86,9 @@ func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result)
 	s := submission{commands: [][]byte{command}, bytes: len(command)}
 	for round := 0; lacks(result); round++ {
 		for _, lack := range result.Lacks {
-			excerpt, err := r.state.Excerpt(ctx, lack)
+			excerpt, err := r.excerpt(ctx, lack)
 			if err != nil || round == mostExcerptRounds {
-				return unsupplied(result)
+				return unsupplied(command, result)
 			}
 			s.excerpts, s.bytes = append(s.excerpts, excerpt), s.bytes+excerpt.SizeVT()
 		}
@@ -112,14 +109,20 @@ func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result)
 	return result
 }
 
-// unsupplied keeps a verdict that lacks only its receipt, so that one caller's repeat does not hold up its subject.
-func unsupplied(result *pb.Result) *pb.Result {
-	if result.Receipt == nil {
-		return nil
+// unsupplied answers a command that still lacks entries, since all that its sender sends to the shard waits behind one with no answer.
+// Only a step gets none, as it may be saved.
+func unsupplied(command []byte, result *pb.Result) *pb.Result {
+	var c pb.Command
+	switch {
+	case result.Receipt != nil: // The verdict stands, and lacks only that.
+		result = result.CloneVT()
+		result.Lacks = nil
+		return result
+	case c.UnmarshalVTUnsafe(command) == nil && (c.GetUpload() != nil || c.GetSnapshot() != nil):
+		// Nothing is listed as rejected, so a tractor keeps its steps and sends them again.
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "it must be compared with old entries, which cannot be read now")}
 	}
-	result = result.CloneVT()
-	result.Lacks = nil
-	return result
+	return nil
 }
 
 // SavesAreSlow says that callers wait longer than they have of late.

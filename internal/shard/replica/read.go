@@ -23,17 +23,17 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
-		return r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, t.courier.explain(r.withSurvivors(ctx, r.state.Query(q))))))
+		return r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, t.courier.explain(r.withSurvivors(ctx, r.state.Ask(ctx, q))))))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()
-	answer := r.state.Query(q)
+	answer := r.state.Ask(ctx, q)
 	if page := answer.GetJournal(); page == nil || len(page.Entries) > 0 || page.Snapshot != nil || read.FromHead {
 		return answer
 	}
 	select {
 	case <-grown:
-		return r.state.Query(q)
+		return r.state.Ask(ctx, q)
 	case <-time.After(time.Duration(q.WaitMs) * time.Millisecond):
 	case <-t.ended:
 	case <-ctx.Done():
@@ -50,7 +50,7 @@ func (r *Replica) awaitSettlement(ctx context.Context, t *tenure, q *pb.Query) {
 	settledOrOver := func() bool {
 		grown, leave := r.followers.join(q.Subject())
 		defer leave()
-		if r.state.Query(q).GetCommitment().GetState().Settled() {
+		if r.state.Ask(ctx, q).GetCommitment().GetState().Settled() {
 			return true
 		}
 		select {

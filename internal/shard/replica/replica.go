@@ -29,6 +29,7 @@ type Replica struct {
 	grown      syncx.Signal
 	comparison comparison
 	recent     recentLog
+	excerpts   excerpts
 	watch      stopwatch
 	knowsTime  atomic.Bool
 	commands   atomic.Uint64

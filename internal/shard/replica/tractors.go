@@ -137,7 +137,7 @@ func (r *Replica) awaitOutcome(ctx context.Context, t *tenure, q *pb.Query) *pb.
 	defer cancel()
 	for {
 		grown, leave := r.followers.join(q.GetOutcome().Subject)
-		answer := r.state.Query(q)
+		answer := r.state.Ask(ctx, q)
 		again := answer.GetOutcome().GetReceipt().GetStatus() == tesselv1.Status_QUEUED && answer.GetOutcome().GetFailure() == nil
 		if again {
 			select {

@@ -59,9 +59,9 @@ func (a *Archive) Written() int64 {
 
 func (a *Archive) String() string { return "memory" }
 
-func (a *Archive) call(ctx context.Context, bytes int64, work func() error) error {
-	ctx, cancel := archive.Bounded(ctx, bytes)
-	defer cancel()
+func (a *Archive) call(ctx context.Context, written int64, work func() error) (err error) {
+	ctx, watch := archive.Watched(ctx, written)
+	defer func() { err = watch.End(err) }()
 	a.mu.Lock()
 	delay := a.faults.Delay
 	a.mu.Unlock()
@@ -100,7 +100,7 @@ func (a *Archive) Put(ctx context.Context, name string, content *io.SectionReade
 
 // Get is archive.Store's.
 func (a *Archive) Get(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
-	err := a.call(ctx, length, func() error {
+	err := a.call(ctx, 0, func() error {
 		object, found := a.objects[name]
 		if !found {
 			return fmt.Errorf("%s: %w", name, archive.ErrMissing)

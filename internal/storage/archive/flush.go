@@ -18,6 +18,6 @@ func Flush(ctx context.Context, in Store, name string) error {
 
 // Flush is needed since a folder shows an object before its name is durable, and its writer may have died in between.
 func (f *folder) Flush(ctx context.Context, name string) error {
-	_, err := call(ctx, f, 0, func() (any, error) { return nil, env.SyncDir(f.disk, f.disk.PathDir(f.path(name))) })
+	_, err := call(ctx, f, 0, func(*Watch) (any, error) { return nil, env.SyncDir(f.disk, f.disk.PathDir(f.path(name))) })
 	return err
 }

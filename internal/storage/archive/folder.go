@@ -41,9 +41,8 @@ func (f *folder) String() string { return f.root }
 func (f *folder) path(name string) string { return f.disk.PathJoin(f.root, name) }
 
 // call leaves work behind if the context ends first, since a system call cannot be interrupted.
-func call[T any](ctx context.Context, f *folder, bytes int64, work func() (T, error)) (none T, _ error) {
-	ctx, cancel := Bounded(ctx, bytes)
-	defer cancel()
+func call[T any](ctx context.Context, f *folder, written int64, work func(*Watch) (T, error)) (none T, _ error) {
+	ctx, watch := Watched(ctx, written)
 	var result T
 	done := make(chan error, 1)
 	select {
@@ -52,7 +51,7 @@ func call[T any](ctx context.Context, f *folder, bytes int64, work func() (T, er
 			defer func() { <-f.calls }()
 			_, err := f.disk.Stat(f.root)
 			if err == nil {
-				result, err = work()
+				result, err = work(watch)
 				// If the folder has gone meanwhile, what the work found absent is not lost.
 				if _, gone := f.disk.Stat(f.root); gone != nil {
 					err = gone
@@ -64,14 +63,14 @@ func call[T any](ctx context.Context, f *folder, bytes int64, work func() (T, er
 	}
 	select {
 	case err := <-done:
-		return result, err
+		return result, watch.End(err)
 	case <-ctx.Done():
-		return none, fmt.Errorf("the folder %s does not answer: %w", f.root, ctx.Err())
+		return none, fmt.Errorf("the folder %s: %w", f.root, watch.End(ctx.Err()))
 	}
 }
 
 func (f *folder) Put(ctx context.Context, name string, content *io.SectionReader) error {
-	_, err := call(ctx, f, content.Size(), func() (any, error) {
+	_, err := call(ctx, f, content.Size(), func(watch *Watch) (any, error) {
 		dir, draft := f.disk.PathDir(f.path(name)), f.path(drafts+"/"+rand.Text())
 		if err := errors.Join(f.makeDir(dir), f.makeDir(f.path(drafts)), env.SyncParents(f.disk, dir)); err != nil {
 			return nil, err
@@ -81,7 +80,7 @@ func (f *folder) Put(ctx context.Context, name string, content *io.SectionReader
 		if err != nil {
 			return nil, err
 		}
-		if _, err = io.Copy(file, io.NewSectionReader(content, 0, content.Size())); err == nil {
+		if _, err = io.Copy(file, watch.Reader(io.NewSectionReader(content, 0, content.Size()))); err == nil {
 			err = file.Sync()
 		}
 		if err = errors.Join(err, file.Close(), ctx.Err()); err == nil {
@@ -118,7 +117,7 @@ func (f *folder) sweepDrafts() {
 }
 
 func (f *folder) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return call(ctx, f, length, func() ([]byte, error) {
+	return call(ctx, f, 0, func(watch *Watch) ([]byte, error) {
 		file, err := f.disk.Open(f.path(name))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s: %w", name, ErrMissing)
@@ -131,21 +130,21 @@ func (f *folder) Get(ctx context.Context, name string, offset, length int64) ([]
 			return nil, err
 		}
 		data := make([]byte, max(min(length, info.Size()-offset), 0))
-		_, err = io.ReadFull(io.NewSectionReader(file, offset, length), data)
+		_, err = io.ReadFull(watch.Reader(io.NewSectionReader(file, offset, length)), data)
 		return data, err
 	})
 }
 
 func (f *folder) List(ctx context.Context, dir string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		names, err := call(ctx, f, 0, func() ([]string, error) {
+		names, err := call(ctx, f, 0, func(*Watch) ([]string, error) {
 			names, err := f.disk.List(f.path(dir))
 			return names, unlessAbsent(err)
 		})
 		slices.Sort(names)
 		for i := 0; err == nil && i < len(names); i++ {
 			var info fs.FileInfo
-			info, err = call(ctx, f, 0, func() (fs.FileInfo, error) {
+			info, err = call(ctx, f, 0, func(*Watch) (fs.FileInfo, error) {
 				info, err := f.disk.Stat(f.path(dir + "/" + names[i]))
 				return info, unlessAbsent(err)
 			})
@@ -160,7 +159,7 @@ func (f *folder) List(ctx context.Context, dir string) iter.Seq2[Object, error] 
 }
 
 func (f *folder) Delete(ctx context.Context, name string) error {
-	_, err := call(ctx, f, 0, func() (any, error) { return nil, unlessAbsent(f.disk.Remove(f.path(name))) })
+	_, err := call(ctx, f, 0, func(*Watch) (any, error) { return nil, unlessAbsent(f.disk.Remove(f.path(name))) })
 	return err
 }
 

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"time"
 )
 
 // What a store that answers can say of an object. Any other error means that the store is out of reach for now.
@@ -38,18 +37,8 @@ type Object struct {
 	Size int64
 }
 
-const (
-	// A call may take callTime, and a second more for each leastRate bytes.
-	callTime  = 15 * time.Second
-	leastRate = 256 << 10
-	// rangeBytes is how much of a large object is read with one call.
-	rangeBytes = 4 << 20
-)
-
-// Bounded limits a call that moves some bytes, since a store may accept a connection and then say nothing.
-func Bounded(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, callTime+time.Duration(size/leastRate)*time.Second)
-}
+// rangeBytes is how much of a large object is read with one call.
+const rangeBytes = 4 << 20
 
 // Hash is the SHA-256 of an object's bytes.
 type Hash = [sha256.Size]byte

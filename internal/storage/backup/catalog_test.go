@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -127,5 +128,29 @@ func TestAKeeperPublishesNothingOnPartsThatWentBeforeItBegan(t *testing.T) {
 		for _, b := range listed(t, catalog)[before:] {
 			require.NoError(t, verify(t.Context(), catalog, b.Name))
 		}
+	})
+}
+
+func TestASeriesBeginsAfterTheLastThoughTheClockGoesBack(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		catalog := y.withArchive(fault.NewArchive(1), true)
+		adjust, ahead := y.Adjust, time.Hour
+		y.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			clock := fault.NewClock(cfg.Env.Clock)
+			clock.Jump(ahead)
+			cfg.Env.Clock = clock
+		}
+		y.found()
+		ahead = 0
+		y.Kill(y.Servers()...)
+		old := archivetest.Names(t, catalog.Store, parts)
+		require.NoError(t, catalog.Store.Delete(t.Context(), parts+"/"+old[0]))
+		y.Start("yard1", "yard2", "yard3")
+		time.Sleep(45 * time.Second)
+		backups := listed(t, catalog)
+		_, newest, _ := strings.Cut(backups[len(backups)-1].Name, "-")
+		first, _, _ := strings.Cut(old[0], ".")
+		require.Greater(t, newest, first, "or the older one would prune its parts")
 	})
 }

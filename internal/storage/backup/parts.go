@@ -45,6 +45,8 @@ func (c Catalog) streamParts(ctx context.Context, p *pb.BackupProgress) (_ io.Re
 			err := <-f.done
 			if archive.IsBad(err) {
 				err = fmt.Errorf("%w; tessel backup list shows earlier backups, which may do without it", err)
+			} else if err != nil {
+				err = fmt.Errorf("reading a backup from the archive %s: %w", c.Store, err)
 			}
 			if err == nil {
 				_, err = f.data.WriteTo(w)
@@ -65,9 +67,9 @@ func (c Catalog) streamParts(ctx context.Context, p *pb.BackupProgress) (_ io.Re
 
 // patiently repeats a call while the archive is out of reach, for a while.
 func patiently(ctx context.Context, call func() error) error {
-	for began := time.Now(); ; {
-		if err := call(); err == nil || archive.IsBad(err) || time.Since(began) > stallTime || !syncx.Sleep(ctx, time.Second) {
-			return err
-		}
+	err := call()
+	for failed := time.Now(); err != nil && !archive.IsBad(err) && time.Since(failed) <= stallTime && syncx.Sleep(ctx, time.Second); {
+		err = call()
 	}
+	return err
 }

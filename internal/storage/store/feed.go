@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
@@ -21,6 +22,7 @@ func (s *state) count() uint64 { return s.beforeActive + uint64(s.active.Count()
 
 // Feed visits the entries after a number, in order, until visit returns false.
 // What visit is given is good only until it returns. Feed returns the shard's count.
+// At a segment that is not on this server it stops as unavailable, with an error that is also a *segment.Loan to wait for.
 func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) bool) (uint64, error) {
 	now, d, err := s.pin()
 	if err != nil {
@@ -28,8 +30,10 @@ func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) b
 	}
 	// The disk may have the frozen table's entries too, so it is read only up to those.
 	before, more := now.beforeActive-uint64(now.frozen.Count()), true
+	var loan *segment.Loan
 	if freed := now.front.freed; after < freed {
 		if more, err = s.store.sealed.Feed(s.store.ended, now.history, after, freed, visit); err != nil {
+			loan, _ = errors.AsType[*segment.Loan](err)
 			err = &shard.SealedError{Cause: err}
 		}
 		after = freed
@@ -41,7 +45,9 @@ func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) b
 		more = more && view.InOrder(int(min(max(after, before)-before, math.MaxInt32)), visit)
 		before += uint64(view.Count())
 	}
-	if err = s.unpin(now, d, err); err != nil {
+	if err = s.unpin(now, d, err); err != nil && loan != nil {
+		return 0, errors.Join(err, loan)
+	} else if err != nil {
 		return 0, err
 	}
 	return now.count(), nil

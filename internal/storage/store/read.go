@@ -62,9 +62,16 @@ func (s *Shard) readLive(look func(shard.Reader, *disk) error) error {
 	return s.unpin(now, d, look(now.active.Over(now.frozen.Over(d)), d))
 }
 
-// read runs ask on the shard as it stands. Entries in a segment that cannot be reached make it refuse as unavailable.
+// Near is the context of a read that waits for no source but this server's disk, which is read though the context has ended.
+var Near = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// read runs ask on the shard as it stands. Entries in a segment that is not here make it refuse as unavailable.
 func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (T, error) {
-	return readWithin(s.store.ended, s, ask)
+	return readWithin(Near, s, ask)
 }
 
 func readWithin[T any](ctx context.Context, s *Shard, ask func(shard.Reader) (T, error)) (answer T, _ error) {
@@ -78,17 +85,26 @@ func readWithin[T any](ctx context.Context, s *Shard, ask func(shard.Reader) (T,
 	return answer, nil
 }
 
-// describeTime is how long a description waits for recent entries that are not on this server. It can do without them.
-const describeTime = 250 * time.Millisecond
+// These bound a query's wait for entries that are not on this server.
+const (
+	// describeTime is for those that can do without them.
+	describeTime = 250 * time.Millisecond
+	// listTime and recallTime end a page before its asker gives up.
+	listTime   = 1500 * time.Millisecond
+	recallTime = 4 * time.Second
+)
 
 // Excerpt reads what a command lacked.
 func (s *Shard) Excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
 	return readWithin(ctx, s, func(r shard.Reader) (*pb.Excerpt, error) { return shard.Excerpt(r, lack) })
 }
 
-// Query answers from what has been applied, whatever relaxed and wait_ms say.
+// Query is Ask for a query that needs no old entries, or one that may wait for them as long as the store is open.
+func (s *Shard) Query(q *pb.Query) *pb.Answer { return s.Ask(s.store.ended, q) }
+
+// Ask answers from what has been applied, whatever relaxed and wait_ms say. The context bounds its wait for entries that are elsewhere.
 // A store that has failed or closed refuses as unavailable, since another replica may answer.
-func (s *Shard) Query(q *pb.Query) *pb.Answer {
+func (s *Shard) Ask(ctx context.Context, q *pb.Query) *pb.Answer {
 	// These are what a successor asks, thousands at a time.
 	if q.GetLoad().GetAfter() != 0 || q.GetOutcome().GetSequence() != 0 {
 		if cached := recall(s, func(m *shard.Machine) *pb.Answer { return m.CachedQuery(q) }); cached != nil {
@@ -100,13 +116,7 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 			return answer
 		}
 	}
-	ctx := s.store.ended
-	if q.GetDescribe() != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, describeTime)
-		defer cancel()
-	}
-	answer, err := s.query(ctx, q, s.unpin)
+	answer, err := s.queryInTime(ctx, q)
 	if refusal.Is(err, refusal.Unavailable) {
 		return shard.Refused(refusal.From(err))
 	}
@@ -117,6 +127,38 @@ func (s *Shard) Query(q *pb.Query) *pb.Answer {
 		description.Shard = s.id
 	}
 	return answer
+}
+
+// queryInTime has a query do without old entries that are slow to come, if it can.
+func (s *Shard) queryInTime(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	within := func(patience time.Duration) (*pb.Answer, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return s.query(ctx, q, s.unpin)
+	}
+	switch {
+	case q.GetNear():
+		ctx = Near
+	case q.GetDescribe() != nil:
+		return within(describeTime)
+	case q.GetCommitments().GetOpenedBefore() != nil:
+		return within(listTime)
+	case q.GetRecall() != nil:
+		return within(recallTime)
+	case q.GetBase() != nil:
+		// It fails only if the image itself is not here.
+		if answer, err := within(describeTime); !refusal.Is(err, refusal.Unavailable) {
+			return answer, err
+		}
+	case q.GetLoad().GetAfter() != 0:
+		// The asker's own state is only a shorter way than the snapshot's, whose tail is never dropped.
+		if answer, err := s.query(Near, q, s.unpin); !refusal.Is(err, refusal.Unavailable) {
+			return answer, err
+		}
+		q = q.CloneVT()
+		q.GetLoad().After, q.GetLoad().AfterHash = 0, nil
+	}
+	return s.query(ctx, q, s.unpin)
 }
 
 // outcomeFromMemory answers for a chosen id from the cached head and the filters, or returns nil. A host asks

@@ -42,6 +42,10 @@ func Read(from Shard, read *pb.ReadFeed) (*pb.FeedPart, error) {
 		unchecked = read.After != nil && after.Check != checkOf(link)
 		return !unchecked && read.Limit > 0
 	})
+	if refusal.Is(err, refusal.Unavailable) && g.part.Through.Number > after.Number {
+		// The next read meets whatever stopped this one.
+		count, err = from.Count(), nil
+	}
 	if err != nil {
 		return nil, err
 	}

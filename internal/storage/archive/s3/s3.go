@@ -63,31 +63,39 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 			r.MaxBackoff, r.RateLimiter = retryPause, ratelimit.None
 		})
 	})
-	return &bucket{a, client}, nil
+	return &bucket{Address: a, client: client}, nil
 }
 
 type bucket struct {
 	archive.Address
 	client *s3.Client
+	writes gate
 }
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.Bucket, b.Prefix) }
 
 func (b *bucket) key(name string) *string { return new(path.Join(b.Prefix, name)) }
 
+// contentType is not the SDK's default, with which SeaweedFS gzips any chunk that begins like text, and inflates all 8 MiB of it for each small read.
+const contentType = "application/x-tessel"
+
 // Put takes one request, which S3 allows up to 5 GiB.
 func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
-	ctx, cancel := archive.Bounded(ctx, content.Size())
-	defer cancel()
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &b.Bucket, Key: b.key(name), Body: io.NewSectionReader(content, 0, content.Size()), ContentLength: new(content.Size()),
+	size := content.Size()
+	return b.writes.pass(ctx, size, func(ctx context.Context, watch *archive.Watch) error {
+		section := io.NewSectionReader(content, 0, size)
+		body := struct {
+			io.Reader
+			io.Seeker
+		}{watch.Reader(section), section}
+		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.Bucket, Key: b.key(name), Body: body, ContentLength: &size, ContentType: new(contentType)})
+		return err
 	})
-	return err
 }
 
-func (b *bucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	ctx, cancel := archive.Bounded(ctx, length)
-	defer cancel()
+func (b *bucket) Get(ctx context.Context, name string, offset, length int64) (_ []byte, err error) {
+	ctx, watch := archive.Watched(ctx, 0)
+	defer func() { err = watch.End(err) }()
 	got, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.Bucket, Key: b.key(name), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))})
 	switch {
 	case codeOf(err) == "NoSuchKey":
@@ -102,7 +110,7 @@ func (b *bucket) Get(ctx context.Context, name string, offset, length int64) ([]
 		return nil, fmt.Errorf("%s ignores the range of a read", b)
 	}
 	data := bytes.NewBuffer(make([]byte, 0, min(length, max(aws.ToInt64(got.ContentLength), 0))+bytes.MinRead))
-	_, err = data.ReadFrom(io.LimitReader(got.Body, length))
+	_, err = data.ReadFrom(io.LimitReader(watch.Reader(got.Body), length))
 	return data.Bytes(), err
 }
 
@@ -111,9 +119,9 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[archive.Obje
 	return func(yield func(archive.Object, error) bool) {
 		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.Bucket, Prefix: &prefix, Delimiter: new("/")})
 		for pages.HasMorePages() {
-			ctx, cancel := archive.Bounded(ctx, 0)
+			ctx, watch := archive.Watched(ctx, 0)
 			page, err := pages.NextPage(ctx)
-			if cancel(); err != nil {
+			if err = watch.End(err); err != nil {
 				yield(archive.Object{}, err)
 				return
 			}
@@ -127,10 +135,9 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[archive.Obje
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := archive.Bounded(ctx, 0)
-	defer cancel()
+	ctx, watch := archive.Watched(ctx, 0)
 	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.Bucket, Key: b.key(name)})
-	if codeOf(err) == "NoSuchKey" {
+	if err = watch.End(err); codeOf(err) == "NoSuchKey" {
 		return nil
 	}
 	return err

@@ -81,7 +81,7 @@ func (c *windows) keep(fresh *window) {
 }
 
 // Feed visits a shard's entries after one number, through another, and reports whether visit wants more.
-// Its only error is ErrUnavailable.
+// It waits for no other source: it stops with a *Loan, which lasts no longer than the context. Its other error is ErrUnavailable.
 func (r *Reader) Feed(ctx context.Context, list List, after, through uint64, visit func(subject []byte, link shard.Link) bool) (more bool, _ error) {
 	for after < through {
 		holding := list.After(0, after, 1)
@@ -112,7 +112,7 @@ const (
 )
 
 func (r *Reader) readWindow(ctx context.Context, segment Info, after uint64, room, entryBytes int) (*window, error) {
-	file, err := r.File(ctx, segment)
+	file, err := r.atHand(ctx, segment)
 	if err != nil {
 		return nil, err
 	}

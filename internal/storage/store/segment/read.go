@@ -19,7 +19,7 @@ const (
 	usualFooter = 8 << 10
 	// cachedFences bounds the footers that are kept, at about 64 bytes each.
 	cachedFences = 128 << 10
-	// A source that is not local gets this long for a few entries, and that long for a whole file.
+	// A source that is not local gets this long for a few entries, and a server that long for a whole file.
 	partTime  = 5 * time.Second
 	wholeTime = time.Minute
 )
@@ -34,23 +34,31 @@ type Reader struct {
 	fences  int
 	windows windows
 	pages   pages
+	loans   loans
 }
 
 // SetSources says where else a segment may be, in the order to try.
 func (r *Reader) SetSources(others func(Info) []Source) { r.others.Store(&others) }
 
-// try runs read on one source after another, until it succeeds.
+// archiveSource is a Source that takes word of damage, and ends a read by itself once that falls silent.
+type archiveSource interface{ Suspect(Info, error) }
+
+// try runs read on one source after another, until it succeeds. Once the context has ended it tries only this server's copy.
 func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, read func(context.Context, Source) error) error {
 	err := r.Folder.open(segment, func(file Source) error { return read(ctx, file) })
-	if others := r.others.Load(); err != nil && others != nil {
+	if others := r.others.Load(); err != nil && others != nil && ctx.Err() == nil {
 		for _, source := range (*others)(segment) {
-			ctx, cancel := context.WithTimeout(ctx, patience)
+			archive, isArchive := source.(archiveSource)
+			ctx, cancel := ctx, func() {}
+			if !isArchive || patience != wholeTime {
+				ctx, cancel = context.WithTimeout(ctx, patience)
+			}
 			failed := read(ctx, source)
 			if cancel(); failed == nil {
 				return nil
 			}
-			if mender, ok := source.(interface{ Suspect(Info, error) }); ok && errors.Is(failed, ErrDamaged) {
-				mender.Suspect(segment, failed)
+			if isArchive && errors.Is(failed, ErrDamaged) {
+				archive.Suspect(segment, failed)
 			}
 			err = fmt.Errorf("%w; %w", err, failed)
 		}

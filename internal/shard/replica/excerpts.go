@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+)
+
+const (
+	// excerptTime bounds how long a command waits for entries from elsewhere. Its sender's later commands wait too.
+	excerptTime = 250 * time.Millisecond
+	// An excerpt is fetched for up to excerptFetchTime, and kept for excerptLife after the last command that asked for it.
+	excerptFetchTime = time.Minute
+	excerptLife      = 10 * time.Second
+	mostExcerpts     = 64
+)
+
+// excerpts are those that come from the archive or another server. A fetch goes on without the command, whose repeat finds it done.
+type excerpts struct {
+	mu      sync.Mutex
+	fetches map[excerptKey]*excerptFetch
+	// slow says that the last fetch took too long, so that no command waits for the next.
+	slow atomic.Bool
+}
+
+// excerptKey leaves out the count, which grows with a tractor's backlog.
+type excerptKey struct {
+	subject string
+	first   uint64
+	whole   bool
+}
+
+type excerptFetch struct {
+	asked   syncx.Bell
+	done    chan struct{}
+	excerpt *pb.Excerpt
+	err     error
+}
+
+var errExcerptPending = errors.New("the entries have yet to be fetched")
+
+func (r *Replica) excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
+	if excerpt, err := r.state.Excerpt(store.Near, lack); err == nil {
+		return excerpt, nil
+	}
+	f := r.fetchExcerpt(lack)
+	if f == nil {
+		return nil, errExcerptPending
+	}
+	if !r.excerpts.slow.Load() {
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+		case <-time.After(excerptTime):
+			r.excerpts.slow.Store(true)
+		}
+	}
+	select {
+	case <-f.done:
+		return f.excerpt, f.err
+	default:
+		return nil, errExcerptPending
+	}
+}
+
+// fetchExcerpt returns nil if there is no room for another fetch.
+func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
+	all, key := &r.excerpts, excerptKey{lack.Subject, lack.First, lack.Count == 1}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if f := all.fetches[key]; f != nil {
+		f.asked.Ring()
+		return f
+	}
+	if len(all.fetches) == mostExcerpts {
+		return nil
+	}
+	if all.fetches == nil {
+		all.fetches = map[excerptKey]*excerptFetch{}
+	}
+	f := &excerptFetch{asked: syncx.NewBell(), done: make(chan struct{})}
+	all.fetches[key] = f
+	r.tasks.Go(func(ctx context.Context) {
+		r.keepExcerpt(ctx, f, lack)
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		delete(all.fetches, key)
+	})
+	return f
+}
+
+func (r *Replica) keepExcerpt(ctx context.Context, f *excerptFetch, lack *pb.Excerpt) {
+	began := time.Now()
+	fetching, cancel := context.WithTimeout(ctx, excerptFetchTime)
+	f.excerpt, f.err = r.state.Excerpt(fetching, lack)
+	cancel()
+	r.excerpts.slow.Store(time.Since(began) > excerptTime)
+	for close(f.done); f.err == nil; {
+		select {
+		case <-f.asked:
+		case <-time.After(excerptLife):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
