@@ -214,15 +214,13 @@ func (v *view) receiptAt(h *head, position uint64) *tesselv1.Receipt {
 	if found {
 		return decode[tesselv1.Entry](link.Entry).Receipt()
 	}
-	return refusal.Receipt(refusal.New(refusal.Unknown, "%s %d%s", answeredAt, position, unreadNow))
+	return refusal.Receipt(refusal.New(refusal.Unknown, "%s %d, which cannot be read now", answeredAt, position))
 }
-
-const unreadNow = ", which cannot be read now"
 
 // IsUnread reports whether a receipt stands in for one in an entry that was not at hand.
 func IsUnread(receipt *tesselv1.Receipt) bool {
 	refused := receipt.GetRefusal()
-	return refused != nil && refusal.Is(refused, refusal.Unknown) && IsAnsweredAt(refused) && strings.HasSuffix(refused.Reason, unreadNow)
+	return refused != nil && refusal.Is(refused, refusal.Unknown) && strings.HasPrefix(refused.Reason, answeredAt)
 }
 
 // repeats reports whether a step that is not past the head is in the journal already. One that asks for a lease changes the state if it is.

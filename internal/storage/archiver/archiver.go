@@ -38,6 +38,8 @@ type Config struct {
 	// State returns nil if the server has no replica of a shard.
 	State func(shard uint32) *store.Shard
 	Leads func(shard uint32) bool
+	// Full says that this server's disk is, so that its shards' logs take nothing.
+	Full  func() bool
 	Local *segment.Folder
 	// Read returns a sound copy from this server or another.
 	Read func(context.Context, segment.Info) ([]byte, error)
@@ -57,7 +59,9 @@ type Archiver struct {
 	// marked is the Config's Store.
 	marked *marked
 	// surveys has nil for a shard with no replica here.
-	surveys  []atomic.Pointer[survey]
+	surveys []atomic.Pointer[survey]
+	// own has what this server has itself read back from the archive, which a shard's log may not count yet.
+	own      []atomic.Pointer[prefix]
 	underWay *semaphore.Weighted
 
 	mu sync.Mutex
@@ -74,6 +78,7 @@ const (
 	mending
 	dropping
 	auditing
+	marking
 	jobs
 )
 
@@ -85,7 +90,10 @@ type failure struct {
 
 // New returns an archiver that does nothing but answer until it is run. Whatever else writes to the archive must use its Store.
 func New(cfg Config) *Archiver {
-	a := &Archiver{Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{}}
+	a := &Archiver{
+		Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), own: make([]atomic.Pointer[prefix], cfg.Shards),
+		underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{},
+	}
 	a.marked = &marked{Store: cfg.Store, owner: a}
 	a.Store = a.marked
 	return a
@@ -94,7 +102,9 @@ func New(cfg Config) *Archiver {
 // Run works until the context ends.
 func (a *Archiver) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for j, work := range [jobs]func(context.Context) error{uploading: a.upload, mending: a.mend, dropping: a.drop, auditing: (&auditor{Archiver: a}).audit} {
+	for j, work := range [jobs]func(context.Context) error{
+		uploading: a.upload, mending: a.mend, dropping: a.drop, auditing: (&auditor{Archiver: a}).audit, marking: a.marked.record,
+	} {
 		tasks.Go(func() {
 			for pause := lookEvery; syncx.Sleep(ctx, pause); {
 				err := work(ctx)

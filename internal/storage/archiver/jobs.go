@@ -45,16 +45,22 @@ func (a *Archiver) eachShard(work func(shard uint32, s *survey) error) error {
 func (a *Archiver) upload(ctx context.Context) error {
 	return a.eachShard(func(shard uint32, s *survey) error {
 		// The survey may be from before the last upload.
-		first := int(min(s.state.Archived(), uint64(len(s.all))))
-		if !a.Leads(shard) {
+		first := a.archived(shard, s.state, s.all)
+		// A full disk takes no entry, not even the one that would let it drop segments. So its server archives them for itself.
+		leads, alone := a.Leads(shard), a.Limit > 0 && a.Full()
+		if !leads && !alone {
 			return nil
 		}
 		done, err := a.leading(ctx, s.all[first:], a.put)
+		count := first + len(done)
 		if len(done) > 0 {
+			a.own[shard].Store(&prefix{count, done[len(done)-1]})
+		}
+		if !alone && uint64(count) > s.state.Archived() {
 			ctx, cancel := context.WithTimeout(ctx, recordTime)
 			defer cancel()
 			// A shard that cannot save is no fault of the archive's, and the status says so already.
-			_ = a.Record(ctx, shard, uint64(first+len(done)))
+			_ = a.Record(ctx, shard, uint64(count))
 		}
 		return err
 	})

@@ -17,8 +17,8 @@ import (
 type marked struct {
 	archive.Store
 	owner *Archiver
-	// seen says that the last look found the mark.
-	seen atomic.Bool
+	// seen says that the last look found the mark, and everSeen that any did.
+	seen, everSeen atomic.Bool
 }
 
 const markText = "A site of Tessel writes here only while this object exists.\n"
@@ -34,20 +34,26 @@ func (m *marked) confirm(ctx context.Context) error {
 	}
 	name := fmt.Sprintf("%s/mark-%x", a.Site, id)
 	_, err := m.Store.Get(ctx, name, 0, 1)
-	if a.MustMark(id) {
-		if errors.Is(err, archive.ErrMissing) {
-			err = m.putMark(ctx, name)
-		}
-		if err == nil {
-			ctx, cancel := context.WithTimeout(ctx, recordTime)
-			defer cancel()
-			err = a.RecordMark(ctx, id)
-		}
+	if errors.Is(err, archive.ErrMissing) && !m.everSeen.Load() && a.MustMark(id) {
+		err = m.putMark(ctx, name)
+	}
+	if err == nil {
+		m.everSeen.Store(true)
 	}
 	if m.seen.Store(err == nil); archive.IsBad(err) {
 		return fmt.Errorf("it lacks the site's mark, so it may not be mounted; only if it is a new archive for the site, make an empty object there named %s", name)
 	}
 	return err
+}
+
+// record has the log say that the mark is made. No call waits for that, since a full disk may take no entry until segments are dropped.
+func (m *marked) record(ctx context.Context) error {
+	if id := m.owner.SiteID(); m.everSeen.Load() && m.owner.MustMark(id) {
+		ctx, cancel := context.WithTimeout(ctx, recordTime)
+		defer cancel()
+		_ = m.owner.RecordMark(ctx, id) // A shard that cannot save is no fault of the archive's.
+	}
+	return nil
 }
 
 // putMark refuses a store that has none of the segments that the site has archived before an upgrade or a restore.

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
 var hung = fault.ArchiveFaults{Delay: time.Hour}
@@ -162,4 +163,41 @@ func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.Commitments, 1)
 	})
+}
+
+func TestABacklogThatHasFilledDisksGoesOnceTheArchiveIsBack(t *testing.T) {
+	for _, full := range [][]string{{"s1"}, {"s1", "s2"}, {"s1", "s2", "s3"}} {
+		t.Run(fmt.Sprint(full), func(t *testing.T) {
+			onSite(t, limit, func(t *testing.T, s *site) {
+				disks, adjust := map[string]*fault.SmallDisk{}, s.Adjust
+				s.Adjust = func(cfg *node.Config) {
+					adjust(cfg)
+					disks[cfg.Name] = fault.NewSmallDisk(cfg.Env.FS)
+					cfg.Env.FS = disks[cfg.Name]
+				}
+				s.restart()
+				s.archive.Set(fault.ArchiveFaults{Fail: 1})
+				s.write(60)
+				time.Sleep(5 * time.Second)
+				for _, server := range full {
+					disks[server].SetFree(100 << 20)
+				}
+				s.awaitProblem("full")
+				s.archive.Set(fault.ArchiveFaults{})
+				time.Sleep(30 * time.Second)
+				for _, server := range full {
+					_, bytes := s.local(server)
+					require.LessOrEqual(t, bytes, s.limit, server)
+				}
+				s.requireAllEvents()
+				for _, server := range full {
+					disks[server].SetFree(fault.SmallDiskBytes)
+				}
+				s.write(4)
+				s.awaitLevelling()
+				_, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+				require.NoError(t, err, "the log has come to count them too")
+			})
+		})
+	}
 }

@@ -22,6 +22,21 @@ type survey struct {
 	dropped atomic.Int64
 }
 
+// prefix is a shard's first segments. Its last tells it from those of another history.
+type prefix struct {
+	count int
+	last  segment.Info
+}
+
+// archived counts the first of a shard's segments that are known to be in the archive.
+func (a *Archiver) archived(shard uint32, state *store.Shard, all []segment.Info) int {
+	count := int(min(state.Archived(), uint64(len(all))))
+	if own := a.own[shard].Load(); own != nil && own.count <= len(all) && all[own.count-1] == own.last {
+		return max(count, own.count)
+	}
+	return count
+}
+
 func (a *Archiver) surveyAll() {
 	var replicas int64
 	states := make([]*store.Shard, a.Shards)
@@ -35,8 +50,8 @@ func (a *Archiver) surveyAll() {
 			a.surveys[shard].Store(nil)
 			continue
 		}
-		archived, all := state.Archived(), state.Segments()
-		next := &survey{state: state, all: all, archived: int(min(archived, uint64(len(all)))), share: (a.Limit + replicas - 1) / replicas}
+		all := state.Segments()
+		next := &survey{state: state, all: all, archived: a.archived(uint32(shard), state, all), share: (a.Limit + replicas - 1) / replicas}
 		a.surveys[shard].Store(next.after(a.surveys[shard].Load()))
 	}
 }

@@ -69,9 +69,9 @@ var Near = func() context.Context {
 	return ctx
 }()
 
-// read runs ask on the shard as it stands. Entries in a segment that is not here make it refuse as unavailable.
+// read runs ask on the shard as it stands. Entries in a segment that cannot be reached make it refuse as unavailable.
 func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (T, error) {
-	return readWithin(Near, s, ask)
+	return readWithin(s.store.ended, s, ask)
 }
 
 func readWithin[T any](ctx context.Context, s *Shard, ask func(shard.Reader) (T, error)) (answer T, _ error) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	// shardLoans bounds the disk that a shard's loans take, and fetchesAtOnce the memory of a server's.
 	shardLoans    = 4
 	fetchesAtOnce = 2
+	// A loan leaves a quarter of the disk free, or spareBytes. Otherwise it waits in memory for its first use, for up to briefLife.
+	spareBytes = 2 << 30
+	briefLife  = 2 * time.Second
 )
 
 // Loan is a segment that feeds have fetched from another source. It lies in a draft, so it counts as no copy.
@@ -27,6 +32,8 @@ type Loan struct {
 	end   context.CancelFunc
 	ready chan struct{}
 	err   error
+	// data is set in place of the draft if the disk is short of room.
+	data []byte
 }
 
 func (l *Loan) Error() string { return fmt.Sprintf("%v is being fetched", l.of) }
@@ -71,6 +78,10 @@ func (r *Reader) atHand(ctx context.Context, segment Info) (file File, _ error) 
 	if loan.of != segment || !loan.isReady() || loan.err != nil {
 		return file, loan
 	}
+	if file.Data = loan.data; file.Data != nil {
+		r.loans.drop(loan)
+		return file, nil
+	}
 	draft, err := r.Folder.fs.Open(loan.path)
 	if err == nil {
 		err = errors.Join(read(openFile{draft}), draft.Close())
@@ -108,32 +119,44 @@ func (r *Reader) borrow(ctx context.Context, segment Info) *Loan {
 	loan := &Loan{of: segment, path: r.Folder.fs.PathJoin(r.Folder.dir, rand.Text()+draftSuffix), ready: make(chan struct{})}
 	ctx, loan.end = context.WithCancel(ctx)
 	loan.life, all.ofShard[segment.Shard] = time.AfterFunc(loanLife, loan.end), append(held, loan)
-	go r.keepLoan(ctx, loan)
+	r.Users.Go(func() { r.keepLoan(ctx, loan) })
 	return loan
 }
 
 func (r *Reader) keepLoan(ctx context.Context, loan *Loan) {
-	if loan.err = r.fetchLoan(ctx, loan); loan.err != nil {
-		r.loans.drop(loan)
-	}
-	close(loan.ready)
+	r.fetchLoan(ctx, loan)
 	<-ctx.Done()
 	r.loans.drop(loan)
-	_ = r.Folder.remove(loan.path) // The next start deletes every draft.
+	if loan.data == nil {
+		_ = r.Folder.remove(loan.path) // The next start deletes every draft.
+	}
 }
 
-func (r *Reader) fetchLoan(ctx context.Context, loan *Loan) error {
+// fetchLoan makes a loan ready, and keeps its turn for as long as the file is in memory.
+func (r *Reader) fetchLoan(ctx context.Context, loan *Loan) {
 	select {
 	case r.loans.fetches <- struct{}{}:
 		defer func() { <-r.loans.fetches }()
 	case <-ctx.Done():
-		return ctx.Err()
 	}
 	file, err := r.File(ctx, loan.of)
-	if err != nil {
-		return err
+	if err == nil && r.Folder.hasRoomToSpare() {
+		err = r.Folder.write(loan.path, file.Data)
+	} else if err == nil {
+		loan.data = file.Data
 	}
-	return r.Folder.write(loan.path, file.Data)
+	if loan.err = err; err != nil {
+		r.loans.drop(loan)
+	}
+	if close(loan.ready); loan.data != nil {
+		syncx.Sleep(ctx, briefLife)
+		loan.end()
+	}
+}
+
+func (f *Folder) hasRoomToSpare() bool {
+	usage, err := f.fs.GetDiskUsage(f.dir)
+	return err != nil || usage.AvailBytes > min(usage.TotalBytes/4, spareBytes)
 }
 
 func (all *loans) drop(loan *Loan) {

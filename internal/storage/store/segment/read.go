@@ -27,6 +27,8 @@ const (
 // Reader reads entries from a server's segments, and from other sources where it has no sound copy. It is safe for concurrent use.
 type Reader struct {
 	Folder *Folder
+	// Users counts each loan, for whoever closes the folder. Only Feed needs it.
+	Users  *sync.WaitGroup
 	others atomic.Pointer[func(Info) []Source]
 
 	mu      sync.Mutex
