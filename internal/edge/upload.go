@@ -211,11 +211,12 @@ func (u *uploader) noteSoon(b *batch) {
 			l.noteProgress()
 		}
 	}
-	if len(b.Entries) > 1 {
+	switch {
+	case len(b.Entries) > 1:
 		note()
-	} else if u.noting == nil {
+	case u.noting == nil:
 		u.noting = time.AfterFunc(noteAfter, note)
-	} else {
+	default:
 		u.noting.Reset(noteAfter)
 	}
 }

@@ -69,9 +69,9 @@ func overLink(t *testing.T, bytesPerSecond rate.Limit, test func(*testing.T, *li
 	})
 }
 
-func sideBySide(calls int, call func() error) error {
+func sideBySide(call func() error) error {
 	var all errgroup.Group
-	for range calls {
+	for range 16 {
 		all.Go(call)
 	}
 	return all.Wait()
@@ -79,11 +79,11 @@ func sideBySide(calls int, call func() error) error {
 
 func TestCallsThatShareASlowLinkAllEnd(t *testing.T) {
 	overLink(t, 256<<10, func(t *testing.T, l *link, b *bucket) {
-		require.NoError(t, sideBySide(16, func() error {
+		require.NoError(t, sideBySide(func() error {
 			_, err := b.Get(t.Context(), "o", 0, int64(len(l.object)))
 			return err
 		}))
-		require.NoError(t, sideBySide(16, func() error { return b.Put(t.Context(), "o", archive.Bytes(l.object)) }))
+		require.NoError(t, sideBySide(func() error { return b.Put(t.Context(), "o", archive.Bytes(l.object)) }))
 	})
 }
 
@@ -91,8 +91,8 @@ func TestWritesThatShowNoProgressTakeTurnsAfterATimeout(t *testing.T) {
 	overLink(t, 256<<10, func(t *testing.T, l *link, b *bucket) {
 		l.buffered = true
 		put := func() error { return b.Put(t.Context(), "o", archive.Bytes(l.object)) }
-		require.Error(t, sideBySide(16, put))
-		require.NoError(t, sideBySide(16, put))
+		require.Error(t, sideBySide(put))
+		require.NoError(t, sideBySide(put))
 	})
 }
 
