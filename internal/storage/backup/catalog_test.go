@@ -79,7 +79,11 @@ func TestASiteThatWasFoundedAnewDoesNotHideTheLostOnesBackup(t *testing.T) {
 		backups := listed(t, catalog)
 		lost := backups[len(backups)-1].Name
 		clear(y.Disks)
+		// Servers that see their site in the archive do not found it again.
+		y.withArchive(nil, false)
 		y.Found()
+		y.withArchive(objects, true)
+		y.restart()
 
 		err := verify(t.Context(), catalog, "")
 		require.ErrorIs(t, err, backup.ErrWhichSite)

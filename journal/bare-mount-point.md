@@ -1,0 +1,15 @@
+# History went into a bare mount point, and was then dropped
+
+**Found** by a model's test run on real processes. With the share unmounted, 8 MiB went into the empty folder and all three servers dropped their copies. With it back, the journal could not be read.
+
+**Cause.** Any folder at the path counted as the archive. So did one that was made again when the root went away just as an upload needed a subfolder.
+
+**Fix.** The first shard's leader puts a mark in the archive once in a site's life, and its log records that. A write counts only if the mark is there afterwards, and a drop only if it is there before and after the read. An object is missing, or a listing empty, only in a marked store.
+
+**Cost.** One more small read for each write and check. An operator must mark a new, empty archive by hand.
+
+**What failed.** At first a call waited for the log to record the mark. With full disks that entry never came, and nothing could be dropped.
+
+**Left.** A site that starts for the very first time on a bare mount point marks that: nothing tells it from an empty archive. The status fails as soon as the share is mounted over it. Writes under way at an unmount may leave stray objects, which count for nothing.
+
+**Tests.** `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`.
