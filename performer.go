@@ -100,7 +100,7 @@ func (b boundPerformer[A]) call(c *Commitment) (Call[A], error) {
 func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	call, err := b.call(c)
 	if err != nil {
-		return classify(nil, NotSent(err))
+		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error()), Unreadable: true}
 	}
 	return classify(b.performer.Do(ctx, call))
 }

@@ -185,6 +185,7 @@ func TestPerformerErrorsAreInDoubtUnlessClassified(t *testing.T) {
 		require.Equal(t, c.check, performer.Check(t.Context(), promised("a", 2, `3`)).Ending)
 
 		require.Equal(t, kind.NotSent, performer.Do(t.Context(), promised("a", 3, `3`)).Ending)
+		require.True(t, performer.Do(t.Context(), promised("a", 3, `3`)).Unreadable)
 		require.Equal(t, kind.Unknown, performer.Check(t.Context(), promised("a", 3, `3`)).Ending)
 	}
 }

@@ -119,8 +119,11 @@ func repeat(known *pb.Outcome, name string, digest uint64) *tesselv1.Receipt {
 	return known.Receipt
 }
 
-// Query answers from the tractor's own copy. Only a restore that passes over the newest snapshot may need the site.
+// Query answers from the tractor's own copy. Only an inquiry, and a restore that passes over the newest snapshot, may need the site.
 func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
+	if q.GetAtWork() != nil {
+		return s.askIfLinked(ctx, q)
+	}
 	var older *tesselv1.Snapshot
 	if q.GetLoad().GetSnapshotBefore() != 0 {
 		// With no link, the spool may still have the whole journal.

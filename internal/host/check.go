@@ -89,7 +89,7 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch boo
 	h := a.table.host
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
 	defer cancel()
-	if !ownEpoch && a.stillAtWork(ctx, c) {
+	if !ownEpoch && h.StillAtWork(ctx, &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun()}) {
 		action.checks.give(1)
 		a.tell(func() { a.checked(c, false, nil) })
 		return
@@ -100,20 +100,26 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch boo
 	})
 }
 
-// stillAtWork reports whether the host that had a release is heard, and has not ended its call. A check could then close a key that is in use.
-func (a *incarnation) stillAtWork(ctx context.Context, c *tesselv1.Commitment) bool {
-	h := a.table.host
+// StillAtWork reports whether the host that had a release is heard, and has not ended its call. A check could then close a key that is in use.
+func (h *Host) StillAtWork(ctx context.Context, ask *pb.AskAtWork) bool {
 	here := make(chan bool, 1)
-	h.AtWork(a.id, c.Id, func(atWork bool) { here <- atWork })
-	if await(ctx, here) {
+	h.AtWork(ask.Subject, ask.Commitment, func(atWork bool) { here <- atWork })
+	switch shard := h.table(ask.Subject).shard; {
+	case await(ctx, here):
 		return true
-	}
-	if h.inquire == nil || c.Release == nil {
+	case ask.Run == 0:
 		return false
+	case h.provisional != nil:
+		// A tractor hears others only through its site, and so hears none while it is offline.
+		answer, _ := h.cluster.Query(ctx, shard, &pb.Query{Query: &pb.Query_AtWork{AtWork: ask}})
+		return answer.GetAtWork() || ctx.Err() != nil
+	case h.inquire == nil:
+		return false
+	default:
+		answer, err := h.cluster.Query(ctx, shard, &pb.Query{Relaxed: true, Query: &pb.Query_Run{Run: ask.Run}})
+		other := answer.GetRun().GetHost()
+		return err != nil || other != nil && other.Name != h.self.Name && h.inquire(ctx, other.Name, ask.Subject, ask.Commitment)
 	}
-	answer, err := h.cluster.Query(ctx, a.table.shard, &pb.Query{Relaxed: true, Query: &pb.Query_Run{Run: c.Release.Run}})
-	other := answer.GetRun().GetHost()
-	return err != nil || other != nil && other.Name != h.self.Name && h.inquire(ctx, other.Name, a.id, c.Id)
 }
 
 // AtWork says whether this host has a call of a commitment under way, or is about to. done must not block.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
@@ -101,4 +102,25 @@ func TestAnEncoderThatHangsHoldsItsSubjectOnlyOnce(t *testing.T) {
 		}
 		pass(time.Hour)
 	})
+}
+
+func TestAnOperatorsMoveWaitsLittleForAHungHandler(t *testing.T) {
+	for name, hang := range map[string]func(*node){
+		"of a request": func(a *node) { a.begin(hangs.to(box)) },
+		"of a timer":   func(a *node) { a.save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, hangs)}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a := s.start("a")
+				a.save(box, script{})
+				hang(a)
+				pass(time.Second)
+				s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "b"}}}})
+				pass(2 * time.Second)
+				holder := s.describe(box).Holder
+				pass(hangs.Sleep)
+				require.Nil(t, holder)
+			})
+		})
+	}
 }

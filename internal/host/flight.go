@@ -180,7 +180,7 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 		a.quietUntil = max(a.quietUntil, a.quietFor(result.QuietMs))
 		a.notePin(result.Pinned)
 	}
-	a.releasesSaved(f)
+	a.releasesSaved(f, result)
 	if f.handsOver {
 		a.table.ending.pinned.Delete(a.id)
 		a.fence()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -32,6 +33,8 @@ type member struct {
 	// hung names the subject once the turn has lasted too long, and givenUp says that the subject has gone on without it.
 	hung    string
 	givenUp bool
+	// seeksMove means that the subject's inbox is being read for it.
+	seeksMove bool
 }
 
 func newMember() *member {
@@ -81,6 +84,9 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 			}
 			if m.seenFor >= patience {
 				t.giveUp(m, patience)
+			} else if m.seenFor >= watchEvery && a.mail.woken && !m.seeksMove {
+				m.seeksMove = true
+				t.reads.submit(jobFunc(func() { t.seekMove(m, a.id) }))
 			}
 		}
 		if m.hung != "" && (m.serving != nil || m.givenUp) {
@@ -164,6 +170,21 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal) {
 		a.requeue()
 	}
 	a.discard()
+}
+
+// seekMove reads the front of an inbox for a turn that cannot, and hurries that if an operator's move waits.
+// An item before the move is then parked until another host has the subject, so the move must be sure to lead to one.
+func (t *table) seekMove(m *member, id string) {
+	answer, _ := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id}}})
+	for i, item := range answer.GetInbox().GetItems() {
+		to := item.GetMove().GetHandOver().GetTo()
+		if elsewhere := to != t.host.self.Name && (to != "" || t.host.provisional != nil); item.GetMove() != nil && (i == 0 || elsewhere) {
+			t.hurry(id)
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m.seeksMove = false
 }
 
 // hurry says that a hand-over waits for a subject's present turn.

@@ -2,6 +2,8 @@ package host_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -141,4 +143,45 @@ func TestTheWaitThatATargetAsksForOutlastsAMove(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACancelThatIsSavedBeforeTheReleaseIsNotOvertaken(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers = nil })
+		id := a.owe()
+		s.chosen.Store(nil)
+		require.NoError(t, a.HandOver(t.Context(), box, "", "a deploy"))
+		for i := range 20 { // Several pages.
+			s.post(queued(fmt.Sprint(i), script{Cancels: []string{strings.Repeat("x", 250<<10)}}, time.Hour))
+		}
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: id, By: "ann"}}})
+		s.start("b").delay.Store(int64(10 * time.Millisecond))
+		pass(time.Minute)
+		requireSettled(t, s, id, cancelled, tesselv1.Basis_UNSTARTED, 0)
+	})
+}
+
+// picky is a performer that cannot read any payload but the empty one.
+type picky struct{ *crane }
+
+func (p picky) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if len(c.Promise.Data) > 0 {
+		return kind.Result{Ending: kind.NotSent, Reason: "its payload does not decode", Unreadable: true}
+	}
+	return p.crane.Do(ctx, c)
+}
+
+func TestPayloadsThatDoNotDecodeHoldBackNoOtherCall(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = picky{s.crane} })
+		for range 5 {
+			a.save(other, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("{}")}}})
+		}
+		pass(2 * time.Minute)
+		id := a.owe()
+		pass(time.Millisecond)
+		require.Equal(t, fulfilled, s.commitment(box, id).State)
+		require.Empty(t, a.Breakers())
+		require.Contains(t, a.Stalled().NoPerformerExample, "does not decode")
+	})
 }

@@ -78,6 +78,8 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 		at.unconfirmed = c.Doubt != ""
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
+			// The site may have saved a cancel while it waited, and a tractor has only the front of its inbox.
+			at.unconfirmed = at.unconfirmed || c.OpenedAt != c.Release.Position
 		}
 		f.releases = append(f.releases, at)
 	}
@@ -124,7 +126,7 @@ func (a *incarnation) withdrawFrom(commitment string) {
 }
 
 // releasesSaved acts on what an accepted step releases and ends.
-func (a *incarnation) releasesSaved(f *flight) {
+func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 	if a.table.host.provisional == nil && a.view == f.view {
 		a.table.listeners.noteSaved(f.changes)
 	} else {
@@ -136,6 +138,7 @@ func (a *incarnation) releasesSaved(f *flight) {
 	}
 	for _, at := range f.releases {
 		at.saved, at.savedAt = true, a.uptime()
+		at.unconfirmed = at.unconfirmed || result.CancelWaits
 		at.asked, at.saveTook = f.asked, at.savedAt-f.asked
 		at.length = max(a.table.host.lease(), time.Duration(f.leaseMS)*time.Millisecond)
 		a.table.leases.note(f.run, at.asked, at.saveTook)
@@ -203,10 +206,13 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 	if h := a.table.host; result.RetryAfter > 0 && !h.withoutBreakers {
 		at.notBefore = timestamppb.New(h.clock.Now().Add(min(result.RetryAfter, longestRetryAfter)))
 	}
+	if result.Unreadable {
+		a.noteUnperformed(c, result.Reason)
+	}
 	if unsent && a.keepRelease(at, result.RetryAfter) {
 		return
 	}
-	at.observed = !unsent || !at.lapsed.Load()
+	at.observed = !unsent || !at.lapsed.Load() && !result.Unreadable
 	heldBack := at.observed && a.observe(at, result)
 	switch {
 	case c.Release.Epoch != a.epoch:

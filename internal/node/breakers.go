@@ -40,8 +40,11 @@ func breakerWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
 	return warnings
 }
 
-// Query adds to a shard's answer what hosts have announced of why its commitments wait.
+// Query adds to a shard's answer what hosts have announced of why its commitments wait. A tractor's inquiry is for the hosts alone.
 func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
+	if ask := q.GetAtWork(); ask != nil {
+		return &pb.Answer{Answer: &pb.Answer_AtWork{AtWork: b.node.host.StillAtWork(ctx, ask) || ctx.Err() != nil}}, nil
+	}
 	answer, err := b.queryInEra(ctx, shard, q)
 	b.node.explain(answer.GetCommitment())
 	b.node.explain(answer.GetCommitments().GetCommitments()...)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
@@ -92,13 +93,24 @@ func brokenChain(format string, args ...any) *pb.Result {
 }
 
 func (m *Machine) accept(h *head, entry *tesselv1.Entry) *pb.Result {
-	if entry.Begin == nil {
-		return nil
+	quiet, pinned, cancelWaits := uint64(0), false, m.overtakesCancel(h, entry)
+	if entry.Begin != nil {
+		quiet, pinned = m.quiet(h), h.PinnedTo != "" && !m.firstRules
 	}
-	if quiet, pinned := m.quiet(h), h.PinnedTo != "" && !m.firstRules; quiet > 0 || pinned {
-		return &pb.Result{QuietMs: quiet, Pinned: pinned}
+	if quiet > 0 || pinned || cancelWaits {
+		return &pb.Result{QuietMs: quiet, Pinned: pinned, CancelWaits: cancelWaits}
 	}
 	return nil
+}
+
+// overtakesCancel reports whether a step releases a commitment whose cancel its writer has yet to read. A tractor always asks instead.
+func (m *Machine) overtakesCancel(h *head, entry *tesselv1.Entry) bool {
+	if len(entry.Commitments) == 0 || h.InboxItems == 0 || m.format < 4 || m.live[entry.Run].GetHost().IsTractor() {
+		return false
+	}
+	return slices.ContainsFunc(entry.Commitments, func(change *tesselv1.CommitmentChange) bool {
+		return change.GetRelease() && m.waiting(h, aboutCancel(change.Id)) != nil
+	})
 }
 
 func (m *Machine) check(d *draft) *pb.Result {

@@ -94,6 +94,8 @@ type Result struct {
 	Data   []byte
 	// RetryAfter is how long the outside system asks to be left alone, or 0.
 	RetryAfter time.Duration
+	// Unreadable goes with NotSent: the payload does not decode, which says nothing of the outside system.
+	Unreadable bool
 }
 
 // Ending classifies a Result. Its zero value is the safe one.

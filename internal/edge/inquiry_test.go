@@ -1,0 +1,78 @@
+package edge_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+func TestATractorMakesNoCheckWhileAServerIsAtWork(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		t.Run(fmt.Sprint("the server dies: ", dies), func(t *testing.T) {
+			inYard(t, 73, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.dock()
+				tr.awaitAshore()
+				y.crane.set(func() { y.crane.slow["job"] = true })
+				job := tr.call("job", &tesselv1.Call{Target: "crane", Data: []byte("job")}).Commitments[0]
+				y.await("the job starts", func() bool { return y.crane.started("job") == 1 })
+				server := tr.describe().Holder.Name
+				tr.undock()
+				tr.awaitHolding()
+				for _, change := range []func(a, b string){y.Net.CutBoth, y.Net.HealBoth} { // Its run is fenced meanwhile.
+					for _, other := range y.Servers() {
+						change(server, other)
+					}
+					time.Sleep(5 * time.Second)
+				}
+				y.crane.set(func() { y.crane.answers = true })
+				time.Sleep(time.Minute)
+				require.Equal(t, inDoubt, tr.commitment(job).State, "no check was made")
+
+				basis := tesselv1.Basis_REPORT
+				if dies {
+					y.Kill(server)
+					basis = tesselv1.Basis_LOOKUP
+				} else {
+					y.crane.set(func() { y.crane.slow["job"] = false })
+				}
+				require.Equal(t, basis, tr.awaitState(job, fulfilled).Settlement.Basis)
+			})
+		})
+	}
+}
+
+func TestATractorStartsNothingWhoseCancelWasSavedWhileItWasOffline(t *testing.T) {
+	inYard(t, 74, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		// A subject has so many actions under way at most, so the last waits unreleased.
+		y.crane.set(func() { y.crane.slow["slow"], y.crane.slow["first"] = true, true })
+		calls := slices.Repeat([]*tesselv1.Call{{Target: "crane", Data: []byte("slow")}}, 256)
+		calls[0] = &tesselv1.Call{Target: "crane", Data: []byte("first")}
+		job := tr.record(tesselv1.Status_SAVED, "jobs", append(calls, &tesselv1.Call{Target: "crane", Data: []byte("job")})...).Commitments[256]
+		y.await("the others start", func() bool { return y.crane.started("slow")+y.crane.started("first") == 256 })
+		tr.goOffline()
+		for i := range 28 { // Several pages, which leave little to upload.
+			data := []byte(`{"events":[{"type":"small"}]}` + strings.Repeat(" ", 250<<10))
+			_, err := y.client.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, Command: "append", Data: data, RequestId: fmt.Sprint(i), QueueSeconds: 600})
+			require.NoError(t, err)
+		}
+		_, err := y.client.API().CancelCommitment(y.ctx, &tesselv1.CancelCommitmentRequest{Subject: tr.subject, Id: job, By: "ann", Reason: "the wrong box"})
+		require.NoError(t, err)
+		require.Nil(t, tr.commitment(job).Release)
+		for _, server := range y.Servers() {
+			y.Net.SetDelay(server, tr.machine, 200*time.Millisecond)
+		}
+		tr.heal()
+		y.await("the tractor is online", func() bool { return tr.Status().Online })
+		y.crane.set(func() { y.crane.slow["first"] = false })
+		y.await("the job is settled", func() bool { return tr.commitment(job).State.Settled() })
+		require.Zero(t, y.crane.started("job"))
+	})
+}

@@ -1,0 +1,52 @@
+package host_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+)
+
+// halfDead is an action that serves two cranes. Any payload names the one that is down.
+type halfDead struct{ *crane }
+
+func (p halfDead) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if len(c.Promise.Data) > 0 {
+		return kind.Result{Ending: kind.NotSent}
+	}
+	return p.crane.Do(ctx, c)
+}
+
+func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the dead crane")
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = halfDead{s.crane} })
+		for i := range 50 {
+			a.save(fmt.Sprint(other, i), script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("{}")}}})
+			pass(time.Millisecond)
+		}
+		id := a.owe()
+		pass(5 * time.Minute)
+		require.Equal(t, fulfilled, s.commitment(box, id).State, "it waits behind the dead crane")
+	})
+}
+
+func TestAMoveToAnyServerWaitsLittleBehindAHungTimer(t *testing.T) {
+	knownbug.Expect(t, "the move waits for the handler")
+	run(t, func(t *testing.T, s *site) {
+		s.start("a").save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, hangs)}})
+		pass(time.Second)
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: new(tesselv1.HandOver)}}})
+		pass(2 * time.Second)
+		d := s.describe(box)
+		pass(hangs.Sleep)
+		require.True(t, d.Holder == nil || d.Epoch > 1, "the move waits for the handler")
+	})
+}
