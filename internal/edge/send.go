@@ -30,21 +30,20 @@ const (
 var errShuttingDown = refusal.New(refusal.Unavailable, "this tractor is shutting down")
 
 // Send runs a request and returns its first answer. If that is a refusal, it is also the error.
-// A request without an id is given one, which an answer that is not final names.
+// A request without an id is given one, which an answer that is not final names. req is copied, and may be reused at once.
 func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	req = req.CloneVT() // What it opens points into its bytes until that is settled.
 	answers := make(chan *tesselv1.Receipt, 1)
 	first := func(receipt *tesselv1.Receipt) { answers <- receipt }
 	tell, fresh := func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return receipt }, req != nil && req.RequestId == "" && req.Sequence == 0
 	if fresh {
 		id := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(req.Subject))
-		req = req.CloneVT()
 		req.RequestId, req.Sequence = id.Name, id.Sequence
 		tell = func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return t.lanes.Tell(id, receipt) }
 	}
 	if req.GetAwaitSettlementMs() > 0 {
 		var refused *tesselv1.Refusal
 		deadline, _ := ctx.Deadline()
-		req = req.CloneVT()
 		req.AwaitSettlementMs = settle.Within(req, deadline)
 		if first, refused = t.awaiting.Hold(backend{t}, 1, req, first); refused != nil {
 			return withError(refusal.Receipt(refused))
@@ -67,13 +66,13 @@ func withError(receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 }
 
 // Track runs a request without blocking. done gets its first answer and, if that
-// has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block.
+// has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block. req is copied.
 func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	if req.GetAwaitSettlementMs() > 0 {
 		done(refusal.Receipt(refusal.New(refusal.Invalid, "Track does not wait for settlements; Send does")))
 		return
 	}
-	t.check(&trip{req: req, first: done, verdict: done})
+	t.check(&trip{req: req.CloneVT(), first: done, verdict: done})
 }
 
 // Await returns what became of a provisional receipt, even one from before a

@@ -89,6 +89,9 @@ func (r *rig) requireBoundedMemory() {
 	r.Helper()
 	settle()
 	require.InDelta(r, gateway.MaxHeldBytes*7/8, r.gateway.Held(), gateway.MaxHeldBytes/8)
+	// A bubble keeps a stopped timer, and the closed connection that it refers to, while a live timer is due before it.
+	// The gateway always has one, except at its tick.
+	time.Sleep(time.Until(time.Now().Truncate(gateway.FreezeTick).Add(gateway.FreezeTick)))
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC() // The second empties the pools.

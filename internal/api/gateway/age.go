@@ -8,11 +8,11 @@ import (
 
 // ageCheck returns what refuses the requests of a batch that may have lain in a socket for too long, while this server was frozen or cut off.
 func (s *service) ageCheck(heardMS uint64) func(*tesselv1.SendRequest) *tesselv1.Refusal {
-	var now uint64
-	if heardMS != 0 {
-		now = limits.Reading(s.clock.Uptime())
+	if heardMS == 0 {
+		heardMS = s.freezes.earliestArrival()
 	}
-	if heardMS == 0 || !limits.OlderThan(limits.ShortestHop, heardMS, now) {
+	now := limits.Reading(s.clock.Uptime())
+	if !limits.OlderThan(limits.ShortestHop, heardMS, now) {
 		return func(*tesselv1.SendRequest) *tesselv1.Refusal { return nil }
 	}
 	return func(req *tesselv1.SendRequest) *tesselv1.Refusal {

@@ -2,6 +2,7 @@ package gateway
 
 // What the tests outside the package hold the gateway to.
 const (
+	FreezeTick       = freezeTick
 	MaxConnections   = maxConnections
 	SpareConnections = spareConnections
 	MaxCalls         = maxCalls

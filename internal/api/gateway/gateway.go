@@ -120,6 +120,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
 	g.awaiting = syncx.NewGroup()
 	subjects := &service{
+		freezes:     newFreezes(config.Env.Clock),
 		settlements: settle.NewWaits(g.awaiting),
 		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(), keys: config.Keys, onBoard: config.OnBoard,
@@ -132,7 +133,8 @@ func Start(config Config) (*Gateway, error) {
 	ctx, g.stop = context.WithCancel(context.Background())
 	subjects.closing = ctx
 	g.grpc = newGRPCServer(subjects, &g.calls)
-	g.http = newHTTPServer(ctx, routes, origins{config.Addresses, config.Hosts, config.Keys}, &g.calls, log)
+	g.http = newHTTPServer(ctx, routes, origins{config.Addresses, config.Hosts, config.Keys}, &g.calls, subjects.freezes, log)
+	g.running.Go(func() { subjects.freezes.watch(ctx) })
 	g.running.Go(func() { g.splitter.run(ctx) })
 	// Both serve until Close, since their listeners have no other way to fail.
 	g.running.Go(func() { _ = g.grpc.Serve(g.splitter.grpc) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/pki"
 )
 
 func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
@@ -31,8 +32,13 @@ func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
 			ctx, err := admitCall(ctx, call.FullMethodName, calls)
 			return ctx, apiwire.ToStatus(err)
 		}),
-		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		grpc.UnaryInterceptor(func(ctx context.Context, req any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			arrived(ctx)
+			if role := access[call.FullMethod]; role != anyone && role != pki.Read {
+				if refused := subjects.freezes.check(); refused != nil {
+					return nil, apiwire.ToStatus(refused)
+				}
+			}
 			sign(ctx, req.(proto.Message))
 			reply, err := handle(ctx, req)
 			if err == nil {

@@ -36,13 +36,13 @@ type rig struct {
 	api     tesselv1.SubjectsClient
 }
 
-func inRig(t *testing.T, test func(*rig)) {
+func inRig(t *testing.T, test func(*rig), adjust ...func(*gateway.Config)) {
 	synctest.Test(t, func(t *testing.T) {
 		network := fault.NewMemNetwork(1, time.Microsecond, time.Microsecond)
 		listener, err := network.Boot("server").Listen("server:1")
 		require.NoError(t, err)
 		r := &rig{T: t, site: gatewaytest.NewSite(), net: network.Boot("client")}
-		r.backend, r.gateway = gatewaytest.Serve(t, r.site, &tesselv1.Routes{Site: "north"}, listener)
+		r.backend, r.gateway = gatewaytest.Serve(t, r.site, &tesselv1.Routes{Site: "north"}, listener, adjust...)
 		r.conn, err = grpc.NewClient("passthrough:///server:1", grpc.WithContextDialer(r.net.Dial),
 			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 		require.NoError(t, err)

@@ -17,7 +17,7 @@ import (
 
 // newHTTPServer puts the checks that every route needs in front of routes.
 // There is no http.ServeMux on the way, since it would tidy subjects' names.
-func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, calls *gate, log *slog.Logger) *http.Server {
+func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, calls *gate, frozen *freezes, log *slog.Logger) *http.Server {
 	serve := func(w http.ResponseWriter, r *http.Request) error {
 		from := connOf(r.Context())
 		if refused := from.proof.allowHTTP(r); refused != nil {
@@ -35,6 +35,11 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 		defer body.release()
 		if err := body.read(w, r); err != nil {
 			return err
+		}
+		if r.Method == http.MethodPost {
+			if refused := frozen.check(); refused != nil {
+				return refused
+			}
 		}
 		routes.ServeHTTP(timedWriter{w, from}, r.WithContext(context.WithValue(from.proof.introduce(r.Context()), requestKey{}, r)))
 		return nil

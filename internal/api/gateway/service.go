@@ -24,6 +24,7 @@ type service struct {
 	home    *Site
 	visit   func(site string) *Site
 	clock   env.Clock
+	freezes *freezes
 	lanes   lane.Pool
 	load    load
 	feeds   load
