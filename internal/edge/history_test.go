@@ -45,7 +45,7 @@ func (y *yard) archiveHistory(subject string) {
 
 func (tr *tractor) syncBacklog() {
 	tr.heal()
-	tr.await("the backlog is synced", func() bool { return tr.describe().ProvisionalCount == 0 })
+	tr.await("the backlog is synced", func() bool { return tr.Status().Backlog == 0 })
 }
 
 func TestATractorThatHasSyncedStartsWithNoArchive(t *testing.T) {
@@ -81,7 +81,9 @@ func TestAnUploadThatNeedsTheArchiveHoldsUpOnlyItsTractor(t *testing.T) {
 		}
 		tr.disk = unsynced
 		tr.start()
-		time.Sleep(10 * time.Second)
+		tr.await("it links", func() bool { return tr.Status().Online })
+		time.Sleep(3 * time.Second)
+		require.NotZero(t, tr.Status().Backlog, "its upload must need the archive")
 		for range 30 {
 			began := time.Now()
 			receipt, err := y.direct().Send(y.ctx, nodetest.Append("yard/log/filler", "e"))
@@ -92,7 +94,7 @@ func TestAnUploadThatNeedsTheArchiveHoldsUpOnlyItsTractor(t *testing.T) {
 		}
 
 		objects.Set(fault.ArchiveFaults{Delay: 700 * time.Millisecond})
-		tr.await("it syncs through a slow archive", func() bool { return tr.describe().ProvisionalCount == 0 })
+		tr.await("it syncs through a slow archive", func() bool { return tr.Status().Backlog == 0 })
 		objects.Set(fault.ArchiveFaults{})
 		require.Equal(t, ids, tr.events())
 		require.Empty(t, tr.rejectedEvents())
