@@ -11,8 +11,11 @@ They saved another step at a position that the site had saved, and an action ran
 
 **Test.** `node.TestAWitnessThatRestartsStillRefusesAReplacedServer`, which saved position 1 twice without the fix.
 
-**Not done.** A witness could also refuse a leader whose log lacks what it vouched for, but a forced recovery is such a leader by design.
-So a witness that loses its ledger is a second disk that forgot, beside the copy. If it then hears only the original and its fellow, no server among them knows of the copy.
+**What the first fix missed.** With an emptied witness the same test still gave a stale read. So a witness serves a group only once its ledger has met all but one of the group's other servers, and has thereby been told what they know.
+An emptied or new witness therefore waits while two of those four are away.
+
+**Not done.** A witness on an old disk, from before the copy, has met them all and cannot know that it forgot. Making every restarted witness wait would stop a shard that has a replica and the other witness away.
+It could refuse a leader whose log lacks what it vouched for, but that disk lacks the record too, and a forced recovery is such a leader by design.
 
 ## Other facts that were only in memory
 

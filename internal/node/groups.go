@@ -84,6 +84,7 @@ func (g *groups) open() error {
 	engine, err := multiraft.Open(multiraft.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
+		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) },
 	})
 	if err != nil {
 		return err

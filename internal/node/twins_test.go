@@ -157,6 +157,11 @@ func subjectLedBy(s *nodetest.Site, server string) string {
 
 // The witness is the only one of the three that met the twin.
 func TestAWitnessThatRestartsStillRefusesAReplacedServer(t *testing.T) {
+	t.Run("with its disk", func(t *testing.T) { restartWitnessBesideAnOriginal(t, false) })
+	t.Run("empty", func(t *testing.T) { restartWitnessBesideAnOriginal(t, true) })
+}
+
+func restartWitnessBesideAnOriginal(t *testing.T, emptied bool) {
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
 		third, original, fellow, witness := replicas[0], replicas[1], replicas[2], witnesses[0]
 		split := func(side ...string) {
@@ -169,6 +174,7 @@ func TestAWitnessThatRestartsStillRefusesAReplacedServer(t *testing.T) {
 				}
 			}
 		}
+		save(t, s.Client(), "earlier", precious)
 		split(original, fellow)
 		adjust := s.Adjust
 		s.Adjust = func(cfg *node.Config) {
@@ -183,9 +189,15 @@ func TestAWitnessThatRestartsStillRefusesAReplacedServer(t *testing.T) {
 		require.NoError(t, err)
 
 		s.Kill(witness, "twin")
+		if emptied {
+			delete(s.Disks, witness)
+		}
 		split(original, fellow, witness)
 		s.Start(witness)
-		receipt, err := trySend(t, clientOf(t, s, "c2", fellow), precious, "usurper", 10*time.Second)
+		caller := clientOf(t, s, "c2", original, fellow)
+		seen, err := bare(t, s, original).Describe(within(t, 10*time.Second), &tesselv1.DescribeRequest{Subject: precious})
+		require.Error(t, err, "it read %v, after %v", seen, saved)
+		receipt, err := trySend(t, caller, precious, "usurper", 10*time.Second)
 		require.Error(t, err, "it saved %v, after %v", receipt, saved)
 		s.Net.HealAll()
 		s.AwaitHealth()

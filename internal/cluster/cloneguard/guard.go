@@ -35,7 +35,13 @@ type Guard struct {
 	// Map returns nil until the site is known.
 	Map func() *pb.SiteMap
 
-	trusted atomic.Pointer[map[string]uint64]
+	trusted, met atomic.Pointer[map[string]uint64]
+}
+
+// Met reports whether any lifetime of a server has been heard since this disk was empty. What it knew is then in the ledger.
+func (g *Guard) Met(name string) bool {
+	met := g.met.Load()
+	return met != nil && (*met)[name] != 0
 }
 
 // Trusts reports whether the process that is linked under a name may be believed.
@@ -116,6 +122,7 @@ func (g *Guard) commit(l *ledger) error {
 		l.unsaved = false
 	}
 	g.trusted.Store(&trusted)
+	g.met.Store(new(maps.Clone(l.latest)))
 	return nil
 }
 

@@ -79,6 +79,9 @@ func (e *Engine) witness(m message) {
 		return
 	}
 	asked := m.report
+	if m.kind == kindNote && e.uninformed(asked.view, t.members) {
+		return
+	}
 	advances := m.kind == kindNote && asked.term >= t.term && t.end.before(asked.end)
 	if advances {
 		t.end, t.members = asked.end, asked.view
@@ -104,7 +107,27 @@ func (e *Engine) witness(m message) {
 
 // check tells a leader the term. It waits for no flush, since a seal counts only after one.
 func (e *Engine) check(m message) {
-	e.outbox.addReport(m.from, m.group, kindChecked, &report{nonce: m.report.nonce, term: e.store.testimonies[m.group].term})
+	if t := e.store.testimonies[m.group]; t.end != (point{}) && !e.uninformed(t.members) {
+		e.outbox.addReport(m.from, m.group, kindChecked, &report{nonce: m.report.nonce, term: t.term})
+	}
+}
+
+// uninformed reports whether this witness, being new or emptied, has yet to meet two of a group's servers. Those two, with
+// a copy of a third and this witness's earlier disk, may have gone on, and none of the servers that it has met need know.
+func (e *Engine) uninformed(newestFirst ...members) bool {
+	i := slices.IndexFunc(newestFirst, func(m members) bool { return len(m.voters) > 0 })
+	if e.config.Met == nil || i < 0 {
+		return false
+	}
+	unmet := 0
+	for _, ids := range [][]NodeID{newestFirst[i].voters, newestFirst[i].witnesses} {
+		for _, id := range ids {
+			if id != e.config.ID && !e.config.Met(id) {
+				unmet++
+			}
+		}
+	}
+	return unmet > 1
 }
 
 func (e *Engine) sendWitnessReplies() {
