@@ -7,7 +7,8 @@
 **Fix.** The file `reach` holds the flushed position and the two newest segments, with their sizes. The position is written before a flush counts, and is flushed within 250 ms.
 The segments are flushed before the newer is used. A log that falls short of it is set aside, so its replicas know that they forgot. Segments of version 2 require the file.
 
-**Cost.** One cached write of 12 bytes for each flush, four small flushes a second while the log is busy, and one for each segment. One bad bit in a last batch now costs a server a catch-up.
+**Cost.** One cached write of 12 bytes for each flush, four small flushes a second while the log is busy, and one for each segment. `BenchmarkFlush` of 4 KiB gave 221 to 352 µs against 246 to 379 before, in three runs each on a loaded machine, which shows only that it is lost in that noise.
+One bad bit in a last batch now costs a server a catch-up.
 
 **Test.** `wal.TestAFlushedEndThatIsSpoiledIsNeverTakenForATornWrite`, which failed without the fix.
 
