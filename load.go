@@ -47,20 +47,21 @@ func (k *Kind[S]) Load(ctx context.Context, reader Reader, subject string) (valu
 type fold[S any] struct {
 	state    *state[S]
 	position uint64
+	hash     []byte
 }
 
 // startFold starts at the page's snapshot if this code can use it, or else at the beginning.
 func (k *Kind[S]) startFold(page *tesselv1.JournalPage) *fold[S] {
 	if s := page.Snapshot; s != nil && kind.CheckSnapshot(untypedKind[S]{k}, s) == nil {
 		if restored, err := k.restore(s.Version, s.Data); err == nil {
-			return &fold[S]{restored, s.Position}
+			return &fold[S]{restored, s.Position, s.Hash}
 		}
 	}
 	return &fold[S]{state: &state[S]{kind: k}}
 }
 
 func (f *fold[S]) addPage(ctx context.Context, reader Reader, subject string) error {
-	page, err := reader.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: f.position})
+	page, err := reader.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: f.position, AfterHash: f.hash})
 	if err != nil {
 		return err
 	}
@@ -75,6 +76,7 @@ func (f *fold[S]) add(entries []*tesselv1.JournalEntry) error {
 		if f.position++; linked.Entry.GetPosition() != f.position {
 			return fmt.Errorf("got position %d in place of %d", linked.Entry.GetPosition(), f.position)
 		}
+		f.hash = linked.Hash
 		for _, event := range linked.Entry.Events {
 			if err := f.state.Apply(f.position, event); err != nil {
 				return fmt.Errorf("position %d: %w", f.position, err)

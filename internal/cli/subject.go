@@ -155,11 +155,14 @@ func describeCommand() *cobra.Command {
 func journalCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "journal SUBJECT", Short: "Print a subject's journal", Args: cobra.ExactArgs(1)}
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new entries until interrupted")
-	after := cmd.Flags().Uint64("after", 0, "start after this position")
+	first := new(tesselv1.ReadJournalRequest)
+	cmd.Flags().Uint64Var(&first.After, "after", 0, "start after this position")
+	cmd.Flags().BytesBase64Var(&first.AfterHash, "after-hash", nil, "the hash of that entry, as --json prints it; needed to go on past a restore")
+	cmd.Flags().BoolVar(&first.AnyHistory, "any-history", false, "--after only skips ahead, and needs no hash")
 	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: also print what is not yet saved")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		if *provisional {
-			return r.readProvisional(ctx, &tesselv1.ReadJournalRequest{Subject: args[0], After: *after}, *follow)
+		if first.Subject = args[0]; *provisional {
+			return r.readProvisional(ctx, first, *follow)
 		}
 		read := r.Journal
 		if *follow {
@@ -169,7 +172,7 @@ func journalCommand() *cobra.Command {
 			}
 			read = r.client.Follow
 		}
-		for entry, err := range read(ctx, &tesselv1.ReadJournalRequest{Subject: args[0], After: *after}) {
+		for entry, err := range read(ctx, first) {
 			if *follow && ctx.Err() != nil {
 				break
 			}

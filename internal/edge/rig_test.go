@@ -316,7 +316,7 @@ func (tr *tractor) journal() (entries []*tesselv1.Entry) {
 	tr.T.Helper()
 	hash, last := chain.Origin(tr.subject), new(tesselv1.Entry)
 	for {
-		page, err := tr.client.API().ReadJournal(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, After: last.Position, Raw: true})
+		page, err := tr.client.API().ReadJournal(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, After: last.Position, AfterHash: hash[:], Raw: true})
 		require.NoError(tr.T, err)
 		if len(page.Entries) == 0 {
 			return entries

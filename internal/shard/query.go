@@ -143,9 +143,12 @@ func (v *view) entries(h *head, after uint64, room page, raw bool) (entries []*t
 
 func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	journal, after := &tesselv1.JournalPage{Head: h.position}, q.After
+	if len(h.Eras) > 0 {
+		journal.RestoredAfter = new(h.Eras[0].After)
+	}
 	switch {
 	case q.FromHead:
-		after = h.position
+		after, journal.StartHash = h.position, slices.Clone(h.hash[:])
 	case after > h.position:
 		return Refused(refusal.New(refusal.WrongCursor, "the cursor is at %d, past the head of %s at %d", after, h.subject, h.position))
 	case len(q.AfterHash) > 0 && !v.hasHash(h, after, q.AfterHash):

@@ -139,7 +139,7 @@ func (s *system) collect(subject string) error {
 // readWhole reads all about a subject, and fails if it changed meanwhile.
 func readWhole(api pb.SubjectsClient, subject string) (e ending, err error) {
 	for more := true; more; {
-		page, err := ask(api.ReadJournal, &pb.ReadJournalRequest{Subject: subject, After: uint64(len(e.Journal)), Raw: true})
+		page, err := ask(api.ReadJournal, &pb.ReadJournalRequest{Subject: subject, After: uint64(len(e.Journal)), AnyHistory: true, Raw: true})
 		if err != nil {
 			return e, err
 		}

@@ -16,7 +16,8 @@ func Advance(read *tesselv1.ReadJournalRequest, page *tesselv1.JournalPage) (*te
 	case read.FromHead && len(page.Entries) > 0:
 		next.After = page.Entries[0].Entry.GetPosition() - 1
 	case read.FromHead:
-		next.After, next.AfterHash = page.Head, nil
+		// A tractor that is offline gives no hash. Its reader holds no entry yet.
+		next.After, next.AfterHash, next.AnyHistory = page.Head, page.StartHash, len(page.StartHash) == 0
 	}
 	for _, linked := range page.Entries {
 		if position := linked.Entry.GetPosition(); position != next.After+1 {

@@ -27,7 +27,8 @@ func TestAdvance(t *testing.T) {
 	}{
 		"entries":     {&read{After: 2, Raw: true}, page(nil, 3, 4), &read{After: 4, AfterHash: []byte{4}, Raw: true}},
 		"empty":       {&read{After: 2, AfterHash: []byte{2}}, page(nil), &read{After: 2, AfterHash: []byte{2}}},
-		"head":        {&read{After: 2, AfterHash: []byte{2}, FromHead: true}, page(nil), &read{After: 9}},
+		"head":        {&read{After: 2, AfterHash: []byte{2}, FromHead: true}, &tesselv1.JournalPage{Head: 9, StartHash: []byte{9}}, &read{After: 9, AfterHash: []byte{9}}},
+		"bare head":   {&read{After: 2, AfterHash: []byte{2}, FromHead: true}, page(nil), &read{After: 9, AnyHistory: true}},
 		"snapshot":    {&read{FromSnapshot: true}, page(snapshot), &read{After: 7, AfterHash: []byte{7}}},
 		"no snapshot": {&read{FromSnapshot: true}, page(nil, 1), &read{After: 1, AfterHash: []byte{1}}},
 		"gap":         {&read{After: 2}, page(nil, 3, 5), nil},

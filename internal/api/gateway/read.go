@@ -78,7 +78,12 @@ func (s *service) ReadJournal(ctx context.Context, req *tesselv1.ReadJournalRequ
 
 func (s shard) journal(ctx context.Context, req *tesselv1.ReadJournalRequest, wait time.Duration) (*tesselv1.JournalPage, error) {
 	answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, WaitMs: uint32(wait.Milliseconds())})
-	return answer.GetJournal(), err
+	page := answer.GetJournal()
+	if page != nil && page.RestoredAfter != nil && req.After > *page.RestoredAfter && len(req.AfterHash) == 0 && !req.FromHead && !req.AnyHistory {
+		return nil, refusal.New(refusal.WrongCursor,
+			"a restore has used the positions after %d again, so this cursor needs after_hash, or any_history if it only skips ahead", *page.RestoredAfter)
+	}
+	return page, err
 }
 
 // FollowJournal reads on for ever.

@@ -274,7 +274,8 @@ func (k *Keeper) publish(m *pb.SiteMap) error {
 		}
 	}
 	for name, address := range k.cfg.Addresses {
-		if m.ID(name) == 0 {
+		// A restore brings removed founders back, and a process that stores nothing must meet them to follow it.
+		if m.ID(name) == 0 || k.cfg.Folder == nil {
 			addresses[name] = address
 		}
 	}

@@ -45,13 +45,19 @@ func (k *Keeper) checkSite(view *membership.View) error {
 			against = append(against, name)
 		}
 	}
-	against = slices.DeleteFunc(against, func(name string) bool { return !isMember(m.Server(m.ID(name))) })
+	against = slices.DeleteFunc(against, func(name string) bool {
+		return !isMember(m.Server(m.ID(name))) && (k.cfg.Folder != nil || !k.isRestoredFounder(name, m, view))
+	})
 	members := len(slices.DeleteFunc(slices.Clone(m.Servers), func(s *pb.Server) bool { return !isMember(s) }))
 	// A restored site may have fewer servers than the map, and a process that stores nothing has nothing to lose.
 	if 2*len(against) > members || k.cfg.Folder == nil && 2*len(against) > len(k.cfg.Founders) {
 		return otherCluster(against)
 	}
 	return nil
+}
+
+func (k *Keeper) isRestoredFounder(name string, m *pb.SiteMap, view *membership.View) bool {
+	return slices.Contains(k.cfg.Founders, name) && slices.ContainsFunc(view.Strangers, func(s membership.Member) bool { return s.Link.Name == name && s.Era > m.Era })
 }
 
 func isMember(s *pb.Server) bool { return s != nil && s.State != tesselv1.ServerState_REMOVED }

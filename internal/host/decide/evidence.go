@@ -57,6 +57,8 @@ func (d *Draft) Evidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) 
 	switch chosen := c.Promise.Key != ""; {
 	case closed && (c.Reopened || c.EchoMs > 0 && !chosen):
 		// It may have run under another key.
+	case !closed && evidence.Basis == tesselv1.Basis_LOOKUP && shard.KeyMayBeRivals(c):
+		// The key was used, which does not say by whom.
 	case c.State.Settled():
 		d.contradict(c, evidence)
 	case closed && chosen:

@@ -31,7 +31,7 @@ func Events(t *testing.T, c *client.Client, subject string) map[uint64]string {
 			for _, event := range link.Entry.Events {
 				events[link.Entry.Position] += event.Type
 			}
-			read.After = link.Entry.Position
+			read.After, read.AfterHash = link.Entry.Position, link.Hash
 		}
 		if read.After >= page.Head {
 			return events

@@ -140,7 +140,7 @@ func (r *reader) follow(ctx context.Context, server tesselv1.SubjectsClient) {
 
 func (r *reader) take(page *tesselv1.JournalPage) {
 	if r.cursor.FromHead {
-		r.cursor.FromHead, r.cursor.After = false, page.Head
+		r.cursor.FromHead, r.cursor.After, r.cursor.AfterHash = false, page.Head, page.StartHash
 	} else if len(page.Entries) == 0 {
 		return
 	}

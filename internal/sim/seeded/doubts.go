@@ -54,7 +54,7 @@ func hostsByEpoch(ctx context.Context, at *reach.Site, subject *tesselv1.Descrip
 			return hosts, err
 		}
 		for _, linked := range page.Entries {
-			request.After = linked.Entry.Position
+			request.After, request.AfterHash = linked.Entry.Position, linked.Hash
 			if linked.Entry.Begin != nil {
 				hosts[linked.Entry.Epoch] = linked.Entry.Begin.Host
 			}

@@ -78,16 +78,18 @@ func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
 		for _, job := range []string{"request", "relayed", "timer"} {
 			require.True(t, y.awaitState(job, inDoubt).Reopened, job)
 		}
-		y.await("the key's holder is fulfilled, and its rival in doubt", func() bool {
+		rivalsInDoubt := func() bool {
 			rivals := y.commitments()["keyed"]
-			return len(rivals) == 2 && min(rivals[0].State, rivals[1].State) == fulfilled && max(rivals[0].State, rivals[1].State) == inDoubt
-		})
+			return len(rivals) == 2 && rivals[0].State == inDoubt && rivals[1].State == inDoubt
+		}
+		y.await("the key's holder and its rival are in doubt", rivalsInDoubt)
 		y.send(named("request"), order{Job: "fresh"})
 		y.awaitStart("fresh")
 		// The earlier site was gone before these were due.
 		time.Sleep(time.Minute)
 		y.awaitStart("later")
 		y.awaitStart("far")
+		require.True(t, rivalsInDoubt(), "a check cannot say which of them used the key")
 		require.True(t, slices.ContainsFunc(y.commitments()["keyed"], func(c *tesselv1.Commitment) bool { return c.State == inDoubt && c.AwaitingKey }))
 		y.requireNoRepeat()
 	})

@@ -89,3 +89,25 @@ func TestADatedRetryDoesNotRunAgainAsAServersFirstCallOnARestoredSite(t *testing
 		require.Empty(t, nodetest.Events(t, y.client, req.Subject))
 	})
 }
+
+func TestAnotherSiteFindsARestoredOneWhoseFoundersHadBeenReplaced(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		quay.Start("quay4", "quay5")
+		for _, founder := range []string{"quay1", "quay2"} {
+			quay.Await("the newcomers", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "quay5").GetReplicas() > 0 })
+			_, err := quay.client.Admin().RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: founder})
+			require.NoError(t, err)
+			quay.Await("the removal", func(status *tesselv1.SiteStatus) bool {
+				host := nodetest.Host(status, founder)
+				return host == nil || host.State == tesselv1.ServerState_REMOVED
+			})
+			quay.Kill(founder)
+		}
+		y.ship("before")
+		quay.awaitNote("before")
+		quay.Restore(quay.Backup())
+		y.ship("after")
+		quay.awaitNote("after")
+	})
+}

@@ -1,9 +1,13 @@
 package backup_test
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
@@ -50,5 +54,47 @@ func TestARestoredSiteDoesNotCallExpiredWhatMayHaveRun(t *testing.T) {
 			return receipt.GetPosition() > 0
 		})
 		require.True(t, refusal.Is(receipt.Refusal, refusal.Superseded), receipt)
+	})
+}
+
+func TestACheckDoesNotFulfilAClaimWhoseRivalUsedTheKey(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().crane.setAway(true)
+		for _, from := range y.Servers() {
+			for _, to := range y.Servers() {
+				y.Net.SetDelay(from, to, 5*time.Millisecond)
+			}
+		}
+		// Claims are made all through the backup, so that some are on their way at its cut.
+		var claiming sync.WaitGroup
+		backingUp, done := context.WithCancel(t.Context())
+		for lane := range 8 {
+			claiming.Go(func() {
+				for n := 0; backingUp.Err() == nil; n++ {
+					key := fmt.Sprint(lane, "-", n)
+					_, _, err := y.obey.Send(t.Context(), y.client, named(fmt.Sprint(lane)), order{Job: key, Key: key})
+					assert.NoError(t, err)
+				}
+			})
+		}
+		file := y.Backup()
+		done()
+		claiming.Wait()
+
+		y.Restore(file)
+		var waited []string
+		for job, found := range y.commitments() {
+			if found[0].KeyUnsure {
+				waited = append(waited, job)
+				y.crane.locked(func() { y.crane.done[found[0].IdempotencyKey] = true }) // As by a rival that came after the backup.
+			}
+		}
+		require.NotEmpty(t, waited)
+		y.crane.setAway(false)
+		time.Sleep(time.Minute)
+		now := y.commitments()
+		for _, job := range waited {
+			require.Equal(t, inDoubt, now[job][0].State, job)
+		}
 	})
 }

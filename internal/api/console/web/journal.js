@@ -79,7 +79,7 @@ export class Journal {
     const stream = (this.#stream = new AbortController());
     const last = this.#saved.at(-1);
     const goesOn = !fromHead && last && this.#head - positionOf(last) <= shown;
-    const cursor = goesOn ? { after: positionOf(last), after_hash: last.hash } : { after: Math.max(0, this.#head - shown), from_head: fromHead };
+    const cursor = goesOn ? { after: positionOf(last), after_hash: last.hash } : { after: Math.max(0, this.#head - shown), from_head: fromHead, any_history: true };
     const query = { ...cursor, provisional: true, provisional_after: this.#end - shown > this.#head && this.#end - shown };
     let first = true;
     try {
@@ -145,7 +145,7 @@ export class Journal {
       const page = await unsaved();
       if (Number(page.head ?? 0) <= after) return page;
     }
-    return ask({ after }).catch(error => {
+    return ask({ after, any_history: true }).catch(error => {
       if (error.code !== 'offline' || after + limit <= this.#head) throw error;
       return unsaved();
     });
