@@ -30,6 +30,11 @@ func (s *Site) TryRestore(name string, file []byte) error {
 	if err != nil {
 		return err
 	}
+	return s.TryRestoreFrom(name, from)
+}
+
+// TryRestoreFrom is TryRestore for a backup that is open.
+func (s *Site) TryRestoreFrom(name string, from *backup.Reader) error {
 	return node.Restore(context.Background(), s.config(name), from, "")
 }
 

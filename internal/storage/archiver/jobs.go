@@ -141,10 +141,18 @@ func (a *Archiver) mend(ctx context.Context) error {
 		err := a.Check(ctx, info)
 		if archive.IsBad(err) {
 			data, lost := a.Read(ctx, info)
+			if lost != nil && errors.Is(err, archive.ErrDamaged) {
+				if err := a.noteDamage(ctx, info, err); err != nil {
+					return err
+				}
+			}
 			if lost != nil {
 				continue
 			}
 			err = a.Put(ctx, info, data)
+		}
+		if err == nil {
+			err = a.noteDamage(ctx, info, nil)
 		}
 		if mended = mended || err == nil; a.judge(info, err) != nil {
 			return err
@@ -232,11 +240,8 @@ func (a *Archiver) compareListing(ctx context.Context, shard uint32, s *survey) 
 		return err
 	}
 	for _, info := range s.all[:s.archived] {
-		switch size, found := sizes[info.Name()]; {
-		case !found:
-			_ = a.judge(info, fmt.Errorf("%s: %w", a.Name(info), archive.ErrMissing))
-		case size != info.Bytes:
-			_ = a.judge(info, fmt.Errorf("%s: %w: its size is wrong", a.Name(info), archive.ErrDamaged))
+		if bad := a.Listed(sizes, info); bad != nil {
+			_ = a.judge(info, bad)
 		}
 	}
 	return nil

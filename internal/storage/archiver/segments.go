@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -20,6 +21,36 @@ func (s Segments) Folder(shard uint32) string { return fmt.Sprintf("%s/segments/
 
 // Name is that of a segment's object.
 func (s Segments) Name(info segment.Info) string { return s.Folder(info.Shard) + "/" + info.Name() }
+
+// damagedSuffix names an empty object beside one that is damaged and has no copy. No listing would otherwise show that after a restart.
+const damagedSuffix = ".damaged"
+
+// Listed returns an error if a shard's Sizes show that a segment's object is bad.
+func (s Segments) Listed(sizes map[string]int64, info segment.Info) error {
+	size, found := sizes[info.Name()]
+	_, noted := sizes[info.Name()+damagedSuffix]
+	switch {
+	case !found:
+		return fmt.Errorf("%s: %w", s.Name(info), archive.ErrMissing)
+	case size != info.Bytes:
+		return fmt.Errorf("%s: %w: its size is wrong", s.Name(info), archive.ErrDamaged)
+	case noted:
+		return fmt.Errorf("%s: %w, as a server has noted", s.Name(info), archive.ErrDamaged)
+	}
+	return nil
+}
+
+// noteDamage makes the note agree with how a check of the object ended.
+func (s Segments) noteDamage(ctx context.Context, info segment.Info, checked error) error {
+	note := s.Name(info) + damagedSuffix
+	if checked == nil {
+		return s.Store.Delete(ctx, note)
+	}
+	if _, err := s.Store.Get(ctx, note, 0, 1); !errors.Is(err, archive.ErrMissing) {
+		return err
+	}
+	return s.Store.Put(ctx, note, archive.Bytes(nil))
+}
 
 // Put uploads a segment's file, and reads it back. It leaves a sound object alone, since that may be a site's last copy, and a bad write could spoil it.
 func (s Segments) Put(ctx context.Context, info segment.Info, data []byte) error {

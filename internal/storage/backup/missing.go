@@ -35,7 +35,7 @@ func (r *Reader) noteMissing(ctx context.Context, restored *store.Store) error {
 				return inShard(id, err)
 			}
 			for _, info := range state.Segments() {
-				if sizes[info.Name()] != info.Bytes {
+				if segments.Listed(sizes, info) != nil {
 					missing[id] = append(missing[id], segments.Name(info))
 				}
 			}
