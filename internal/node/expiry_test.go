@@ -124,6 +124,11 @@ func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, tesselv1.Status_SAVED, receipt.Status)
 				_, err = send("short", 20)
+				if name == "the site is restored" { // The earlier site may have run it.
+					require.True(t, refusal.Is(err, refusal.Superseded), err)
+					require.ErrorContains(t, err, "expired at")
+					return
+				}
 				require.True(t, refusal.Is(err, refusal.Expired), err)
 			})
 		})
