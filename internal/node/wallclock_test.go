@@ -296,3 +296,38 @@ func expiresThroughAnOutage(t *testing.T, cutAfter time.Duration) {
 		require.Empty(t, nodetest.Events(t, caller, subject), "it had a minute to live, an hour ago")
 	})
 }
+
+func TestAClockThatIsAheadFiresNoTimerEarlyOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var late []time.Duration
+		k := tessel.Define[int]("alarm")
+		ring := tessel.Command(k, "ring", func(_ *tessel.Decision, _ int, due time.Time) error {
+			mu.Lock()
+			defer mu.Unlock()
+			late = append(late, time.Since(due))
+			return nil
+		})
+		set := tessel.Command(k, "set", func(d *tessel.Decision, _ int, due time.Time) error {
+			ring.Schedule(d, "bell", due, due)
+			return nil
+		})
+		s, clocks := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), wallClocks{}
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock, cfg.Kinds = clocks.of(cfg.Name), []kind.Hosted{k.Hosted()} }
+		caller, due := s.Found().Client(), time.Now().Add(time.Minute)
+		const subjects = 24
+		for i := range subjects {
+			_, _, err := set.Send(t.Context(), caller, fmt.Sprint("s/alarm/", i), due)
+			require.NoError(t, err)
+		}
+		// s1 saves through s2 at once, but knows the time of s3 only to within that link's delay.
+		clocks["s1"].Jump(year)
+		s.Net.SetDelay("s1", "s3", 20*time.Millisecond)
+		time.Sleep(2 * time.Minute)
+		mu.Lock()
+		defer mu.Unlock()
+		require.Len(t, late, subjects)
+		require.GreaterOrEqual(t, slices.Min(late), time.Duration(0))
+		require.Less(t, slices.Max(late), time.Second)
+	})
+}

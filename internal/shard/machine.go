@@ -148,7 +148,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		}
 	}
 	if most := mostAlarms(batch); most > 0 {
-		m.fireDue(m.wallUnixMS, most)
+		m.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most)
 		m.fireRetries()
 	}
 	m.heads.endCommand()

@@ -54,7 +54,7 @@ type release struct{ depot, tessel string }
 
 func buildRelease(t *testing.T, commit string) release {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
-		t.Skipf("this test builds commit %s, which this clone lacks (a shallow one needs git fetch --unshallow): %v", commit, err)
+		t.Fatalf("this test builds commit %s, which this clone lacks (a shallow one needs git fetch --unshallow): %v", commit, err)
 	}
 	dir := t.TempDir()
 	const script = `set -euo pipefail

@@ -24,7 +24,14 @@ type Clock struct {
 	// began is the origin of a monotonic reading that is cheaper than Uptime.
 	began time.Time
 	// median is nil until a server has answered.
-	median atomic.Pointer[bounds]
+	median atomic.Pointer[estimate]
+}
+
+// estimate is what a vote says of the site's time at Clock.began.
+type estimate struct {
+	bounds
+	// reached is a time that the median had surely come to. An own clock that is later may be ahead by a round trip.
+	reached time.Time
 }
 
 // bounds say between which times a wall clock stood at Clock.began.
@@ -48,6 +55,22 @@ func (b bounds) contains(inner bounds) bool {
 func (c *Clock) Now() time.Time {
 	_, site := c.read()
 	return site
+}
+
+// Reached returns a time that the site's has surely come to, for what must not happen early. It is up to a round trip behind Now.
+func (c *Clock) Reached() time.Time {
+	since, now := time.Since(c.began), c.Now()
+	if median := c.median.Load(); median != nil {
+		return earlier(now, median.reached.Add(since))
+	}
+	return now
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
 // Skew is how far the machine's own clock is ahead of the site's time.

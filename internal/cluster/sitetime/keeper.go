@@ -38,8 +38,8 @@ type Keeper struct {
 	readings map[string]reading
 	asked    map[string]membership.Link
 	// agreed is the last time that most clocks agreed on, as of began. It holds until agreedUntil.
-	agreed      time.Time
-	agreedUntil time.Duration
+	agreed, reached time.Time
+	agreedUntil     time.Duration
 	// reasked is when Confirm last asked the servers.
 	reasked time.Duration
 }
@@ -209,13 +209,14 @@ func (k *Keeper) update() {
 	median, agreed := vote(own.Add(-now), others)
 	switch {
 	case agreed:
-		k.agreed, k.agreedUntil = median.clamp(own.Add(-now)), now+longestHoldover
+		k.agreed, k.reached, k.agreedUntil = median.clamp(own.Add(-now)), median.reached, now+longestHoldover
 	case now < k.agreedUntil:
-		median = bounds{k.agreed, k.agreed}
+		median = estimate{bounds{k.agreed, k.agreed}, k.reached}
 	case len(relayed) > 0:
 		// A process that has just started takes the time from those that were there.
 		slices.SortFunc(relayed, func(a, b bounds) int { return a.earliest.Compare(b.earliest) })
-		median = relayed[(len(relayed)-1)/2]
+		median.bounds = relayed[(len(relayed)-1)/2]
+		median.reached = median.earliest
 	}
 	first := k.median.Swap(&median) == nil
 	if first {

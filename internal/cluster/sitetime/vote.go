@@ -9,7 +9,7 @@ import (
 const agreement = time.Second
 
 // vote returns the bounds of the median of a process's own clock and at least one other, and whether most clocks agree on it.
-func vote(own time.Time, others []bounds) (median bounds, agreed bool) {
+func vote(own time.Time, others []bounds) (median estimate, agreed bool) {
 	median = medianBounds(others)
 	at, votes := median.clamp(own), 0
 	near := bounds{at.Add(-agreement), at.Add(agreement)}
@@ -22,11 +22,11 @@ func vote(own time.Time, others []bounds) (median bounds, agreed bool) {
 		return median, false
 	}
 	// Beside a wrong clock the median's bounds are wide, and would let this one jump too.
-	return bounds{near.clamp(median.earliest), near.clamp(median.latest)}, true
+	return estimate{bounds{near.clamp(median.earliest), near.clamp(median.latest)}, earlier(at, median.reached)}, true
 }
 
 // medianBounds returns the range within which a clock is the lower median of itself and the others.
-func medianBounds(others []bounds) bounds {
+func medianBounds(others []bounds) estimate {
 	var earliest, latest []time.Time
 	for _, other := range others {
 		earliest, latest = append(earliest, other.earliest), append(latest, other.latest)
@@ -35,7 +35,7 @@ func medianBounds(others []bounds) bounds {
 	slices.SortFunc(latest, time.Time.Compare)
 	middle := len(others) / 2
 	if middle == 0 {
-		return bounds{latest: latest[0]}
+		return estimate{bounds{latest: latest[0]}, earliest[0]}
 	}
-	return bounds{earliest[middle-1], latest[middle]}
+	return estimate{bounds{earliest[middle-1], latest[middle]}, earliest[middle]}
 }

@@ -93,8 +93,10 @@ type Batch struct {
 	// The shard's clock. It never runs faster than real time, and stands still
 	// while no replica runs. A reading below an earlier one counts as the earlier one.
 	ClockMs uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	// The leader's wall clock. Timers and deadlines up to here fire.
+	// The leader's wall clock. Timers and deadlines up to here fire, less wall_doubt_ms.
 	WallUnixMs int64 `protobuf:"varint,3,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
+	// How far that clock may be ahead of the site's time.
+	WallDoubtMs uint32 `protobuf:"varint,15,opt,name=wall_doubt_ms,json=wallDoubtMs,proto3" json:"wall_doubt_ms,omitempty"`
 	// How many of those may fire, and as many retries, up to 512. Unset means 512.
 	MostAlarms *uint32 `protobuf:"varint,12,opt,name=most_alarms,json=mostAlarms,proto3,oneof" json:"most_alarms,omitempty"`
 	// Each is an encoded Command, so that a leader passes them on unread.
@@ -163,6 +165,13 @@ func (x *Batch) GetClockMs() uint64 {
 func (x *Batch) GetWallUnixMs() int64 {
 	if x != nil {
 		return x.WallUnixMs
+	}
+	return 0
+}
+
+func (x *Batch) GetWallDoubtMs() uint32 {
+	if x != nil {
+		return x.WallDoubtMs
 	}
 	return 0
 }
@@ -2396,12 +2405,13 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xab\x03\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcf\x03\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
 	"\fwall_unix_ms\x18\x03 \x01(\x03R\n" +
-	"wallUnixMs\x12$\n" +
+	"wallUnixMs\x12\"\n" +
+	"\rwall_doubt_ms\x18\x0f \x01(\rR\vwallDoubtMs\x12$\n" +
 	"\vmost_alarms\x18\f \x01(\rH\x00R\n" +
 	"mostAlarms\x88\x01\x01\x12\x1a\n" +
 	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1b\n" +

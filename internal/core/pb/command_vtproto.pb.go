@@ -30,6 +30,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Format = m.Format
 	r.ClockMs = m.ClockMs
 	r.WallUnixMs = m.WallUnixMs
+	r.WallDoubtMs = m.WallDoubtMs
 	r.OutageMs = m.OutageMs
 	r.Compare = m.Compare.CloneVT()
 	r.Restore = m.Restore.CloneVT()
@@ -940,6 +941,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.WallDoubtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallDoubtMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -3267,6 +3273,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
+	if m.WallDoubtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallDoubtMs))
+	}
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4486,6 +4495,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallDoubtMs", wireType)
+			}
+			m.WallDoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallDoubtMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9761,6 +9789,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallDoubtMs", wireType)
+			}
+			m.WallDoubtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallDoubtMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -70,7 +70,7 @@ func (r *Replica) keepUp(f *inflow, waited, now time.Duration) int {
 func (r *Replica) untilAlarm(t *tenure) time.Duration {
 	pause := alarmRecheck
 	if due, ok := r.state.NextDue(); ok {
-		pause = min(pause, time.UnixMilli(due).Sub(r.Clock.Now()))
+		pause = min(pause, time.UnixMilli(due).Sub(r.Clock.Reached()))
 	}
 	if due, now := r.state.NextRetry(), t.clock(r.Clock.Uptime()); due < now+uint64(alarmRecheck.Milliseconds()) {
 		pause = min(pause, time.Duration(int64(due)-int64(now))*time.Millisecond)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -16,7 +17,7 @@ import (
 func workOff(t *testing.T, count int, deaf bool, save func(n int) time.Duration) (took time.Duration, largest int) {
 	synctest.Test(t, func(t *testing.T) {
 		term := &tenure{backlog: backlog{shards: 12, turn: make(chan struct{}, 1), takenUp: syncx.NewBell()}}
-		r := &Replica{Config: &Config{Clock: fault.NewFakeClock()}, saves: new(saves)}
+		r := &Replica{Config: &Config{Clock: rightClock{fault.NewFakeClock()}}, saves: new(saves)}
 		time.Sleep(time.Hour)
 		for range 100 {
 			r.saves.add(r.Clock.Uptime()-save(0), r.Clock.Uptime())
@@ -67,3 +68,7 @@ func TestABacklogTakesTheRoomThatCallersLeave(t *testing.T) {
 	took, _ = workOff(t, 10_000, true, always(time.Millisecond))
 	require.InDelta(t, 24, took.Seconds(), 2, "and the same with hosts that lag")
 }
+
+type rightClock struct{ env.Clock }
+
+func (c rightClock) Reached() time.Time { return c.Now() }

@@ -28,7 +28,7 @@ func newFollower(t *testing.T) follower {
 	t.Cleanup(func() { require.NoError(t, stored.Close()) })
 	state, err := stored.Shard(0)
 	require.NoError(t, err)
-	r := newReplica(&Config{Clock: fault.NewFakeClock()}, 0, state)
+	r := newReplica(&Config{Clock: rightClock{fault.NewFakeClock()}}, 0, state)
 	r.watch.led(1)
 	return follower{machine{r}, t}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -141,15 +142,17 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	if tick := t.tick.Swap(false); taken == 0 && !tick {
 		return nil, nil
 	}
+	reached, wall := r.Clock.Reached().UnixMilli(), r.Clock.Now().UnixMilli()
 	return pb.Encode(&pb.Batch{
-		Format:     t.format.Load(),
-		Term:       t.term,
-		ClockMs:    t.clock(r.Clock.Uptime()),
-		WallUnixMs: r.Clock.Now().UnixMilli(),
-		MostAlarms: new(t.mostAlarms.Swap(0)),
-		OutageMs:   t.takeOutage(),
-		Commands:   commands,
-		Seal:       seal,
-		Excerpts:   excerpts,
+		Format:      t.format.Load(),
+		Term:        t.term,
+		ClockMs:     t.clock(r.Clock.Uptime()),
+		WallUnixMs:  wall,
+		WallDoubtMs: uint32(min(max(wall-reached, 0), math.MaxUint32)),
+		MostAlarms:  new(t.mostAlarms.Swap(0)),
+		OutageMs:    t.takeOutage(),
+		Commands:    commands,
+		Seal:        seal,
+		Excerpts:    excerpts,
 	}), p
 }

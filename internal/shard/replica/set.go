@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -18,6 +19,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
+// SiteClock tells the site's time.
+type SiteClock interface {
+	env.Clock
+	// Reached is a time that it has surely come to.
+	Reached() time.Time
+}
+
 // Config is what a server's replicas share.
 type Config struct {
 	Self   multiraft.NodeID
@@ -26,7 +34,7 @@ type Config struct {
 	Roster *membership.Roster
 	Fleet  *liveness.Fleet
 	// Clock tells the site's time, once ClockChecked has closed.
-	Clock        env.Clock
+	Clock        SiteClock
 	ClockChecked <-chan struct{}
 	Log          *slog.Logger
 	// AskClock sends a frame to another server's HearClock, or reports false if that server is silent.

@@ -41,7 +41,7 @@ func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 
 func (r *Replica) fireByPresence() {
 	// A failure of the store is reported by the store.
-	due, _ := r.state.DueByPresence(r.Clock.Now().UnixMilli(), r.Fleet.Is)
+	due, _ := r.state.DueByPresence(r.Clock.Reached().UnixMilli(), r.Fleet.Is)
 	for _, fire := range due {
 		r.propose(fire)
 	}

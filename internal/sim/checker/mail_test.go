@@ -39,14 +39,14 @@ func (r *run) fire(text string, when time.Duration) {
 	r.caused(box, &v1.Cause{Timer: "t"}, record.Firing{Data: []byte(text), At: at(when)}.Marshal())
 }
 
-func TestOneWrongClockExcusesOnlyARoundTrip(t *testing.T) {
+func TestOneWrongClockExcusesNoEarlyTimer(t *testing.T) {
 	for _, c := range []struct {
 		wrong []string
 		early time.Duration
 		kept  bool
 	}{
 		{nil, ms, false},
-		{[]string{"server1"}, ms, true},
+		{[]string{"server1"}, ms, false},
 		{[]string{"server1", "tractor1"}, 2 * sec, false},
 		{[]string{"server1", "server2"}, 2 * sec, true},
 	} {

@@ -12,12 +12,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
-const (
-	// roundTrip bounds how well a server can compare its clock with the others', on the slowest link.
-	roundTrip = time.Second
-	// clockMemory is how long a server may go by what another last said of its clock.
-	clockMemory = 5 * time.Second
-)
+// clockMemory is how long a server may go by what another last said of its clock.
+const clockMemory = 5 * time.Second
 
 // timer is one that is set.
 type timer struct {
@@ -59,7 +55,7 @@ func (s *subject) checkFiring(e *tesselv1.Entry, event []byte) {
 	if early <= 0 {
 		return
 	}
-	if ahead := s.clocksAhead(t, firing.At); ahead == 0 || ahead == 1 && early > roundTrip {
+	if s.clocksAhead(t, firing.At) <= 1 {
 		s.broke(Timers, "a timer fired early", fact(), c.timerFact(name, t))
 	}
 }
