@@ -86,7 +86,7 @@ func (s *realSite) requireRefusedFolder(old release, host string) {
 	before := s.sums(host)
 	s.start(old.depot, host)
 	s.await("the old program gives up", func() bool { return !s.hosts[host].Running() })
-	require.Contains(s.t, s.log(host), "it has format 3, and this version reads format 1")
+	require.Contains(s.t, s.log(host), "it has format 4, and this version reads format 1")
 	require.Equal(s.t, before, s.sums(host))
 }
 
