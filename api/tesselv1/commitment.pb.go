@@ -306,8 +306,6 @@ type Commitment struct {
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
-	// Its chosen key was not yet granted in the backup that its site was restored from. Another commitment may have used that key.
-	KeyUnsure bool `protobuf:"varint,220,opt,name=key_unsure,json=keyUnsure,proto3" json:"key_unsure,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
 	PendingRuling *Settlement `protobuf:"bytes,30,opt,name=pending_ruling,json=pendingRuling,proto3" json:"pending_ruling,omitempty"`
 	// The outside system answered its last call by asking for none before this time.
@@ -482,13 +480,6 @@ func (x *Commitment) GetEchoMs() uint64 {
 func (x *Commitment) GetReopened() bool {
 	if x != nil {
 		return x.Reopened
-	}
-	return false
-}
-
-func (x *Commitment) GetKeyUnsure() bool {
-	if x != nil {
-		return x.KeyUnsure
 	}
 	return false
 }
@@ -1156,7 +1147,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x06\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x06\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1182,9 +1173,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\x12\x1e\n" +
-	"\n" +
-	"key_unsure\x18\xdc\x01 \x01(\bR\tkeyUnsure\x12<\n" +
+	"\breopened\x18) \x01(\bR\breopened\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
 	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\"\xfa\x01\n" +

@@ -48,7 +48,6 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
 	r.Reopened = m.Reopened
-	r.KeyUnsure = m.KeyUnsure
 	r.PendingRuling = m.PendingRuling.CloneVT()
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
 	if len(m.unknownFields) > 0 {
@@ -326,18 +325,6 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.KeyUnsure {
-		i--
-		if m.KeyUnsure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.Reopened {
 		i--
@@ -1213,9 +1200,6 @@ func (m *Commitment) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
 	}
 	if m.Reopened {
-		n += 3
-	}
-	if m.KeyUnsure {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2138,26 +2122,6 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reopened = bool(v != 0)
-		case 220:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyUnsure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeyUnsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4201,26 +4165,6 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reopened = bool(v != 0)
-		case 220:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyUnsure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeyUnsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

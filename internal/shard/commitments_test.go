@@ -232,7 +232,6 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	c := shard.Fold(nil, job, keyed("c", "k"), at)
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
-	c.KeyUnsure = true // Only a restore sets it.
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.NotBefore = "it panicked", timestamppb.Now()
 	for _, change := range (changes{freshKey(1), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),

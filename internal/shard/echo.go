@@ -65,9 +65,8 @@ func provesUnstarted(report *tesselv1.Report) bool {
 }
 
 // KeyMayBeRivals reports whether a call under a commitment's chosen key may have been another's, made between a backup and its restore.
-func KeyMayBeRivals(c *tesselv1.Commitment) bool {
-	return c.KeyUnsure || c.Reopened && c.Promise.GetKey() != ""
-}
+// It may have lost the key there, or have been cancelled and freed it.
+func KeyMayBeRivals(c *tesselv1.Commitment) bool { return c.EchoMs > 0 && c.Promise.GetKey() != "" }
 
 // forbidsOfEcho says why a step may not make a change to an unsettled commitment that may have run before a restore.
 func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {

@@ -98,7 +98,6 @@ func copyCommitment(to, c *tesselv1.Commitment) {
 		Repeats:         c.Repeats,
 		EchoMs:          c.EchoMs,
 		Reopened:        c.Reopened,
-		KeyUnsure:       c.KeyUnsure,
 		NotBefore:       c.NotBefore,
 	}
 }

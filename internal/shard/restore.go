@@ -94,7 +94,6 @@ func (m *Machine) echoPending(h *head, echoMS uint64) {
 	})
 	for _, row := range rows {
 		row.Commitment.EchoMs = max(row.Commitment.EchoMs, echoMS)
-		row.Commitment.KeyUnsure = row.Commitment.KeyUnsure || row.Commitment.AwaitingKey && m.format >= 4
 		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
 	}
 }

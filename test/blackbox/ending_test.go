@@ -103,7 +103,8 @@ func (s *system) needsRuling(c *pb.Commitment) bool {
 	case c.Promise.Repeat == pb.Repeat_HARMLESS:
 		return c.CancelRequested
 	case restored:
-		return jammed || c.Reopened || c.AwaitingKey || c.Promise.Key == "" && !acted
+		// A check can only fulfil under a key that the runtime made, and only cancel under a chosen one.
+		return jammed || c.Reopened || c.AwaitingKey || (c.Promise.Key != "") == acted
 	default:
 		return jammed && (c.Promise.Repeat == pb.Repeat_NEVER || c.CancelRequested)
 	}

@@ -23,7 +23,7 @@ func (s *system) rereadJournals(ctx context.Context, rng *rand.Rand) {
 	for pause(ctx, between(rng, 10, 50)) {
 		subject := pick(rng, s.subjects...)
 		via, after := s.towards(rng, subject), rng.Uint64N(max(1, heads[subject]))
-		page, err := ask(via.subjects.ReadJournal, &pb.ReadJournalRequest{Subject: subject, After: after, Limit: pick[uint32](rng, 1, 7, 100)})
+		page, err := ask(via.subjects.ReadJournal, &pb.ReadJournalRequest{Subject: subject, After: after, AnyHistory: true, Limit: pick[uint32](rng, 1, 7, 100)})
 		r := reread{Subject: subject, Via: via.name, After: after}
 		if err != nil {
 			answer := receiptOf(nil, err)

@@ -42,9 +42,9 @@ func TestAWaitingCommitmentIsPutInDoubt(t *testing.T) {
 
 		y.crane.setAway(false)
 		require.Equal(t, tesselv1.Basis_LOOKUP, y.awaitState("first", fulfilled).Settlement.Basis)
-		y.awaitState("keyed", fulfilled)
 		// The crane knows the next job under another key, so its "never saw it" must not count.
 		time.Sleep(20 * time.Second)
+		require.Equal(t, inDoubt, y.commitments()["keyed"][0].State, "a check cannot say who used a chosen key")
 		second := y.awaitState("second", inDoubt)
 		require.True(t, second.Reopened)
 		y.rule(second, fulfilled)

@@ -1,13 +1,9 @@
 package backup_test
 
 import (
-	"context"
-	"fmt"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
@@ -60,41 +56,18 @@ func TestARestoredSiteDoesNotCallExpiredWhatMayHaveRun(t *testing.T) {
 func TestACheckDoesNotFulfilAClaimWhoseRivalUsedTheKey(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().crane.setAway(true)
-		for _, from := range y.Servers() {
-			for _, to := range y.Servers() {
-				y.Net.SetDelay(from, to, 5*time.Millisecond)
-			}
-		}
-		// Claims are made all through the backup, so that some are on their way at its cut.
-		var claiming sync.WaitGroup
-		backingUp, done := context.WithCancel(t.Context())
-		for lane := range 8 {
-			claiming.Go(func() {
-				for n := 0; backingUp.Err() == nil; n++ {
-					key := fmt.Sprint(lane, "-", n)
-					_, _, err := y.obey.Send(t.Context(), y.client, named(fmt.Sprint(lane)), order{Job: key, Key: key})
-					assert.NoError(t, err)
-				}
-			})
-		}
+		id := y.send(named("a"), order{Job: "first", Key: "k"}).Commitments[0]
+		time.Sleep(time.Second)
 		file := y.Backup()
-		done()
-		claiming.Wait()
+		_, err := y.client.API().CancelCommitment(t.Context(), &tesselv1.CancelCommitmentRequest{Subject: named("a"), Id: id, By: "ops", Reason: "no"})
+		require.NoError(t, err)
+		y.awaitState("first", cancelled)
+		y.crane.setAway(false)
+		y.send(named("b"), order{Job: "rival", Key: "k"})
+		y.awaitStart("rival")
 
 		y.Restore(file)
-		var waited []string
-		for job, found := range y.commitments() {
-			if found[0].KeyUnsure {
-				waited = append(waited, job)
-				y.crane.locked(func() { y.crane.done[found[0].IdempotencyKey] = true }) // As by a rival that came after the backup.
-			}
-		}
-		require.NotEmpty(t, waited)
-		y.crane.setAway(false)
 		time.Sleep(time.Minute)
-		now := y.commitments()
-		for _, job := range waited {
-			require.Equal(t, inDoubt, now[job][0].State, job)
-		}
+		require.Equal(t, inDoubt, y.commitments()["first"][0].State)
 	})
 }
