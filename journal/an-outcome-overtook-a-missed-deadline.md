@@ -7,6 +7,9 @@
 **Fix.** Every settlement passes one function. If the step's time is past the deadline, that flags the commitment and runs the overdue handler first, in the same step.
 A commitment that is opened and cancelled in one step is left alone.
 
-**Cost.** None that shows. A tractor that settles a commitment late while it is offline now flags it by its own clock.
+The first version went by the step's time on a tractor too, and so a tractor whose clock was fast flagged commitments that were in time. It now counts on from
+the site's time in the last page of its inbox. One that has had no page, or has been off since, may still settle a late commitment unflagged while it is offline.
 
-**Test.** `host.TestADeadlineIsFlaggedThoughTheOutcomeOvertakesItsNotice`.
+**Cost.** None that shows.
+
+**Tests.** `host.TestADeadlineIsFlaggedThoughTheOutcomeOvertakesItsNotice`, `edge.TestATractorsWrongClockMakesNoCommitmentOverdue`.

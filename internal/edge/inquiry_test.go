@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 func TestATractorMakesNoCheckWhileAServerIsAtWork(t *testing.T) {
@@ -74,5 +77,24 @@ func TestATractorStartsNothingWhoseCancelWasSavedWhileItWasOffline(t *testing.T)
 		y.crane.set(func() { y.crane.slow["first"] = false })
 		y.await("the job is settled", func() bool { return tr.commitment(job).State.Settled() })
 		require.Zero(t, y.crane.started("job"))
+	})
+}
+
+// ahead is a wall clock that is a day fast.
+type ahead struct{ env.Clock }
+
+func (c ahead) Now() time.Time { return c.Clock.Now().Add(24 * time.Hour) }
+
+func TestATractorsWrongClockMakesNoCommitmentOverdue(t *testing.T) {
+	inYard(t, 75, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg := tr.config()
+		cfg.Env.Clock = ahead{cfg.Env.Clock}
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.awaitHolding()
+		call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(time.Hour))}
+		require.False(t, tr.awaitState(tr.call("job", call).Commitments[0], fulfilled).Overdue)
 	})
 }

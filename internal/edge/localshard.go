@@ -239,6 +239,13 @@ func (s localShard) MayRelease() bool {
 	return may
 }
 
+// SiteTime implements host.Provisional. It goes on from the last page of the inbox, so it is past any deadline that a page told of.
+func (s localShard) SiteTime() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.UnixMilli(s.inboxTime())
+}
+
 // AwaitStart implements host.Provisional.
 func (s localShard) AwaitStart(ctx context.Context, release *tesselv1.Release) bool {
 	return s.await(ctx, func() bool {

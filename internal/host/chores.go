@@ -119,5 +119,13 @@ func (a *incarnation) NewID(run uint64) string {
 	return string(strconv.AppendUint(id, a.table.host.lastCommitment.Add(1), 10))
 }
 
+// SiteTime implements decide.Host.
+func (a *incarnation) SiteTime(own time.Time) time.Time {
+	if p := a.table.host.provisional; p != nil {
+		return p.SiteTime()
+	}
+	return own
+}
+
 // OutboxFull implements decide.Host.
 func (a *incarnation) OutboxFull() bool { return a.before(a.outboxFullUntil) }

@@ -14,6 +14,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/host"
 )
 
+// stuckFor outlasts each test's checks. It is short, since the rig's ticks make fake time cost real time.
+const stuckFor = 3 * time.Minute
+
+var sticks = script{Sleep: stuckFor}
+
 func TestRebuildsThatHangStopOnlyTheirOwnSubjects(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		const subjects = 100
@@ -25,7 +30,7 @@ func TestRebuildsThatHangStopOnlyTheirOwnSubjects(t *testing.T) {
 		s.fence(a, true)
 
 		var applied atomic.Int64
-		b := s.start("b", func(cfg *host.Config) { cfg.Kinds[0].Kind = scripted{applyTakes: time.Hour, applied: &applied} })
+		b := s.start("b", func(cfg *host.Config) { cfg.Kinds[0].Kind = scripted{applyTakes: stuckFor, applied: &applied} })
 		var calls []pending
 		for i := range subjects {
 			calls = append(calls, b.begin(script{}.to(fmt.Sprint(box, i))))
@@ -41,7 +46,7 @@ func TestRebuildsThatHangStopOnlyTheirOwnSubjects(t *testing.T) {
 		requireCode(t, refusal.Stopped, b.send(script{}.to(box+"0")))
 		require.EqualValues(t, subjects, applied.Load(), "each try would cost a goroutine")
 		require.EqualValues(t, subjects, b.Stalled().HungHandlers)
-		pass(time.Hour)
+		pass(stuckFor)
 		require.Zero(t, b.Stalled().HungHandlers)
 	})
 }
@@ -61,7 +66,7 @@ func TestALongRebuildThatGetsOnIsNotGivenUp(t *testing.T) {
 	})
 }
 
-// mute is a kind whose states take an hour to encode.
+// mute is a kind whose states take minutes to encode.
 type mute struct {
 	scripted
 	encoded *atomic.Int64
@@ -76,7 +81,7 @@ func (k mute) New() kind.State { return muteState{k.scripted.New(), k.encoded} }
 
 func (s muteState) Snapshot() (uint32, []byte, error) {
 	s.encoded.Add(1)
-	time.Sleep(time.Hour)
+	time.Sleep(stuckFor)
 	return s.State.Snapshot()
 }
 
@@ -100,14 +105,14 @@ func TestAnEncoderThatHangsHoldsItsSubjectOnlyOnce(t *testing.T) {
 			n.Close()
 			s.fence(n, true)
 		}
-		pass(time.Hour)
+		pass(stuckFor)
 	})
 }
 
 func TestAnOperatorsMoveWaitsLittleForAHungHandler(t *testing.T) {
 	for name, hang := range map[string]func(*node){
-		"of a request": func(a *node) { a.begin(hangs.to(box)) },
-		"of a timer":   func(a *node) { a.save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, hangs)}}) },
+		"of a request": func(a *node) { a.begin(sticks.to(box)) },
+		"of a timer":   func(a *node) { a.save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, sticks)}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
@@ -118,7 +123,7 @@ func TestAnOperatorsMoveWaitsLittleForAHungHandler(t *testing.T) {
 				s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "b"}}}})
 				pass(2 * time.Second)
 				holder := s.describe(box).Holder
-				pass(hangs.Sleep)
+				pass(stuckFor)
 				require.Nil(t, holder)
 			})
 		})

@@ -41,12 +41,12 @@ func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
 func TestAMoveToAnyServerWaitsLittleBehindAHungTimer(t *testing.T) {
 	knownbug.Expect(t, "the move waits for the handler")
 	run(t, func(t *testing.T, s *site) {
-		s.start("a").save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, hangs)}})
+		s.start("a").save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, sticks)}})
 		pass(time.Second)
 		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: new(tesselv1.HandOver)}}})
 		pass(2 * time.Second)
 		d := s.describe(box)
-		pass(hangs.Sleep)
+		pass(stuckFor)
 		require.True(t, d.Holder == nil || d.Epoch > 1, "the move waits for the handler")
 	})
 }

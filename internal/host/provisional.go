@@ -20,6 +20,8 @@ type Provisional interface {
 	// AwaitStart returns true once the shard has saved a release and the run's
 	// lease holds. It returns false only when ctx ends.
 	AwaitStart(ctx context.Context, release *tesselv1.Release) bool
+	// SiteTime is a time that the site's clock has reached. The host's own may be wrong by any amount.
+	SiteTime() time.Time
 	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
 	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
 }

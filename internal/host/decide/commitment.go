@@ -93,7 +93,7 @@ func (d *Draft) settle(id string, settlement *tesselv1.Settlement) {
 // flagIfLate is for a commitment that is about to be settled, perhaps ahead of the shard's notice that it is overdue.
 func (d *Draft) flagIfLate(c *tesselv1.Commitment) {
 	deadline := c.GetPromise().GetDeadline()
-	if deadline == nil || c.Overdue || c.OpenedAt == d.step.Entry.Position || !d.now.After(deadline.AsTime()) {
+	if deadline == nil || c.Overdue || c.OpenedAt == d.step.Entry.Position || !d.host.SiteTime(d.now).After(deadline.AsTime()) {
 		return
 	}
 	d.bytes += changeBytes

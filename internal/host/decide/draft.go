@@ -29,6 +29,8 @@ type Host interface {
 	RunEnding(run uint64) bool
 	// InboxTime is the time by which queued requests expire.
 	InboxTime() time.Time
+	// SiteTime is the time by which deadlines pass, when the host's clock shows own.
+	SiteTime(own time.Time) time.Time
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.
