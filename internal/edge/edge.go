@@ -239,6 +239,6 @@ func (t *Tractor) standing() *pb.TractorLink {
 	return &pb.TractorLink{
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
-		HungHandlers: t.code.hungHandlers(),
+		HungHandlers: t.code.hungHandlers(), LostToRestore: l.lostToRestore(),
 	}
 }

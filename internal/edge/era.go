@@ -32,3 +32,8 @@ func (t *Tractor) currentRoutes() *tesselv1.Routes {
 	t.routes.hear(era)
 	return t.routes.Load()
 }
+
+// lostToRestore reports whether a restore, and no takeover before it, ended the tractor's chain.
+func (l *ledger) lostToRestore() bool {
+	return l.mirror == nil && l.head > 0 && l.heardFloor > l.epochFloor && !l.lostEarlier
+}

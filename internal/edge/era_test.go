@@ -69,3 +69,21 @@ func TestARequestThatATractorSendsWithoutAnIDCanBeRetried(t *testing.T) {
 		require.Equal(t, []string{"once"}, tr.events())
 	})
 }
+
+func TestATractorThatUndockedAfterTheBackupGetsItsSubjectBack(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		file := y.Backup()
+		tr.undock()
+		tr.awaitHolding()
+
+		y.Restore(file)
+		tr.await("it holds the subject", func() bool { return tr.describe().Holder.IsTractor() })
+		tr.awaitHolding().dock()
+		tr.awaitAshore()
+		time.Sleep(time.Minute)
+		require.False(t, tr.Status().Holds, "a dock after the restore stands")
+	})
+}

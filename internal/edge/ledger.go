@@ -51,6 +51,8 @@ type ledger struct {
 	inboxBehind bool
 	// heardFloor is the site's latest word on which history it has.
 	heardFloor uint64
+	// lostEarlier says that the site still had the history of the last base when the tractor had no chain.
+	lostEarlier bool
 }
 
 // durable is what the spool's records add up to.
@@ -240,6 +242,9 @@ func (l *ledger) askBase() *pb.GetBase {
 func (l *ledger) noteFloor(floor uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if floor == l.epochFloor {
+		l.lostEarlier = l.mirror == nil
+	}
 	if l.heardFloor = floor; l.trusted() && floor > l.epochFloor {
 		l.restored = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)

@@ -392,8 +392,10 @@ type TractorLink struct {
 	// For its subject's kind alone. It is sent when a link comes into use, and only some of a server's reports repeat it.
 	Code *tesselv1.Code `protobuf:"bytes,77,opt,name=code,proto3" json:"code,omitempty"`
 	// As in tessel.v1.TractorStatus.
-	CannotRead    string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
-	HungHandlers  uint32 `protobuf:"varint,11,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
+	CannotRead   string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
+	HungHandlers uint32 `protobuf:"varint,11,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
+	// It held its subject until its site was restored, whatever the backup says.
+	LostToRestore bool `protobuf:"varint,220,opt,name=lost_to_restore,json=lostToRestore,proto3" json:"lost_to_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +526,13 @@ func (x *TractorLink) GetHungHandlers() uint32 {
 		return x.HungHandlers
 	}
 	return 0
+}
+
+func (x *TractorLink) GetLostToRestore() bool {
+	if x != nil {
+		return x.LostToRestore
+	}
+	return false
 }
 
 // TractorLinks is a server's report of all the links in use that it has.
@@ -1314,7 +1323,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
-	"\bsuspects\x18e \x03(\tR\bsuspects\"\xa9\x03\n" +
+	"\bsuspects\x18e \x03(\tR\bsuspects\"\xd2\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1334,7 +1343,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
 	"cannotRead\x12#\n" +
-	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\"v\n" +
+	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12'\n" +
+	"\x0flost_to_restore\x18\xdc\x01 \x01(\bR\rlostToRestore\"v\n" +
 	"\fTractorLinks\x121\n" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +

@@ -164,6 +164,7 @@ func (m *TractorLink) CloneVT() *TractorLink {
 	r.Version = m.Version
 	r.CannotRead = m.CannotRead
 	r.HungHandlers = m.HungHandlers
+	r.LostToRestore = m.LostToRestore
 	if rhs := m.Code; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Code }); ok {
 			r.Code = vtpb.CloneVT()
@@ -929,6 +930,18 @@ func (m *TractorLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostToRestore {
+		i--
+		if m.LostToRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.CannotRead) > 0 {
 		i -= len(m.CannotRead)
@@ -2070,6 +2083,9 @@ func (m *TractorLink) SizeVT() (n int) {
 	l = len(m.CannotRead)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostToRestore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3624,6 +3640,26 @@ func (m *TractorLink) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CannotRead = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostToRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostToRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6505,6 +6541,26 @@ func (m *TractorLink) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CannotRead = stringValue
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostToRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LostToRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
