@@ -226,8 +226,13 @@ func (a *auditor) audit(ctx context.Context) error {
 			}
 			a.scrubDue = now + time.Duration(info.Bytes/scrubRate)*time.Second
 		}
-		if info := s.all[rand.N(s.archived)]; !a.isBad(info) {
-			a.sample = a.Name(info)
+		// An index that is there says nothing of the entries. A shard's first segment is none.
+		i := rand.N(s.archived)
+		for s.all[i].Level > 0 {
+			i--
+		}
+		if !a.isBad(s.all[i]) {
+			a.sample = a.Name(s.all[i])
 		}
 	}
 	a.probeDue = now + probeEvery
