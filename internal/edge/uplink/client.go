@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,12 @@ const (
 	rideTicks = 4
 	// hangUpTicks later, a silent link is dialled anew, since TCP may take minutes to notice that the network is back.
 	hangUpTicks = 10
+
+	// A stall is a link that falls silent with a call open. A lost network causes two, one for each link. More mean that a packet may
+	// take longer than the patience, so the third adds firstSlack ticks to that, and each later one doubles them, up to a server's own wait.
+	outageStalls = 2
+	firstSlack   = 25
+	maxStalls    = outageStalls + 3
 
 	firstRedial = 50 * time.Millisecond
 	longRedial  = 2 * time.Second
@@ -64,6 +71,8 @@ type Client struct {
 	lastTag     uint64
 	patience    int
 	ticks       int
+	// stalls counts those since a session was last calm. promptTicks is for how long the present one has been.
+	stalls, promptTicks int
 	// gapTicks counts the ticks since the last session ended, or since the start.
 	gapTicks int
 	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
@@ -182,6 +191,34 @@ func (c *Client) watch(ctx context.Context) {
 		}
 		c.choose()
 		c.countGap()
+		c.forgetStalls()
 		c.mu.Unlock()
+	}
+}
+
+// stall notes one. If it may be the network that is slow, the links start anew, or what earlier sessions left in them would go first.
+func (c *Client) stall() {
+	if c.stalls, c.promptTicks = min(maxStalls, c.stalls+1), 0; c.stalls > outageStalls {
+		for _, l := range c.links {
+			l.end(errors.New("the network is too slow for what the link has yet to send"))
+		}
+	}
+}
+
+// slack is how many ticks longer a link may be quiet, since quicker ones got nothing across.
+func (c *Client) slack() int {
+	if c.stalls <= outageStalls {
+		return 0
+	}
+	return firstSlack << (c.stalls - outageStalls - 1)
+}
+
+// forgetStalls takes the slack away once a session has had no need of it for a while.
+func (c *Client) forgetStalls() {
+	if c.promptTicks++; c.session == nil || c.session.link.quiet >= minPatience {
+		c.promptTicks = 0
+	}
+	if c.promptTicks >= calmTicks {
+		c.stalls = 0
 	}
 }

@@ -80,10 +80,13 @@ func (l *link) tick() {
 	if l.quiet++; l.heard.Swap(false) || !waiting {
 		l.quiet = 0
 	}
-	switch patience := l.client.patience + sending/bytesPerTick; {
+	switch patience := l.client.patience + l.client.slack() + sending/bytesPerTick; {
 	case l.quiet >= patience+hangUpTicks:
 		l.end(errors.New("the server is silent"))
 	case l.quiet >= patience:
+		if l.inUse() && len(l.client.session.calls) > 0 {
+			l.client.stall()
+		}
 		l.lively = false
 	}
 	if l.sinceBeat++; l.lively && time.Duration(l.sinceBeat+1)*tick > every {
