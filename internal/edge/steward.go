@@ -134,7 +134,7 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 		l.changed.Fire()
 	case l.head == l.saved:
 		lost = true
-		l.lose(true)
+		l.lose(l.heldByTwin(result))
 	default:
 		// Only the upload can tell which of the steps were saved in time.
 		l.leaseUntil = 0
@@ -146,6 +146,10 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 	}
 	return nil
 }
+
+// heldByTwin reports whether a denial says that another run of this tractor has the subject. Only then must this one stand by.
+// After a takeover the shard keeps it out, and a later holder of its name may well be its own earlier self.
+func (l *ledger) heldByTwin(denied *pb.Result) bool { return denied.Holder == l.Name }
 
 // still reports whether the epoch of an earlier glance goes on.
 func (l *ledger) still(then glance) bool {
@@ -203,7 +207,11 @@ func (s *steward) seek(ctx context.Context, now glance) (time.Duration, error) {
 	case holder == nil && s.code.cannotRead() != "":
 		return s.cfg.Lease / renewals, nil
 	case holder == nil && (authority.GetPinnedTo() == s.cfg.Name || authority.GetEpoch() == 0 && authority.GetPinnedTo() == ""):
-	case !holder.IsTractor() || holder.Name != s.cfg.Name || now.ousted:
+	case !holder.IsTractor() || holder.Name != s.cfg.Name:
+		s.twinSince = time.Time{}
+		return s.cfg.Lease / renewals, nil
+	case now.ousted:
+		s.cfg.Log.Warn("this tractor stands by, since another run of its name took its subject; if that one is gone, take the subject over and undock it")
 		s.twinSince = time.Time{}
 		return s.cfg.Lease / renewals, nil
 	case !standing.HolderSilent && !s.ledger.vouchesFor(holder):

@@ -251,7 +251,7 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 			l.setQuiet(result.QuietMs)
 		}
 		if lost {
-			l.lose(ousts(b.Entries[count], result))
+			l.lose(l.ousts(b.Entries[count], result))
 		}
 	}
 	l.synced = b.end
@@ -270,8 +270,11 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 	return lost, l.takeReleaseWish()
 }
 
-// ousts tells a run that was fenced from a chain that is merely broken: an old disk's first new entry begins an epoch.
-func ousts(denied []byte, result *pb.Result) bool {
+// ousts tells a run that a twin has fenced from an old disk. That one's first new entry begins an epoch, and its older ones are saved or listed already.
+func (l *ledger) ousts(denied []byte, result *pb.Result) bool {
 	var entry tesselv1.Entry
-	return entry.UnmarshalVTUnsafe(denied) == nil && entry.Begin == nil && result.Verdict != pb.Verdict_BROKEN_CHAIN
+	if entry.UnmarshalVTUnsafe(denied) != nil || entry.Begin != nil || result.ListedBefore && entry.Run != l.run {
+		return false
+	}
+	return result.Verdict != pb.Verdict_BROKEN_CHAIN && l.heldByTwin(result)
 }

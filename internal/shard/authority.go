@@ -31,6 +31,20 @@ func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
 	return authority
 }
 
+// WhereaboutsOf is what a leader's own move must name. The epoch is not enough, since a takeover or hand-over leaves that as it is.
+func WhereaboutsOf(a *pb.Authority) *pb.Whereabouts {
+	return &pb.Whereabouts{Holder: a.Holder.GetId(), PinnedTo: a.PinnedTo, LastPin: a.LastPin}
+}
+
+// overtaken reports whether a subject no longer stands as it did when a move was decided on.
+func (m *Machine) overtaken(subject string, seen *pb.Whereabouts) bool {
+	if seen == nil || checkSubject(subject) != nil {
+		return false
+	}
+	now := WhereaboutsOf(m.authority(m.head(subject).SubjectRow))
+	return now.Holder != seen.Holder || now.PinnedTo != seen.PinnedTo || now.LastPin != seen.LastPin
+}
+
 // deny answers a run that may not write, with who may.
 func (v *view) deny(h *head, run uint64, format string, args ...any) *pb.Result {
 	now := v.authority(h.SubjectRow)

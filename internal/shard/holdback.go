@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -25,7 +26,15 @@ func (d *draft) holdBack() *pb.Result {
 
 // behindHeldBack reports whether a denied entry may only have overtaken one that was held back.
 // While it salvages, a tractor of the first release can mark such an upload as anchored.
-func (m *Machine) behindHeldBack(h *head, denied []byte, why pb.Verdict) bool {
+func (m *Machine) behindHeldBack(h *head, u *pb.Upload, denied []byte, why pb.Verdict) bool {
+	if u.AnchorsTruly || m.format >= 4 && !m.mayFollowHolder(h, listable(denied)) {
+		return false
+	}
 	crowded := usage{h.OutboxItems, h.OutboxBytes}.overHalf(usage{limits.OutboxItems, limits.OutboxBytes})
 	return !m.firstRules && crowded && why != pb.Verdict_RUN_ENDED && listable(denied).GetPosition() > h.position+1
+}
+
+// mayFollowHolder reports whether an entry can descend from a step of the tractor that holds the subject. No other step is held back.
+func (m *Machine) mayFollowHolder(h *head, entry *tesselv1.Entry) bool {
+	return m.live[h.Run].GetHost().IsTractor() && (entry.GetEpoch() > h.Epoch || entry.GetEpoch() == h.Epoch && entry.GetRun() == h.Run)
 }

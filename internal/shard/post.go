@@ -15,6 +15,8 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		return m.postRequest(p)
 	case p.Item.GetMove() != nil && p.Token != 0:
 		return refuse(m.underToken(p.Subject, p.Token, func(*pb.DecisionRow) *tesselv1.Refusal { return m.postMove(p.Subject, p.Item) }))
+	case p.Item.GetMove() != nil && m.overtaken(p.Subject, p.Seen):
+		return refuse(refusal.New(refusal.Moving, "%s was moved or taken over meanwhile", p.Subject))
 	case p.Item.GetMove() != nil:
 		return refuse(m.postMove(p.Subject, p.Item))
 	}

@@ -25,7 +25,7 @@ func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
 		return wrongState("%s is under epoch %d, not %d", t.Subject, h.Epoch, t.Epoch)
 	case t.Token != 0:
 		return m.underToken(t.Subject, t.Token, func(row *pb.DecisionRow) *tesselv1.Refusal { return m.operatorsTakeover(h, t, row) })
-	case t.Epoch < h.Epoch:
+	case t.Epoch < h.Epoch, m.overtaken(t.Subject, t.Seen):
 		return nil
 	default:
 		return m.plainTakeover(h, t)

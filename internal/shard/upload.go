@@ -37,13 +37,16 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		}
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
 			answer.SavedEntries, answer.Spared = uint32(i), spared
-			if answer.HeldBack || m.behindHeldBack(h, entry, answer.Verdict) {
+			if answer.HeldBack || m.behindHeldBack(h, u, entry, answer.Verdict) {
 				return answer
 			}
 			if !u.Anchored || slices.ContainsFunc(u.Entries[i:], func(raw []byte) bool { return listable(raw) == nil }) {
 				return answer
 			}
 			answer.Listed = true
+			if m.format >= 4 {
+				_, answer.ListedBefore = m.get(rejectedKey(h.subject, listable(entry), chain.Next(previous, entry)))
+			}
 			m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
 			result = answer
 			break
@@ -101,7 +104,7 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		if run := m.run(entry.Run); !run.GetEnded() && (run == nil || run.Host.IsTractor()) {
 			m.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")
 		}
-		key := append(rejectedTable.of(h.subject).number(entry.Epoch).number(entry.Position), hash[:numberBytes]...)
+		key := rejectedKey(h.subject, entry, hash)
 		if _, repeat := m.get(key); repeat || onlyBegins(entry) {
 			continue
 		}
@@ -112,6 +115,10 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		}
 	}
 	m.save(h)
+}
+
+func rejectedKey(subject string, entry *tesselv1.Entry, hash chain.Hash) rowKey {
+	return append(rejectedTable.of(subject).number(entry.Epoch).number(entry.Position), hash[:numberBytes]...)
 }
 
 // onlyBegins reports whether nothing would be lost with an entry.

@@ -734,9 +734,11 @@ type Upload struct {
 	Entries      [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The tractor has a verdict on all earlier entries. So one that the shard
 	// denies has not overtaken any, and is rejected for good, with those after it.
-	Anchored bool               `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
-	Snapshot *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Reports  []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	Anchored bool `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
+	// The server's word that the tractor is not of the first release, which could set `anchored` too soon.
+	AnchorsTruly bool               `protobuf:"varint,240,opt,name=anchors_truly,json=anchorsTruly,proto3" json:"anchors_truly,omitempty"`
+	Snapshot     *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reports      []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The name in the sender's credential, if it has one. It may speak only for that tractor's runs.
 	Tractor       string `protobuf:"bytes,7,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -797,6 +799,13 @@ func (x *Upload) GetEntries() [][]byte {
 func (x *Upload) GetAnchored() bool {
 	if x != nil {
 		return x.Anchored
+	}
+	return false
+}
+
+func (x *Upload) GetAnchorsTruly() bool {
+	if x != nil {
+		return x.AnchorsTruly
 	}
 	return false
 }
@@ -882,7 +891,9 @@ type Post struct {
 	// For what a caller waits for: a request, a ruling or a wish to cancel.
 	Validity *Validity `protobuf:"bytes,3,opt,name=validity,proto3" json:"validity,omitempty"`
 	// For an operator's move; see Tokens.
-	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// For a leader's own move.
+	Seen          *Whereabouts `protobuf:"bytes,240,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +956,76 @@ func (x *Post) GetToken() uint64 {
 	return 0
 }
 
+func (x *Post) GetSeen() *Whereabouts {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+// Whereabouts is where a subject stood when a leader decided to move it. The move does nothing if that has changed.
+type Whereabouts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if it was vacant.
+	Holder uint64 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// As in Authority.
+	PinnedTo      string `protobuf:"bytes,2,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
+	LastPin       string `protobuf:"bytes,3,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Whereabouts) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetPinnedTo() string {
+	if x != nil {
+		return x.PinnedTo
+	}
+	return ""
+}
+
+func (x *Whereabouts) GetLastPin() string {
+	if x != nil {
+		return x.LastPin
+	}
+	return ""
+}
+
 // Unpark has all of a subject's parked work tried at once, or else has one item discarded.
 type Unpark struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -961,7 +1042,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1054,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1067,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unpark) GetSubject() string {
@@ -1038,7 +1119,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1131,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1144,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Validity) GetFromMs() uint64 {
@@ -1107,7 +1188,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1200,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1213,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -1196,7 +1277,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1289,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1302,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -1277,7 +1358,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1370,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1383,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1337,14 +1418,18 @@ type Takeover struct {
 	// The operator named no epoch, so `epoch` is the one that the server found.
 	Current bool `protobuf:"varint,8,opt,name=current,proto3" json:"current,omitempty"`
 	// If the operator gave no token either: a digest of the call, which alone can tell a repeat.
-	Unnamed       uint64 `protobuf:"fixed64,9,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Unnamed uint64 `protobuf:"fixed64,9,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// For a leader's own takeover.
+	Seen *Whereabouts `protobuf:"bytes,240,opt,name=seen,proto3" json:"seen,omitempty"`
+	// For an operator's: those of the subject's docked runs that its shard's leader does not hear.
+	SilentRuns    []uint64 `protobuf:"fixed64,241,rep,packed,name=silent_runs,json=silentRuns,proto3" json:"silent_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1441,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1454,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1435,6 +1520,20 @@ func (x *Takeover) GetUnnamed() uint64 {
 	return 0
 }
 
+func (x *Takeover) GetSeen() *Whereabouts {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Takeover) GetSilentRuns() []uint64 {
+	if x != nil {
+		return x.SilentRuns
+	}
+	return nil
+}
+
 // Parcels is the front of one of a subject's outgoing queues. It has one queue
 // for each subject that it writes to, and one for each key that it claims.
 type Parcels struct {
@@ -1462,7 +1561,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1573,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1586,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -1594,7 +1693,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1705,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1718,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyHolder) GetKey() string {
@@ -1662,7 +1761,7 @@ type HolderWord struct {
 
 func (x *HolderWord) Reset() {
 	*x = HolderWord{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1773,7 @@ func (x *HolderWord) String() string {
 func (*HolderWord) ProtoMessage() {}
 
 func (x *HolderWord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1786,7 @@ func (x *HolderWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
 func (*HolderWord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HolderWord) GetOf() *KeyHolder {
@@ -1715,7 +1814,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1826,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1839,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EraStart) GetFloor() uint64 {
@@ -1772,7 +1871,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1883,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1896,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Marks) GetLast() []*Parcel {
@@ -1846,7 +1945,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1957,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1970,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -1995,7 +2094,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2106,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2119,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -2126,6 +2225,8 @@ type Result struct {
 	SavedEntries uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
 	// For an Upload that is denied: all its other entries are listed as rejected. Without this the tractor must keep them.
 	Listed bool `protobuf:"varint,13,opt,name=listed,proto3" json:"listed,omitempty"`
+	// With that: the first of them was listed already.
+	ListedBefore bool `protobuf:"varint,240,opt,name=listed_before,json=listedBefore,proto3" json:"listed_before,omitempty"`
 	// For an Upload that is denied: it only has to wait for room in its subject's outbox.
 	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For an Upload: the positions of saved failures that are not their requests' results, since a copy was queued.
@@ -2145,7 +2246,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2258,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2271,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -2264,6 +2365,13 @@ func (x *Result) GetListed() bool {
 	return false
 }
 
+func (x *Result) GetListedBefore() bool {
+	if x != nil {
+		return x.ListedBefore
+	}
+	return false
+}
+
 func (x *Result) GetHeldBack() bool {
 	if x != nil {
 		return x.HeldBack
@@ -2324,7 +2432,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2444,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2457,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sending) GetSite() string {
@@ -2455,23 +2563,29 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x124\n" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\x12\x18\n" +
-	"\agranted\x18\x06 \x01(\tR\agranted\"\xf5\x01\n" +
+	"\agranted\x18\x06 \x01(\tR\agranted\"\x9b\x02\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x1a\n" +
-	"\banchored\x18\x04 \x01(\bR\banchored\x12/\n" +
+	"\banchored\x18\x04 \x01(\bR\banchored\x12$\n" +
+	"\ranchors_truly\x18\xf0\x01 \x01(\bR\fanchorsTruly\x12/\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12+\n" +
 	"\areports\x18\x06 \x03(\v2\x11.tessel.v1.ReportR\areports\x12\x18\n" +
 	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\x96\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\xc8\x01\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
 	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
 	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\"\xb9\x01\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\x120\n" +
+	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\"]\n" +
+	"\vWhereabouts\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x1b\n" +
+	"\tpinned_to\x18\x02 \x01(\tR\bpinnedTo\x12\x19\n" +
+	"\blast_pin\x18\x03 \x01(\tR\alastPin\"\xb9\x01\n" +
 	"\x06Unpark\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
@@ -2503,7 +2617,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"keeps_pins\x18o \x01(\bR\tkeepsPins\"R\n" +
 	"\tFireTimer\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12+\n" +
-	"\x05timer\x18\x02 \x01(\v2\x15.tessel.v1.FiredTimerR\x05timer\"\xe7\x01\n" +
+	"\x05timer\x18\x02 \x01(\v2\x15.tessel.v1.FiredTimerR\x05timer\"\xbb\x02\n" +
 	"\bTakeover\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -2514,7 +2628,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"ifAwaiting\x12\x14\n" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x18\n" +
 	"\acurrent\x18\b \x01(\bR\acurrent\x12\x18\n" +
-	"\aunnamed\x18\t \x01(\x06R\aunnamed\"\xbc\x02\n" +
+	"\aunnamed\x18\t \x01(\x06R\aunnamed\x120\n" +
+	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12 \n" +
+	"\vsilent_runs\x18\xf1\x01 \x03(\x06R\n" +
+	"silentRuns\"\xbc\x02\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -2566,7 +2683,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xcd\x05\n" +
+	"\vdestination\"\xf3\x05\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -2581,7 +2698,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
-	"\x06listed\x18\r \x01(\bR\x06listed\x12\x1b\n" +
+	"\x06listed\x18\r \x01(\bR\x06listed\x12$\n" +
+	"\rlisted_before\x18\xf0\x01 \x01(\bR\flistedBefore\x12\x1b\n" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x17\n" +
 	"\x06spared\x18\xc9\x01 \x03(\x04R\x06spared\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
@@ -2619,7 +2737,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -2629,86 +2747,89 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Upload)(nil),                        // 5: tessel.cluster.Upload
 	(*SaveSnapshot)(nil),                  // 6: tessel.cluster.SaveSnapshot
 	(*Post)(nil),                          // 7: tessel.cluster.Post
-	(*Unpark)(nil),                        // 8: tessel.cluster.Unpark
-	(*Validity)(nil),                      // 9: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 10: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 11: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 12: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 13: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 14: tessel.cluster.Parcels
-	(*KeyHolder)(nil),                     // 15: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 16: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 17: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 18: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 19: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 20: tessel.cluster.Delivered
-	(*Result)(nil),                        // 21: tessel.cluster.Result
-	(*Sending)(nil),                       // 22: tessel.cluster.Sending
-	(*Slice)(nil),                         // 23: tessel.cluster.Slice
-	(*Segment)(nil),                       // 24: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 25: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 26: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 27: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 28: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),             // 29: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 30: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 31: tessel.v1.InboxItem
-	(*tesselv1.Refusal)(nil),              // 32: tessel.v1.Refusal
-	(*tesselv1.FiredTimer)(nil),           // 33: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 34: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 35: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 36: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 37: tessel.v1.DecisionToken
+	(*Whereabouts)(nil),                   // 8: tessel.cluster.Whereabouts
+	(*Unpark)(nil),                        // 9: tessel.cluster.Unpark
+	(*Validity)(nil),                      // 10: tessel.cluster.Validity
+	(*Confirm)(nil),                       // 11: tessel.cluster.Confirm
+	(*Fence)(nil),                         // 12: tessel.cluster.Fence
+	(*FireTimer)(nil),                     // 13: tessel.cluster.FireTimer
+	(*Takeover)(nil),                      // 14: tessel.cluster.Takeover
+	(*Parcels)(nil),                       // 15: tessel.cluster.Parcels
+	(*KeyHolder)(nil),                     // 16: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                    // 17: tessel.cluster.HolderWord
+	(*EraStart)(nil),                      // 18: tessel.cluster.EraStart
+	(*Marks)(nil),                         // 19: tessel.cluster.Marks
+	(*Parcel)(nil),                        // 20: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 21: tessel.cluster.Delivered
+	(*Result)(nil),                        // 22: tessel.cluster.Result
+	(*Sending)(nil),                       // 23: tessel.cluster.Sending
+	(*Slice)(nil),                         // 24: tessel.cluster.Slice
+	(*Segment)(nil),                       // 25: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 26: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 27: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 28: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 29: tessel.cluster.Trial
+	(*tesselv1.Snapshot)(nil),             // 30: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 31: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 32: tessel.v1.InboxItem
+	(*tesselv1.Refusal)(nil),              // 33: tessel.v1.Refusal
+	(*tesselv1.FiredTimer)(nil),           // 34: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 35: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 36: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 37: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 38: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	23, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	24, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	24, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	25, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	25, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	26, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	4,  // 4: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 5: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	7,  // 6: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	10, // 7: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	11, // 8: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	13, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	14, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	20, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	26, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	11, // 7: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	12, // 8: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	14, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	15, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	21, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	27, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 13: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	27, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	8,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	28, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	12, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	22, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	9,  // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	29, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	30, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	29, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	31, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	9,  // 24: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	32, // 25: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	9,  // 26: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	33, // 27: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	19, // 28: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	17, // 29: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	16, // 30: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	15, // 31: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	19, // 32: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	34, // 33: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	35, // 34: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 35: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	32, // 36: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	36, // 37: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	20, // 38: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	15, // 39: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	37, // 40: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	25, // 41: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	18, // 42: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	9,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	29, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	13, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	23, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	10, // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	30, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	31, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	30, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	32, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	10, // 24: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	8,  // 25: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	33, // 26: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	10, // 27: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	34, // 28: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	8,  // 29: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	20, // 30: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	18, // 31: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	17, // 32: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	16, // 33: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	20, // 34: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	35, // 35: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	36, // 36: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 37: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	33, // 38: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	37, // 39: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	21, // 40: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	16, // 41: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	38, // 42: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	26, // 43: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	19, // 44: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -2740,16 +2861,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Sending)(nil),
 		(*Command_ArchiveMarked)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[13].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[14].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[18].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[19].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[19].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[20].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -2759,7 +2880,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -22,6 +23,7 @@ type caller struct {
 	subject  string
 	shard    uint32
 	onCredit bool
+	version  uint32
 }
 
 // serve starts a call. An error ends the link.
@@ -67,13 +69,14 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 		if inner.Upload.GetSubject() != from.subject {
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
-		refused = checkSizes(inner.Upload)
+		refused, inner.Upload.AnchorsTruly = checkSizes(inner.Upload), from.version > version.First
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
 		return nil
 	case *pb.Command_Confirm, *pb.Command_Fence:
 	default:
-		return refusal.New(refusal.Forbidden, "a tractor may not send that command")
+		// The on-board API forwards what its callers ask for, so this is no fault of the link.
+		refused = refusal.New(refusal.Forbidden, "a tractor may not send that command; ask a server")
 	}
 	if refused == nil {
 		l.submit(from.shard, c, from.onCredit, answer)

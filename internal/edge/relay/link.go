@@ -193,7 +193,7 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 		down.Tag = tag
 		l.send(down)
 	}
-	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer); err != nil {
+	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit, tractor.Version}, answer); err != nil {
 		q.give(1, size)
 	}
 	return err
@@ -231,7 +231,7 @@ func (l *link) beat(now time.Duration, ledAt []time.Duration) {
 	trickling := l.wire.Trickling()
 	l.mu.Lock()
 	if trickling {
-		l.heardAt = now
+		l.heardAt, l.usedAt = now, now
 	}
 	owed, dead, used := l.calls > 0 && !l.spoke, now-l.heardAt > deadAfter, l.tractor != nil && now-l.usedAt <= unusedAfter
 	stranded := used && now-ledAt[l.shard] > strandedAfter

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // needs is empty if the store has failed, which the store reports.
@@ -52,7 +53,8 @@ func (r *Replica) offer(link *pb.TractorLink, now *pb.Authority) {
 func (r *Replica) bringAshore(link *pb.TractorLink, now *pb.Authority) {
 	if r.hasReader(link.Subject) {
 		reason := refusal.Clip(fmt.Sprintf("%s cannot read it: %s", link.Name, link.CannotRead))
-		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, Reason: reason}}})
+		ashore := &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, Reason: reason, Seen: shard.WhereaboutsOf(now)}
+		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: ashore}})
 	}
 }
 

@@ -101,12 +101,13 @@ func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
 	if now.Holder == nil && r.Roster.View().Choose(link.Subject, id.Kind, "") == "" {
 		// No host could hand it over. The reason tells this takeover from a repeat of an earlier one.
 		reason := fmt.Sprintf("%s is back, on link %x-%d", link.Name, link.Boot, link.Attachment)
-		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, To: link.Name, Reason: reason}}})
+		back := &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, To: link.Name, Reason: reason, Seen: shard.WhereaboutsOf(now)}
+		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: back}})
 		return
 	}
 	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: link.Name, Reason: link.Name + " is linked"}}
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: wish}}
-	r.propose(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: link.Subject, Item: item}}})
+	r.propose(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: link.Subject, Item: item, Seen: shard.WhereaboutsOf(now)}}})
 }
 
 // withHearsay adds to an answer what only the fleet and the leader's clocks know.
