@@ -47,7 +47,7 @@ func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 	if spoolWillDo {
 		ask = t.askOnce
 	}
-	answer, err := ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, WaitMs: uint32(patience.Milliseconds())})
+	answer, err := ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, Reader: true, WaitMs: uint32(patience.Milliseconds())})
 	page := answer.GetJournal()
 	if refusal.Is(err, refusal.Offline) && spoolWillDo {
 		page, err = own.savedPage(req)

@@ -4,6 +4,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 func commitmentKey(subject, id string) rowKey { return keyRoom().commitment(subject, id) }
@@ -208,6 +209,9 @@ func (m *Machine) indexCommitment(h *head, e *edit[pb.CommitmentRow]) {
 		m.put(openedTable.of(h.subject).number(e.after.Ordinal), []byte(e.name))
 	}
 	m.moveIndex(keyRoom().unsettled(e.before), keyRoom().unsettled(e.after), []byte(e.name))
+	if !isUnsettled(e.after) {
+		m.applied.Settled = append(m.applied.Settled, subject.HashOf(e.name))
+	}
 	m.indexForLists(e)
 	m.moveIndex(keyRoom().release(e.before), keyRoom().release(e.after), nil)
 	m.moveAlarm(deadlineKey(e.before), deadlineKey(e.after), 0)

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // maxCommandBytes leaves room for the largest snapshot, and bounds every row.
@@ -28,6 +29,8 @@ type Applied struct {
 	Results [][]*pb.Result
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
+	// Settled has the hashes of the ids of the commitments that were settled, perhaps with repeats.
+	Settled []subject.Hash
 	// Handled counts the new entries that handle a request, a message or a timer.
 	Handled uint64
 	// Stirred lists the subjects whose inboxes grew, or that were handed or taken

@@ -103,6 +103,7 @@ func (at *Site) shardOf(id string) shard { return shard{at.Backend, subject.Shar
 func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(q.WaitMs)*time.Millisecond)
 	defer cancel()
+	q.Reader = true
 	answer, err := s.backend.Query(ctx, s.id, q)
 	if err == nil {
 		return answer, nil

@@ -5,6 +5,7 @@
 package settle
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	wayBack = 500 * time.Millisecond
 	// pause follows a query that failed.
 	pause = 20 * time.Millisecond
+	// lastReads is how many waits that end together read again what they have read before.
+	lastReads = 256
 )
 
 // Site is where settlements are read.
@@ -47,10 +50,15 @@ type Waits struct {
 	open  atomic.Int64
 	// bytes is the size of the receipts that wait and are not small.
 	bytes atomic.Int64
+	// polling counts those that have a goroutine.
+	polling atomic.Int64
+	watches watches
 }
 
 // NewWaits returns a Waits that reads in tasks. When those stop, each wait that is reading ends.
-func NewWaits(tasks *syncx.Group) *Waits { return &Waits{tasks: tasks} }
+func NewWaits(tasks *syncx.Group) *Waits {
+	return &Waits{tasks: tasks, watches: watches{tasks: tasks, all: map[source]*watch{}}}
+}
 
 // Hold takes a request that has AwaitSettlementMs, before it is sent. It returns the function that
 // must be given the request's receipt, and that passes it on to done. Neither may block.
@@ -164,24 +172,62 @@ func (h *held) listen() bool {
 	return told || !timer.Stop()
 }
 
-// read asks the shard for all that is left.
+// read asks the shard.
 func (h *held) read() {
-	poll := func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, max(time.Until(h.until), 0)+grace)
-		defer cancel()
-		for len(h.receipt.Settlements) < len(h.receipt.Commitments) {
-			h.add(h.poll(ctx))
+	if !h.watch() {
+		h.pollRest(nil)
+	}
+}
+
+// watch reports whether the shard's watch will tell.
+func (h *held) watch() bool {
+	site, watched := h.site.(Watched)
+	if !watched || !time.Now().Before(h.until) {
+		return false
+	}
+	watches, one := &h.waits.watches, &waiter{ask: tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
+	from, giveUp := source{site, subject.Shard(h.subject, h.shards)}, func() { h.pollRest(watches.leave(one)) }
+	// Whoever stops the timer goes on with the wait.
+	timer := time.AfterFunc(time.Until(h.until), giveUp)
+	one.tell = func(c *tesselv1.Commitment) {
+		switch {
+		case !timer.Stop():
+		case c == nil:
+			giveUp()
+		default:
+			watches.leave(one)
+			h.add(h.outcome(c))
+			h.next()
 		}
+	}
+	return watches.join(from, one) || !timer.Stop()
+}
+
+// pollRest reads all that is left. last is how the awaited commitment stood before, if it was found.
+func (h *held) pollRest(last *tesselv1.Settlement) {
+	patience := max(time.Until(h.until), 0) + grace
+	if last != nil {
+		h.noteSaved()
+	}
+	poll := func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		for ; len(h.receipt.Settlements) < len(h.receipt.Commitments); last = nil {
+			h.add(h.poll(ctx, cmp.Or(last, Standing(nil))))
+		}
+		h.waits.polling.Add(-1)
 		h.finish(&h.receipt)
 	}
-	if !h.waits.tasks.Go(poll) {
+	if h.waits.polling.Add(1) > lastReads && last != nil {
+		patience = 0
+	}
+	if patience == 0 || !h.waits.tasks.Go(poll) {
 		poll(h.waits.tasks.Context())
 	}
 }
 
 // poll returns the awaited commitment's settlement or, once the time is up, how it last stood.
-func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
-	var last *tesselv1.Commitment
+func (h *held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Settlement {
 	ask := &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
 	for ctx.Err() == nil {
 		// A settlement is final, so a leader that has it need not ask a quorum.
@@ -189,13 +235,8 @@ func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
 		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: Milliseconds(min(left, longPoll))}
 		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
 		c := answer.GetCommitment()
-		if h.receipt.Status == tesselv1.Status_PROVISIONAL && shard.OfRejectedStep(c) {
-			// Only a lookup can give the request's verdict, since it may have been saved through the site as well.
-			return &tesselv1.Settlement{Reason: c.Settlement.Reason}
-		}
 		if c != nil {
-			last = c
-			h.noteSaved()
+			last = h.outcome(c)
 		}
 		if c.GetState().Settled() || !time.Now().Before(h.until) {
 			break
@@ -204,7 +245,17 @@ func (h *held) poll(ctx context.Context) *tesselv1.Settlement {
 			syncx.Sleep(ctx, pause)
 		}
 	}
-	return Standing(last)
+	return last
+}
+
+// outcome is what the receipt says of a commitment that its shard has.
+func (h *held) outcome(c *tesselv1.Commitment) *tesselv1.Settlement {
+	if h.receipt.Status == tesselv1.Status_PROVISIONAL && shard.OfRejectedStep(c) {
+		// Only a lookup can give the request's verdict, since it may have been saved through the site as well.
+		return &tesselv1.Settlement{Reason: c.Settlement.Reason}
+	}
+	h.noteSaved()
+	return Standing(c)
 }
 
 // noteSaved follows from finding a commitment in its shard, unless as that of a rejected step.

@@ -47,6 +47,7 @@ type Query struct {
 	//	*Query_Run
 	//	*Query_AtWork
 	//	*Query_SiteStatus
+	//	*Query_Settlements
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
@@ -58,7 +59,9 @@ type Query struct {
 	// For an outcome: say that nothing is known only once the subject's host has said that it does not have the request.
 	AsksHost bool `protobuf:"varint,201,opt,name=asks_host,json=asksHost,proto3" json:"asks_host,omitempty"`
 	// For an outcome: wait for no entry that is only in the archive or on another server. A receipt that is there is given as unknown.
-	Near          bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
+	Near bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
+	// A caller of the API asks. Its pages are built in turn, and may be refused as overloaded.
+	Reader        bool `protobuf:"varint,261,opt,name=reader,proto3" json:"reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +283,15 @@ func (x *Query) GetSiteStatus() uint64 {
 	return 0
 }
 
+func (x *Query) GetSettlements() *WatchSettlements {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Settlements); ok {
+			return x.Settlements
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRelaxed() bool {
 	if x != nil {
 		return x.Relaxed
@@ -311,6 +323,13 @@ func (x *Query) GetAsksHost() bool {
 func (x *Query) GetNear() bool {
 	if x != nil {
 		return x.Near
+	}
+	return false
+}
+
+func (x *Query) GetReader() bool {
+	if x != nil {
+		return x.Reader
 	}
 	return false
 }
@@ -405,6 +424,10 @@ type Query_SiteStatus struct {
 	SiteStatus uint64 `protobuf:"varint,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
 }
 
+type Query_Settlements struct {
+	Settlements *WatchSettlements `protobuf:"bytes,260,opt,name=settlements,proto3,oneof"`
+}
+
 func (*Query_Describe) isQuery_Query() {}
 
 func (*Query_Journal) isQuery_Query() {}
@@ -445,6 +468,8 @@ func (*Query_AtWork) isQuery_Query() {}
 
 func (*Query_SiteStatus) isQuery_Query() {}
 
+func (*Query_Settlements) isQuery_Query() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Answer:
@@ -470,6 +495,7 @@ type Answer struct {
 	//	*Answer_Run
 	//	*Answer_AtWork
 	//	*Answer_SiteStatus
+	//	*Answer_Settlements
 	Answer isAnswer_Answer `protobuf_oneof:"answer"`
 	// For a command that the asker will send now.
 	Validity      *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
@@ -703,6 +729,15 @@ func (x *Answer) GetSiteStatus() *tesselv1.SiteStatus {
 	return nil
 }
 
+func (x *Answer) GetSettlements() *Settlements {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Settlements); ok {
+			return x.Settlements
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetValidity() *Validity {
 	if x != nil {
 		return x.Validity
@@ -798,6 +833,10 @@ type Answer_SiteStatus struct {
 	SiteStatus *tesselv1.SiteStatus `protobuf:"bytes,90,opt,name=site_status,json=siteStatus,proto3,oneof"`
 }
 
+type Answer_Settlements struct {
+	Settlements *Settlements `protobuf:"bytes,260,opt,name=settlements,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Answer() {}
 
 func (*Answer_Description) isAnswer_Answer() {}
@@ -839,6 +878,8 @@ func (*Answer_Run) isAnswer_Answer() {}
 func (*Answer_AtWork) isAnswer_Answer() {}
 
 func (*Answer_SiteStatus) isAnswer_Answer() {}
+
+func (*Answer_Settlements) isAnswer_Answer() {}
 
 // Outcome is what a shard remembers of a request id. The zero Outcome means nothing.
 type Outcome struct {
@@ -2262,11 +2303,154 @@ func (x *AskAtWork) GetRun() uint64 {
 	return 0
 }
 
+// WatchSettlements asks which of a shard's commitments were settled since an earlier answer, or else how some stand.
+type WatchSettlements struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term and through of that answer.
+	Term          uint64                           `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	After         uint64                           `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Look          []*tesselv1.GetCommitmentRequest `protobuf:"bytes,3,rep,name=look,proto3" json:"look,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchSettlements) Reset() {
+	*x = WatchSettlements{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchSettlements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchSettlements) ProtoMessage() {}
+
+func (x *WatchSettlements) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchSettlements.ProtoReflect.Descriptor instead.
+func (*WatchSettlements) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WatchSettlements) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *WatchSettlements) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WatchSettlements) GetLook() []*tesselv1.GetCommitmentRequest {
+	if x != nil {
+		return x.Look
+	}
+	return nil
+}
+
+type Settlements struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's term, and how many settlements it has noted in it.
+	Term    uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The hashes of the commitments' ids.
+	Hashes []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// The leader cannot tell, so any commitment may have been settled.
+	Gap bool `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
+	// A page of those that were looked for, in order. One that could not be read has no id.
+	Found         []*tesselv1.Commitment `protobuf:"bytes,5,rep,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlements) Reset() {
+	*x = Settlements{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlements) ProtoMessage() {}
+
+func (x *Settlements) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlements.ProtoReflect.Descriptor instead.
+func (*Settlements) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Settlements) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Settlements) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Settlements) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Settlements) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
+}
+
+func (x *Settlements) GetFound() []*tesselv1.Commitment {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\xba\t\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x9a\n" +
+	"\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2290,13 +2474,15 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
-	"siteStatus\x12\x18\n" +
+	"siteStatus\x12E\n" +
+	"\vsettlements\x18\x84\x02 \x01(\v2 .tessel.cluster.WatchSettlementsH\x00R\vsettlements\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x1c\n" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
-	"\x04near\x18\xf0\x01 \x01(\bR\x04nearB\a\n" +
-	"\x05query\"\xed\b\n" +
+	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
+	"\x06reader\x18\x85\x02 \x01(\bR\x06readerB\a\n" +
+	"\x05query\"\xaf\t\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2321,7 +2507,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12\x19\n" +
 	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
-	"siteStatus\x124\n" +
+	"siteStatus\x12@\n" +
+	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
 	"\x06answer\"\xc2\x02\n" +
 	"\aOutcome\x12,\n" +
@@ -2444,7 +2631,17 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\tR\n" +
 	"commitment\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03runB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x03run\x18\x03 \x01(\x06R\x03run\"q\n" +
+	"\x10WatchSettlements\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x123\n" +
+	"\x04look\x18\x03 \x03(\v2\x1f.tessel.v1.GetCommitmentRequestR\x04look\"\x92\x01\n" +
+	"\vSettlements\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x10\n" +
+	"\x03gap\x18\x04 \x01(\bR\x03gap\x12+\n" +
+	"\x05found\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\x05foundB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -2458,7 +2655,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -2481,109 +2678,115 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Recalled)(nil),                        // 18: tessel.cluster.Recalled
 	(*Remembered)(nil),                      // 19: tessel.cluster.Remembered
 	(*AskAtWork)(nil),                       // 20: tessel.cluster.AskAtWork
-	(*tesselv1.DescribeRequest)(nil),        // 21: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 22: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 23: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 24: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 25: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 26: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 27: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 28: tessel.cluster.ReadFeed
-	(*KeyHolder)(nil),                       // 29: tessel.cluster.KeyHolder
-	(*tesselv1.ListParkedRequest)(nil),      // 30: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 31: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 32: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 33: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 34: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 35: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 36: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 37: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 38: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 39: tessel.cluster.HolderWord
-	(*tesselv1.ParkedPage)(nil),             // 40: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 41: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 42: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 43: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 44: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 45: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 46: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 47: tessel.v1.Host
-	(*Trial)(nil),                           // 48: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 49: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 50: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 51: tessel.v1.RequestID
+	(*WatchSettlements)(nil),                // 21: tessel.cluster.WatchSettlements
+	(*Settlements)(nil),                     // 22: tessel.cluster.Settlements
+	(*tesselv1.DescribeRequest)(nil),        // 23: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 24: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 25: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 26: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 27: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 28: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 29: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 30: tessel.cluster.ReadFeed
+	(*KeyHolder)(nil),                       // 31: tessel.cluster.KeyHolder
+	(*tesselv1.ListParkedRequest)(nil),      // 32: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 33: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 34: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 35: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 36: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 37: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 38: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 39: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 40: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 41: tessel.cluster.HolderWord
+	(*tesselv1.ParkedPage)(nil),             // 42: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 43: tessel.v1.SiteStatus
+	(*Validity)(nil),                        // 44: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 45: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 46: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 47: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 48: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 49: tessel.v1.Host
+	(*Trial)(nil),                           // 50: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 51: tessel.v1.Form
+	(*tesselv1.InboxItem)(nil),              // 52: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 53: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	21, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	22, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	23, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	24, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	25, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	23, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	24, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	25, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	26, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	27, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	26, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	28, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	15, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	17, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	27, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	28, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	29, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	30, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
-	29, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
-	30, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	31, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
+	32, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
 	20, // 17: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
-	31, // 18: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	32, // 19: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	33, // 20: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 21: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	34, // 22: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	35, // 23: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 24: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 25: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 26: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	36, // 27: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 28: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 29: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 30: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	37, // 31: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	38, // 32: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 33: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	39, // 34: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	40, // 35: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 36: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	41, // 37: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	42, // 38: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	43, // 39: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	31, // 40: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 41: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	44, // 42: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	45, // 43: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	34, // 44: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	46, // 45: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 46: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	47, // 47: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	48, // 48: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	49, // 49: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 50: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	47, // 51: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	50, // 52: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 53: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 54: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	34, // 55: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 56: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	49, // 57: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 58: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 59: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 60: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	51, // 61: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 62: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	51, // 63: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	43, // 64: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	21, // 18: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
+	33, // 19: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	34, // 20: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	35, // 21: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 22: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	36, // 23: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	37, // 24: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 25: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 26: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 27: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	38, // 28: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 29: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 30: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 31: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	39, // 32: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	40, // 33: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 34: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	41, // 35: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	42, // 36: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 37: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	43, // 38: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 39: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	44, // 40: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	45, // 41: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	33, // 42: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	5,  // 43: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	46, // 44: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	47, // 45: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	36, // 46: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	48, // 47: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 48: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	49, // 49: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	50, // 50: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	51, // 51: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 52: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	49, // 53: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	52, // 54: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 55: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 56: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	36, // 57: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 58: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	51, // 59: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 60: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 61: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 62: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	53, // 63: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 64: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	53, // 65: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	45, // 66: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	26, // 67: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	36, // 68: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2615,6 +2818,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Run)(nil),
 		(*Query_AtWork)(nil),
 		(*Query_SiteStatus)(nil),
+		(*Query_Settlements)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -2638,6 +2842,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Run)(nil),
 		(*Answer_AtWork)(nil),
 		(*Answer_SiteStatus)(nil),
+		(*Answer_Settlements)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2645,7 +2850,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,12 @@ func (r *Router) Query(ctx context.Context, shard uint32, q *pb.Query) (answer *
 	return answer, nil
 }
 
+// Settlements implements settle.Watched.
+func (r *Router) Settlements(ctx context.Context, shard uint32, ask *pb.WatchSettlements, wait time.Duration) (*pb.Settlements, error) {
+	answer, err := r.Query(ctx, shard, &pb.Query{Query: &pb.Query_Settlements{Settlements: ask}, Relaxed: true, WaitMs: uint32(wait.Milliseconds())})
+	return answer.GetSettlements(), err
+}
+
 func noLeader(shard uint32) error {
 	return refusal.New(refusal.Unavailable, "no leader of shard %d answered", shard)
 }

@@ -42,7 +42,7 @@ type Router struct {
 	callTag uint64
 	calls   map[uint64]chan *pb.Reply
 
-	serving chan struct{}
+	serving, servingReaders chan struct{}
 }
 
 // New starts a router on a mesh that has not started.
@@ -50,7 +50,7 @@ func New(m *transport.Mesh, r *membership.Roster, local Local) *Router {
 	router := &Router{
 		mesh: m, roster: r, local: local, tasks: syncx.NewGroup(), turnedDown: syncx.NewBell(),
 		callTag: randomTag(), calls: map[uint64]chan *pb.Reply{}, callerBytes: make([]atomic.Int64, len(r.View().Leaders)),
-		serving: make(chan struct{}, maxServedQueries),
+		serving: make(chan struct{}, maxServedQueries), servingReaders: make(chan struct{}, maxServedQueries),
 	}
 	for shard := range r.View().Leaders {
 		router.queues = append(router.queues, &queue{router: router, shard: uint32(shard), first: randomTag()})

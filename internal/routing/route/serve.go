@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	// maxServedQueries bounds the queries from other processes that run at
-	// once. Most are followers that wait for an entry.
+	// maxServedQueries bounds the queries from other processes that run at once. Callers' reads, most of
+	// which wait for an entry, have as many places again, so that they take none from loads and lookups.
 	maxServedQueries = 50_000
 	// servedQueryTime ends a query whose asker may be long gone.
 	servedQueryTime = 10 * time.Second
 )
+
+var tooManyReaders = &pb.Answer{Answer: &pb.Answer_Refusal{Refusal: refusal.New(refusal.Overloaded, "the shard's leader has too many readers")}}
 
 // serve is the leader's end. It answers every ask, if only with "ask again".
 func (r *Router) serve(from string, frame []byte) {
@@ -38,21 +40,27 @@ func (r *Router) serve(from string, frame []byte) {
 		}
 		return
 	}
+	answer := func(a *pb.Answer) {
+		// After a loss the asker repeats all its queries, whose answers would overflow the queue again, without end.
+		if !r.mesh.OfferAnswer(from, membership.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Answer: a})) {
+			reply(nil)
+		}
+	}
+	places, full := r.serving, (*pb.Answer)(nil)
+	if ask.Query.Reader {
+		places, full = r.servingReaders, tooManyReaders
+	}
 	select {
-	case r.serving <- struct{}{}:
+	case places <- struct{}{}:
 	default:
-		reply(nil)
+		answer(full)
 		return
 	}
 	r.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, servedQueryTime)
 		defer cancel()
-		// After a loss the asker repeats all its queries, whose answers would overflow the queue again, without end.
-		answer := r.local.Query(ctx, ask.Ticket.Shard, ask.Query)
-		if !r.mesh.OfferAnswer(from, membership.ReplyChannel, pb.Encode(&pb.Reply{Ticket: ask.Ticket, Answer: answer})) {
-			reply(nil)
-		}
-		<-r.serving
+		answer(r.local.Query(ctx, ask.Ticket.Shard, ask.Query))
+		<-places
 	})
 }
 

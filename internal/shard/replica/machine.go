@@ -117,6 +117,7 @@ func (m machine) react(t *tenure, applied *store.Applied, fired bool) {
 	if len(applied.Appended) > 0 {
 		m.grown.Fire()
 	}
+	t.settlements.note(applied.Settled)
 	t.backlog.stepped(applied.Appended)
 	if fired {
 		t.backlog.expect(applied.Stirred)

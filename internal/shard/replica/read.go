@@ -23,22 +23,26 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
-		return r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, t.courier.explain(r.withSurvivors(ctx, r.state.Ask(ctx, q))))))
+		return r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, t.courier.explain(r.withSurvivors(ctx, r.ask(ctx, q))))))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()
-	answer := r.state.Ask(ctx, q)
+	answer := r.ask(ctx, q)
 	if page := answer.GetJournal(); page == nil || len(page.Entries) > 0 || page.Snapshot != nil || read.FromHead {
 		return answer
 	}
 	select {
 	case <-grown:
-		return r.state.Ask(ctx, q)
+		return r.ask(ctx, q)
 	case <-time.After(time.Duration(q.WaitMs) * time.Millisecond):
 	case <-t.ended:
 	case <-ctx.Done():
 	}
 	return answer
+}
+
+func (r *Replica) ask(ctx context.Context, q *pb.Query) *pb.Answer {
+	return r.readers.ask(ctx, q, r.state.Ask)
 }
 
 // awaitSettlement returns once a commitment is settled, or the query has waited enough. It may not exist yet.

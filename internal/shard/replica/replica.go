@@ -15,10 +15,11 @@ import (
 // Replica is one copy of one shard.
 type Replica struct {
 	*Config
-	shard uint32
-	state *store.Shard
-	group *multiraft.Group
-	saves *saves
+	shard   uint32
+	state   *store.Shard
+	group   *multiraft.Group
+	saves   *saves
+	readers *readers
 
 	// elected rings when Raft makes this replica the leader, and ready when it
 	// has also applied everything from earlier terms.
@@ -76,6 +77,8 @@ type tenure struct {
 	// fences is nil unless some are on their way. unheardSince has the runs that may soon need one.
 	fences       atomic.Pointer[fences]
 	unheardSince map[uint64]time.Duration
+
+	settlements settlements
 
 	courier *courier
 	stalled atomic.Pointer[tesselv1.Stalled]

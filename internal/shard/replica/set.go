@@ -69,12 +69,17 @@ type Config struct {
 type Set struct {
 	replicas  []atomic.Pointer[Replica]
 	feedReads chan struct{}
+	looks     chan struct{}
+	readers   *readers
 	saves     saves
 }
 
 // NewSet returns an empty set for a site with this many shards.
 func NewSet(shards int) *Set {
-	return &Set{replicas: make([]atomic.Pointer[Replica], shards), feedReads: make(chan struct{}, feedReadsAtOnce)}
+	return &Set{
+		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(),
+		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
+	}
 }
 
 // Add starts a replica. founders are the shard's first voters, the preferred leader first.
@@ -84,7 +89,7 @@ func (s *Set) Add(cfg *Config, shard uint32, founders []multiraft.NodeID) error 
 		return err
 	}
 	r := newReplica(cfg, shard, state)
-	r.saves = &s.saves
+	r.saves, r.readers = &s.saves, s.readers
 	if r.group, err = cfg.Engine.Add(multiraft.GroupID(shard), founders, machine{r}); err != nil {
 		return err
 	}
@@ -129,6 +134,8 @@ func (s *Set) Query(ctx context.Context, shard uint32, q *pb.Query) *pb.Answer {
 		return nil
 	case q.GetFeed() != nil:
 		return r.feed(ctx, q, s.feedReads)
+	case q.GetSettlements() != nil:
+		return r.watchSettlements(ctx, q, s.looks)
 	case q.GetWantsValidity():
 		return r.withValidity(ctx, q)
 	default:

@@ -45,10 +45,22 @@ func (r *Reader) SetSources(others func(Info) []Source) { r.others.Store(&others
 // archiveSource is a Source that takes word of damage, and ends a read by itself once that falls silent.
 type archiveSource interface{ Suspect(Info, error) }
 
+type leaveKey struct{}
+
+// AskingLeave makes a read ask, on its own goroutine, each time before it turns to a source other than this server's copy.
+func AskingLeave(ctx context.Context, granted func() bool) context.Context {
+	return context.WithValue(ctx, leaveKey{}, granted)
+}
+
+func mayGoFar(ctx context.Context) bool {
+	granted, asks := ctx.Value(leaveKey{}).(func() bool)
+	return ctx.Err() == nil && (!asks || granted())
+}
+
 // try runs read on one source after another, until it succeeds. Once the context has ended it tries only this server's copy.
 func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, read func(context.Context, Source) error) error {
 	err := r.Folder.open(segment, func(file Source) error { return read(ctx, file) })
-	if others := r.others.Load(); err != nil && others != nil && ctx.Err() == nil {
+	if others := r.others.Load(); err != nil && others != nil && mayGoFar(ctx) {
 		for _, source := range (*others)(segment) {
 			archive, isArchive := source.(archiveSource)
 			ctx, cancel := ctx, func() {}

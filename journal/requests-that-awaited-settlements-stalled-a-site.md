@@ -1,0 +1,12 @@
+# Requests that awaited their settlements stalled a site
+
+- **Found by** a model's test run on real processes.
+- **How it showed.** With a target down, 20,000 waiting requests a server, of the 131,072 allowed, held other subjects up for 4 to 12 s. Healthy servers were taken for silent.
+- **Cause.** After a few seconds each waiter became a goroutine that read its commitment twice a second, and whenever its subject's journal grew. Those that came through another server also held the leader's places for queries, which loads need.
+- **Fix.** A leader notes the hashes of the ids that it settles. A server follows those with one query for each shard, and reads commitments in batches with another: once as a wait begins, and again when its hash comes. After a new leader, or if it falls 8,192 behind, it reads them all again. A waiter has no goroutine.
+- **Cost.** One more round trip for a settlement that is not made on the caller's server. A server with a waiter gets 8 bytes for each settlement of that shard. If over 256 waits run out at once, the others say how their commitment stood when it was last read.
+- **Test.** `settle.TestAsManyRequestsAsMayWaitAreReadOnceUntilTheyAreSettled`, `replica.TestAWatcherIsToldOfEverySettlementOrOfAGap`. On real processes, with 55,000 waiters a server, other subjects waited 0.11 s at most.
+
+Waking by subject would not do: the subjects that wait are the ones that grow. Longer polls would keep two goroutines for each waiter.
+
+A tractor's waiters still poll one by one. The site bounds those at 32 for each tractor.
