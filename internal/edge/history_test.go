@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -119,5 +120,20 @@ func TestATractorTakesItsSubjectUpWithNoArchiveAndRepeatsNoRequest(t *testing.T)
 		require.Equal(t, first.Position, tr.record(tesselv1.Status_SAVED, "ashore").Position)
 		tr.goOffline()
 		tr.record(tesselv1.Status_PROVISIONAL, "with every id learnt")
+	})
+}
+
+func TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead(t *testing.T) {
+	knownbug.Expect(t, "it refuses new ids offline")
+	inArchivedYard(t, func(t *testing.T, y *yard, objects *fault.Archive) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		y.archiveHistory(tr.subject)
+		objects.Set(hungArchive)
+		tr.undock()
+		tr.awaitHolding().goOffline()
+		receipt, _ := tr.Send(y.ctx, tr.request("new"))
+		require.Equal(t, tesselv1.Status_PROVISIONAL, receipt.GetStatus(), "it refuses new ids offline")
 	})
 }

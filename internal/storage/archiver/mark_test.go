@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -112,5 +113,18 @@ func TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory(t *testing.T) {
 		m.Store(s.archive)
 		s.awaitLevelling()
 		s.requireAllEvents()
+	})
+}
+
+func TestASiteThatFirstStartsOnABareMountPointDropsNothing(t *testing.T) {
+	knownbug.Expect(t, "history is hidden under the mount")
+	onSite(t, limit, func(t *testing.T, s *site) {
+		m := s.useMount()
+		s.write(60)
+		time.Sleep(10 * time.Second)
+		m.Store(fault.NewArchive(2))
+		s.awaitProblem("lacks the site's mark")
+		_, err := s.read()
+		require.NoError(t, err, "history is hidden under the mount")
 	})
 }
