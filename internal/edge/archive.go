@@ -39,8 +39,7 @@ func markOf(name string, sequence uint64) dedup.Mark {
 
 // doubts reports whether a request may have run though the memory has no outcome for it.
 func (l *ledger) doubts(name string, sequence uint64) bool {
-	// A lane's rejected request has taken the place of those before it.
-	return l.unlearnt != nil || l.requests.get(name, sequence).GetId().GetSequence() > sequence || l.seen.Has(markOf(name, sequence))
+	return l.unlearnt != nil || l.requests.passed(name, sequence) || l.seen.Has(markOf(name, sequence))
 }
 
 func (l *ledger) pin(req *tesselv1.SendRequest, by int) {

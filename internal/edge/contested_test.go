@@ -135,3 +135,21 @@ func TestAConflictWithAParkedRequestOutlastsAnUndock(t *testing.T) {
 		require.Empty(t, tr.events(), "it ran after its final refusal")
 	}, fussyServers)
 }
+
+func TestAFailureOnBoardSparesNoOtherRequestUnderItsID(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startFussy().awaitHolding()
+		tr.goOffline()
+		time.Sleep(5 * time.Second)
+		failing, rival := tr.request("bad"), tr.request("rival")
+		rival.RequestId, rival.QueueSeconds = failing.RequestId, 600
+		_, err := tr.Send(y.ctx, failing)
+		require.True(t, refusal.Is(err, refusal.HandlerFailed), err)
+		_, err = y.direct().Send(y.ctx, rival)
+		require.NoError(t, err)
+		tr.heal()
+		y.await("the inbox is empty", func() bool { return tr.awaitHolding().describe().InboxCount == 0 })
+		_, err = y.client.API().GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: failing.RequestId})
+		require.True(t, refusal.Is(err, refusal.IDConflict), err)
+	})
+}

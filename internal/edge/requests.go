@@ -65,6 +65,11 @@ func (m *requestMemory) outcome(name string, sequence uint64) *pb.Outcome {
 	}
 }
 
+// passed reports whether a lane has gone on past a request. If the later one was rejected or spared, outcome knows of neither.
+func (m *requestMemory) passed(name string, sequence uint64) bool {
+	return m.get(name, sequence).GetId().GetSequence() > sequence
+}
+
 // add lets the first result of a request stand.
 func (m *requestMemory) add(r *pb.Remembered, now time.Duration) {
 	if m.outcome(r.Id.Name, r.Id.Sequence) == nil {

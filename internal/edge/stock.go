@@ -62,7 +62,7 @@ func (l *ledger) vet(items []*tesselv1.InboxItem, markedThrough uint64) (sure in
 			item.AnsweredAt = known.Receipt.Position
 		case l.forgotten > markedThrough && l.seen.Has(markOf(id.Name, id.Sequence)):
 			return i
-		case known.GetSuperseded():
+		case l.requests.passed(id.Name, id.Sequence):
 			if item.Sequence > l.doubted {
 				l.doubted, l.doubtedAt = item.Sequence, l.head
 			}

@@ -2,7 +2,8 @@ package node
 
 import (
 	"context"
-	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -16,21 +17,35 @@ func (b backend) queryWithHost(ctx context.Context, shard uint32, q *pb.Query) (
 	if !q.AsksHost || outcome == nil || outcome.Receipt != nil || outcome.Superseded {
 		return answer, err
 	}
-	hosts := []string{outcome.Host}
-	if outcome.Host == "" { // It may be taking the subject up with this very request.
-		view := b.node.roster.View()
-		id, _ := subject.Parse(ask.Subject)
-		hosts = slices.Compact([]string{view.Leaders[shard].Link.Name, view.Choose(ask.Subject, id.Kind, "")})
+	var asking errgroup.Group
+	for _, host := range b.mayHave(ask.Subject, outcome.Host) {
+		asking.Go(func() error {
+			if b.node.inquiries.put(ctx, &pb.Inquiry{Asked: host, Subject: ask.Subject, RequestId: ask.RequestId, Sequence: ask.Sequence}) {
+				return refusal.New(refusal.Unavailable, "request %q may be under way on %s, whose answer is not known yet", ask.RequestId, host)
+			}
+			return nil
+		})
 	}
-	for _, host := range hosts {
-		if b.node.inquiries.put(ctx, &pb.Inquiry{Asked: host, Subject: ask.Subject, RequestId: ask.RequestId, Sequence: ask.Sequence}) {
-			err = refusal.New(refusal.Unavailable, "request %q may be under way on %s, whose answer is not known yet", ask.RequestId, host)
-		}
-	}
+	err = asking.Wait()
 	// It may have been saved since the first answer.
 	answer, failed := b.Router.Query(ctx, shard, q)
 	if outcome = answer.GetOutcome(); err != nil && outcome.GetReceipt() == nil && !outcome.GetSuperseded() {
 		return nil, err
 	}
 	return answer, failed
+}
+
+// mayHave lists the hosts that may have a subject's request. With no holder, any that runs the kind may be taking
+// the subject up with it: it was routed by the hosts that were heard then, and not now.
+func (b backend) mayHave(id, holder string) (hosts []string) {
+	if holder != "" {
+		return []string{holder}
+	}
+	parsed, _ := subject.Parse(id)
+	for name, member := range b.node.roster.View().Heard {
+		if member.Runs(parsed.Kind) {
+			hosts = append(hosts, name)
+		}
+	}
+	return hosts
 }

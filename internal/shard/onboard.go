@@ -40,7 +40,7 @@ func IsFailure(refused *tesselv1.Refusal) bool {
 // A tractor before version 4 would clear the copy all the same, and take its failure for final.
 func (m *Machine) sparesCopy(d *draft) bool {
 	handled := d.entry.Request
-	return m.format >= 4 && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) &&
+	return m.format >= 4 && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) && d.request.row.GetDigest() == handled.Digest &&
 		m.live[d.entry.Run].GetHost().GetVersion() >= 4 && m.queuedItem(d.head, handled.Id, d.request.parked) != nil
 }
 
