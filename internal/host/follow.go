@@ -241,7 +241,7 @@ func (s *standby) apply(t *table, id string, view *decide.View, entry *tesselv1.
 		return false
 	}
 	doubled := s.tail.add(entry, bytes)
-	return !doubled || !s.tail.worthMeasuring() || t.measure(id, view, &s.tail)
+	return t.measure(id, view, &s.tail, doubled)
 }
 
 func (t *table) followSnapshot(save *pb.SaveSnapshot) {

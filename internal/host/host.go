@@ -127,7 +127,9 @@ type Host struct {
 	// queued is the weight of the requests that are not yet answered.
 	queued atomic.Int64
 
-	fencedWrites, loads, snapshots  atomic.Uint64
+	fencedWrites, loads, snapshots atomic.Uint64
+	// snapshotting is the bytes of the snapshots that are on their way.
+	snapshotting                    atomic.Int64
 	awake, bytes, actions, releases atomic.Int64
 }
 

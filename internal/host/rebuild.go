@@ -84,7 +84,7 @@ func (l *load) replay(calls *decide.Calls, at uint64) error {
 		}
 		l.tail.add(entry, entry.SizeVT())
 	}
-	if l.tail.worthMeasuring() && !l.a.table.measure(l.a.id, l.view, &l.tail) {
+	if at > 0 && !l.a.table.measure(l.a.id, l.view, &l.tail, true) {
 		return refusal.New(refusal.Unavailable, "the state of %s is still with an encoder that hangs", l.a.id)
 	}
 	return nil

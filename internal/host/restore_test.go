@@ -52,7 +52,7 @@ func TestRestoreUsesTheNewestSnapshotThatWorks(t *testing.T) {
 }
 
 func TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal(t *testing.T) {
-	for padding, snapshots := range map[int]int{0: 13, 1 << 20: 4} {
+	for padding, snapshots := range map[int]int{0: 13, 1 << 20: 3} {
 		t.Run(strconv.Itoa(padding), func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				require.EqualValues(t, snapshots, fill(s, scripted{padding: padding}, 40, script{Note: "x", Pad: 100_000}).Snapshots)

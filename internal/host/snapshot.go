@@ -21,8 +21,20 @@ const (
 	// for each. So a tail that spans slowSpan is due at slowEntries.
 	slowEntries = 16
 	slowSpan    = time.Minute
-	// measureBytes is the tail at which a state's size is first worth measuring.
+)
+
+// A state is measured at first, and again once it may have grown by much: when its tail has measureBytes and half its size,
+// or its events have taken measureTime and about as long as encoding it takes. Small events can build a large state, but not quickly.
+const (
 	measureBytes = 2 << 10
+	measureTime  = 100 * time.Microsecond
+	encodeByte   = 10 * time.Nanosecond
+)
+
+// Callers' steps queue behind snapshots. So while this many bytes of them are on their way, others are put off to their subjects' next steps.
+const (
+	shardSnapshotBytes = 1 << 20
+	hostSnapshotBytes  = 4 << 20
 )
 
 // tail is the journal since the last snapshot.
@@ -32,13 +44,14 @@ type tail struct {
 	first, last int64
 	// stateBytes is the state's encoded size when it was last measured.
 	stateBytes int
+	measured   bool
 	// snapshotBytes is the last snapshot's size.
 	snapshotBytes int
 }
 
 // tailAfter is the empty tail of a snapshot, which may be nil.
 func tailAfter(snapshot *tesselv1.Snapshot) tail {
-	return tail{stateBytes: len(snapshot.GetData()), snapshotBytes: len(snapshot.GetData())}
+	return tail{stateBytes: len(snapshot.GetData()), measured: snapshot != nil, snapshotBytes: len(snapshot.GetData())}
 }
 
 // add reports whether the tail's size has passed a power of two.
@@ -52,18 +65,32 @@ func (t *tail) add(entry *tesselv1.Entry, bytes int) (doubled bool) {
 
 func (t *tail) due() bool {
 	slow := t.entries >= slowEntries && time.Duration(t.last-t.first)*time.Second >= slowSpan
-	return t.entries >= maxTailEntries || t.bytes >= t.snapshotBytes && (slow || t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
+	return t.entries >= maxTailEntries || t.bytes >= max(t.snapshotBytes, t.stateBytes) && (slow || t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
 }
 
-// worthMeasuring reports whether the tail may have changed the state's size by much.
-func (t *tail) worthMeasuring() bool { return t.bytes >= max(measureBytes, t.stateBytes/2) }
+// worthMeasuring reports whether the state's size may be far from what is known. grown says whether to go by the tail's size too.
+func (t *tail) worthMeasuring(view *decide.View, grown bool) bool {
+	return !t.measured || grown && t.bytes >= max(measureBytes, t.stateBytes/2) ||
+		view.Applying() >= max(measureTime, time.Duration(t.stateBytes)*encodeByte)
+}
 
-// measure reports whether the view may still be used.
-func (t *table) measure(id string, view *decide.View, into *tail) (usable bool) {
-	snapshot, err := t.encodeState(id, view)
-	if err == nil {
-		into.stateBytes = len(snapshot.Data)
+// note takes the size of a state from the result of encoding it.
+func (t *tail) note(snapshot *tesselv1.Snapshot, err error) {
+	t.measured = true
+	if size, tooLarge := errors.AsType[decide.StateTooLargeError](err); tooLarge {
+		t.stateBytes = int(size)
+	} else if err == nil {
+		t.stateBytes = len(snapshot.Data)
 	}
+}
+
+// measure does so if that is worth it, and reports whether the view may still be used.
+func (t *table) measure(id string, view *decide.View, into *tail, grown bool) (usable bool) {
+	if !into.worthMeasuring(view, grown) {
+		return true
+	}
+	snapshot, err := t.encodeState(id, view)
+	into.note(snapshot, err)
 	return !errors.Is(err, errGivenUp)
 }
 
@@ -71,11 +98,17 @@ func (t *table) measure(id string, view *decide.View, into *tail) (usable bool) 
 // is safe: it follows its step to the shard, which checks its hash.
 func (a *incarnation) grow(step *decide.Step) {
 	doubled := a.tail.add(&step.Entry, len(step.Raw))
-	if a.tail.due() {
+	if a.tail.due() && a.table.hasRoomForSnapshot(&a.tail) {
 		a.snapshot()
-	} else if doubled && a.tail.worthMeasuring() && !a.table.measure(a.id, a.view, &a.tail) {
+	} else if !a.table.measure(a.id, a.view, &a.tail, doubled) {
 		a.discard()
 	}
+}
+
+// hasRoomForSnapshot lets no other shard, which may be stuck, keep a tail growing for ever.
+func (t *table) hasRoomForSnapshot(of *tail) bool {
+	long := of.entries >= maxTailEntries || of.bytes >= 2*max(hostSnapshotBytes, of.stateBytes)
+	return t.snapshotting.Load() < shardSnapshotBytes && (long || t.host.snapshotting.Load() < hostSnapshotBytes)
 }
 
 func (a *incarnation) snapshot() {
@@ -87,6 +120,7 @@ func (a *incarnation) snapshot() {
 	if err != nil {
 		h.log.Error("a subject cannot take a snapshot, so its restores grow slower", "subject", a.id, "error", err)
 		a.tail = tail{stateBytes: a.tail.stateBytes, snapshotBytes: 2 * a.tail.bytes}
+		a.tail.note(nil, err)
 		return
 	}
 	a.tail = tailAfter(snapshot)
@@ -95,7 +129,12 @@ func (a *incarnation) snapshot() {
 
 func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) {
 	save := &pb.SaveSnapshot{Subject: id, Snapshot: snapshot}
+	bytes := int64(len(snapshot.Data))
+	t.snapshotting.Add(bytes)
+	t.host.snapshotting.Add(bytes)
 	t.submit(&pb.Command{Command: &pb.Command_Snapshot{Snapshot: save}}, func(result *pb.Result) {
+		t.snapshotting.Add(-bytes)
+		t.host.snapshotting.Add(-bytes)
 		if result.Verdict == pb.Verdict_ACCEPTED {
 			t.host.snapshots.Add(1)
 		}

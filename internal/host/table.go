@@ -26,6 +26,8 @@ type table struct {
 	leases       leaseGauge
 	standbys     standbys
 	receipts     receipts
+	// snapshotting is this shard's part of the host's.
+	snapshotting atomic.Int64
 	// standbysSweptTo belongs to the sweep.
 	standbysSweptTo hashmap.Print
 

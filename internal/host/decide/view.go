@@ -6,6 +6,7 @@ package decide
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
@@ -30,6 +31,9 @@ type View struct {
 	// forms has the events that the shard is known to list, if marksForms is set.
 	marksForms bool
 	forms      kind.Forms
+
+	// applying is how long events have taken since the state was last encoded.
+	applying time.Duration
 
 	state      kind.State
 	owed       owed
@@ -76,23 +80,36 @@ func (v *View) MarkNewForms(listed kind.Forms) { v.marksForms, v.forms = true, l
 // Apply folds the events of the entry at position into the state.
 func (v *View) Apply(position uint64, events []*tesselv1.Event) (err error) {
 	defer rescue(&err)
+	began := time.Now()
 	for _, event := range events {
 		if err := v.state.Apply(position, event); err != nil {
 			return fmt.Errorf("event %q: %w", event.Type, err)
 		}
 	}
+	v.applying += time.Since(began)
 	return nil
+}
+
+// Applying is how long events have taken since the state was last encoded. A state cannot grow much in little time.
+func (v *View) Applying() time.Duration { return v.applying }
+
+// StateTooLargeError is the size of a state that no snapshot holds.
+type StateTooLargeError int
+
+func (e StateTooLargeError) Error() string {
+	return fmt.Sprintf("the state has %d bytes; the limit is %d", int(e), limits.SnapshotBytes)
 }
 
 // Snapshot encodes the state as of the newest step.
 func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
 	defer rescue(&err)
+	v.applying = 0
 	form, data, err := v.state.Snapshot()
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > limits.SnapshotBytes {
-		return nil, fmt.Errorf("the state has %d bytes; the limit is %d", len(data), limits.SnapshotBytes)
+		return nil, StateTooLargeError(len(data))
 	}
 	return &tesselv1.Snapshot{
 		Position: v.position, Hash: slices.Clone(v.hash[:]),
@@ -116,7 +133,12 @@ func (v *View) Begins() bool { return v.begins != nil }
 func (v *View) Spoiled() bool { return v.spoiled }
 
 // Bytes is the encoded size of the unsettled commitments and the timers.
-func (v *View) Bytes() int { return v.owed.bytes + v.timerBytes }
+func (v *View) Bytes() int {
+	return v.owed.bytes + v.timerBytes + (v.owed.count+len(v.timers))*itemBytes
+}
+
+// itemBytes is about what even the smallest commitment or timer adds.
+const itemBytes = 200
 
 // Owes reports whether any commitment is unsettled.
 func (v *View) Owes() bool { return v.owed.count > 0 }

@@ -1,0 +1,102 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/host"
+)
+
+// swelling is a kind whose state has its padding only from its third event on.
+type swelling struct{ scripted }
+
+func (k swelling) New() kind.State { return swollen{&counter{kind: k.scripted}} }
+
+type swollen struct{ *counter }
+
+func (s swollen) Snapshot() (uint32, []byte, error) {
+	if s.count < 3 {
+		return 1, nil, nil
+	}
+	return s.counter.Snapshot()
+}
+
+func TestALargeStateFromSmallEventsCountsAgainstTheCache(t *testing.T) {
+	const padding, subjects = 100_000, 20
+	for name, c := range map[string]struct {
+		kind        kind.Kind
+		steps, fits int
+	}{
+		"its first":               {scripted{padding: padding}, 1, 5},
+		"a later one":             {swelling{scripted{padding: padding, applyTakes: time.Millisecond}}, 3, 5},
+		"too large for snapshots": {scripted{padding: limits.SnapshotBytes}, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				small := func(config *host.Config) { config.Kinds[0].Kind, config.Memory.Bytes = c.kind, 11*padding }
+				a := s.start("a", small)
+				for i := range subjects {
+					a.note(fmt.Sprint(other, i), c.steps)
+				}
+				pass(6 * time.Second)
+				require.EqualValues(t, c.fits, a.Stats().Awake)
+
+				for i := range subjects {
+					a.save(fmt.Sprint(other, i), script{})
+				}
+				pass(6 * time.Second)
+				require.EqualValues(t, c.fits, a.Stats().Awake, "after loads")
+			})
+		})
+	}
+}
+
+func TestALargeStandbyFromASmallEventCountsAgainstTheCache(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		large := scripted{padding: 100_000}
+		a := s.start("a", running(large))
+		b := s.standBy("b", large, new(replicas), func(c *host.Config) { c.Memory.Bytes = 1_100_000 })
+		for i := range 20 {
+			a.note(fmt.Sprint(other, i), 1)
+		}
+		require.EqualValues(t, 5, b.Stats().Standbys)
+	})
+}
+
+func TestASlowSubjectTakesNoSnapshotThatOutweighsItsTail(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", running(scripted{padding: 1 << 20}))
+		for range 100 {
+			a.note(box, 1)
+		}
+		require.Zero(t, a.Stats().Snapshots)
+	})
+}
+
+func TestSnapshotsThatFallDueTogetherGoAFewAtATime(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const subjects, atOnce = 20, 4
+		a, heavy := s.start("a", running(scripted{padding: 300_000})), script{Note: "x", Pad: 310_000}
+		for i := range subjects {
+			a.note(fmt.Sprint(other, i), 1)
+		}
+		a.answers.shut()
+		for i := range subjects {
+			a.begin(heavy.to(fmt.Sprint(other, i)))
+			synctest.Wait()
+		}
+		a.answers.open()
+		synctest.Wait()
+		require.EqualValues(t, atOnce, a.Stats().Snapshots)
+		for i := range subjects {
+			a.note(fmt.Sprint(other, i), 1)
+		}
+		require.EqualValues(t, subjects, a.Stats().Snapshots, "the others follow their next steps")
+	})
+}
