@@ -28,9 +28,7 @@ type conn struct {
 	frames *frameMeter
 	// calls and probes are guarded by the gate.
 	calls, probes int
-	// unwritten counts the bytes of the answers that gRPC has queued.
-	unwritten atomic.Int64
-	welcomed  atomic.Bool
+	welcomed      atomic.Bool
 	// callerDigest is 0 until a request has needed it.
 	callerDigest atomic.Uint64
 

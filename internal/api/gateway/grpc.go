@@ -18,7 +18,7 @@ import (
 
 func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
 	server := grpc.NewServer(
-		grpc.ForceServerCodecV2(apiwire.Codec{}),
+		grpc.ForceServerCodecV2(holdingCodec{}),
 		grpc.MaxRecvMsgSize(apiwire.RequestMessageBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -42,12 +42,14 @@ func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
 			sign(ctx, req.(proto.Message))
 			reply, err := handle(ctx, req)
 			if err == nil {
-				connOf(ctx).queue(reply)
+				keepUncompressed(ctx)
+				reply = connOf(ctx).queue(reply)
 			}
 			return reply, apiwire.ToStatus(err)
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			if arrived(stream.Context()); !call.IsClientStream {
+				keepUncompressed(stream.Context())
 				stream = pageStream{stream, connOf(stream.Context())}
 			}
 			return apiwire.ToStatus(handle(service, stream))
@@ -96,6 +98,5 @@ type pageStream struct {
 }
 
 func (s pageStream) SendMsg(m any) error {
-	s.conn.queue(m)
-	return s.ServerStream.SendMsg(m)
+	return s.ServerStream.SendMsg(s.conn.queue(m))
 }

@@ -1,6 +1,16 @@
 package gateway
 
-import "time"
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+)
 
 // A slow caller makes a server hold memory: a request that has partly arrived, or
 // an answer that is not yet read. Past maxHeldBytes in all, the connection that has
@@ -51,22 +61,49 @@ func (s *splitter) worstHolder() (worst *conn) {
 	return worst
 }
 
-// queue counts an answer that is about to be handed to gRPC, which keeps any number of them.
-func (c *conn) queue(answer any) {
-	if sized, ok := answer.(interface{ SizeVT() int }); ok {
-		if size := sized.SizeVT(); size > smallAnswer {
-			c.hold(size)
-			c.unwritten.Add(int64(size))
-		}
-	}
+// queued is an answer that is handed to gRPC, which keeps any number of them. It is held until gRPC lets go of its bytes.
+type queued struct {
+	answer  any
+	to      *conn
+	encoded mem.BufferSlice
+	// dropped is for bytes that gRPC forgets without a word, as when their stream has just been cancelled.
+	dropped runtime.Cleanup
 }
 
-// Write takes whatever is written off the queued answers, since it cannot tell whose the bytes are.
-func (c *conn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	if owed := min(c.unwritten.Load(), int64(n)); owed > 0 {
-		c.unwritten.Add(-owed)
-		c.hold(-int(owed))
+// queue returns what gRPC should be given in place of an answer.
+func (c *conn) queue(answer any) any {
+	if sized, ok := answer.(interface{ SizeVT() int }); !ok || sized.SizeVT() <= smallAnswer {
+		return answer
 	}
-	return n, err
+	return &queued{answer: answer, to: c}
+}
+
+// keepUncompressed is for a program that has registered a compressor, whose copies could not be counted.
+func keepUncompressed(call context.Context) { _ = grpc.SetSendCompressor(call, encoding.Identity) }
+
+// Get and Put make it the pool of its own bytes, which is how gRPC says that it has written or dropped them.
+func (*queued) Get(size int) *[]byte { return new(make([]byte, size)) }
+
+func (q *queued) Put(data *[]byte) {
+	q.dropped.Stop()
+	q.to.hold(-len(*data))
+	q.encoded.Free()
+}
+
+// holdingCodec also encodes what is queued.
+type holdingCodec struct{ apiwire.Codec }
+
+func (c holdingCodec) Marshal(v any) (_ mem.BufferSlice, err error) {
+	q, isQueued := v.(*queued)
+	if !isQueued {
+		return c.Codec.Marshal(v)
+	}
+	if q.encoded, err = c.Codec.Marshal(q.answer); err != nil {
+		return nil, err
+	}
+	data := q.encoded[0].ReadOnlyData()
+	q.answer = nil
+	q.to.hold(len(data))
+	q.dropped = runtime.AddCleanup(q, q.to.hold, -len(data))
+	return mem.BufferSlice{mem.NewBuffer(&data, q)}, nil
 }

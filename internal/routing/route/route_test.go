@@ -17,12 +17,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/routing/route"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
-// leader accepts every command, and answers every query with the largest snapshot.
+// leader accepts every command, and answers every query that does not wait with the largest snapshot.
 type leader struct {
 	snapshot *tesselv1.Snapshot
 	commands atomic.Int64
@@ -43,7 +44,11 @@ func (l *leader) Propose(_ uint32, _ [][]byte, done func([]*pb.Result)) bool {
 	return true
 }
 
-func (l *leader) Query(context.Context, uint32, *pb.Query) *pb.Answer {
+func (l *leader) Query(ctx context.Context, _ uint32, q *pb.Query) *pb.Answer {
+	if q.WaitMs > 0 {
+		<-ctx.Done()
+		return nil
+	}
 	return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Snapshot: l.snapshot}}}
 }
 
@@ -89,5 +94,22 @@ func TestCommandsThatOutweighALinksQueueAreSentOnce(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.EqualValues(t, count, answered.Load())
 		require.EqualValues(t, count, l.commands.Load())
+	})
+}
+
+func TestReadersFromOtherServersTakeNoPlacesFromLoads(t *testing.T) {
+	linked(t, func(t *testing.T, worker *route.Router, _ *leader) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		for range 50_000 {
+			readers.Go(func() { _, _ = worker.Query(ctx, 0, &pb.Query{Reader: true, WaitMs: 10_000}) })
+		}
+		time.Sleep(time.Second)
+		_, err := worker.Query(ctx, 0, &pb.Query{Query: &pb.Query_Load{Load: new(pb.Load)}})
+		require.NoError(t, err)
+		_, err = worker.Query(ctx, 0, &pb.Query{Reader: true})
+		require.True(t, refusal.Is(err, refusal.Overloaded), err)
 	})
 }
