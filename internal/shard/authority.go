@@ -119,7 +119,7 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	}
 	m.register(entry.Run, entry.Begin.Host)
 	m.noteEra(h, entry)
-	h.Epoch, h.Run, h.Ouster = entry.Epoch, entry.Run, nil
+	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
 	h.pin(now.PinnedTo)
 	if !m.firstRules && m.heldByFirstRelease(h) {
 		m.shelveTries(h)
@@ -136,7 +136,7 @@ func (h *head) pin(to string) {
 }
 
 func (m *Machine) vacate(h *head, pinTo string) {
-	h.Run = 0
+	h.Run, h.AwaitsHost = 0, pinTo != "" && m.format >= 4
 	h.pin(strings.Clone(pinTo))
 	m.retryNow(h.subject)
 	if h.pending() || pinTo != "" {

@@ -66,7 +66,7 @@ func (v *view) subjectRow(subject string) *pb.SubjectRow {
 }
 
 // pending reports whether the subject has work for a holder.
-func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 }
+func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 || h.AwaitsHost }
 
 // save stores a head's row and brings the indexes into line with it.
 func (m *Machine) save(h *head) {

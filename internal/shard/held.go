@@ -31,7 +31,7 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 }
 
 // Pending lists up to limit subjects that have inbox items or unsettled
-// commitments, in order, after the given one.
+// commitments, or wait for the host that they are pinned to, in order, after the given one.
 func Pending(tables Reader, after string, limit int) (subjects []string, err error) {
 	if limit <= 0 {
 		return nil, nil
@@ -43,7 +43,7 @@ func Pending(tables Reader, after string, limit int) (subjects []string, err err
 	return subjects, err
 }
 
-// PendingSubject is a subject that has inbox items or unsettled commitments.
+// PendingSubject is one that Pending lists.
 type PendingSubject struct {
 	Subject string
 	// Holder is nil if it is vacant.

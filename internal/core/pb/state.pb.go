@@ -55,7 +55,9 @@ type SubjectRow struct {
 	OutboxItems    int64  `protobuf:"varint,18,opt,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
 	OutboxBytes    int64  `protobuf:"varint,19,opt,name=outbox_bytes,json=outboxBytes,proto3" json:"outbox_bytes,omitempty"`
 	// While there is no pin: the last one that there was.
-	LastPin       string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	LastPin string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	// It was left vacant for the host that it is pinned to. That counts as work pending, so a lost wake is repeated.
+	AwaitsHost    bool   `protobuf:"varint,240,opt,name=awaits_host,json=awaitsHost,proto3" json:"awaits_host,omitempty"`
 	RejectedSteps uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
 	// The messages, timers and requests that are parked.
 	ParkedItems int64 `protobuf:"varint,50,opt,name=parked_items,json=parkedItems,proto3" json:"parked_items,omitempty"`
@@ -241,6 +243,13 @@ func (x *SubjectRow) GetLastPin() string {
 		return x.LastPin
 	}
 	return ""
+}
+
+func (x *SubjectRow) GetAwaitsHost() bool {
+	if x != nil {
+		return x.AwaitsHost
+	}
+	return false
 }
 
 func (x *SubjectRow) GetRejectedSteps() uint64 {
@@ -996,7 +1005,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xf4\x06\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\x96\a\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x14\n" +
@@ -1026,7 +1035,9 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"timerBytes\x12!\n" +
 	"\foutbox_items\x18\x12 \x01(\x03R\voutboxItems\x12!\n" +
 	"\foutbox_bytes\x18\x13 \x01(\x03R\voutboxBytes\x12\x19\n" +
-	"\blast_pin\x18\x18 \x01(\tR\alastPin\x12%\n" +
+	"\blast_pin\x18\x18 \x01(\tR\alastPin\x12 \n" +
+	"\vawaits_host\x18\xf0\x01 \x01(\bR\n" +
+	"awaitsHost\x12%\n" +
 	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12!\n" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +

@@ -158,7 +158,7 @@ func (w *World) compare() {
 		require.Equal(w.t, want.hashes[image.Position][:], image.Hash)
 		w.compareCommitments(subject, image)
 		w.watchInbox(subject, image.Inbox.Items)
-		if len(image.Inbox.Items)+len(image.Commitments) > 0 {
+		if len(image.Inbox.Items)+len(image.Commitments) > 0 || image.Authority.Holder == nil && image.Authority.PinnedTo != "" {
 			pending = append(pending, subject)
 		}
 	}
