@@ -36,6 +36,25 @@ func TestAGiveBackUndoesNoTakeover(t *testing.T) {
 	})
 }
 
+func TestAnOperatorCanVouchForATractorThatDiedAfterItDocked(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		job, _ := tr.underWay("job")
+		y.crane.set(func() { y.crane.answers = true })
+		tr.dock()
+		tr.awaitAshore()
+		stopped := &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true}
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.ErrorContains(t, err, "still heard")
+
+		tr.kill()
+		time.Sleep(5 * time.Second)
+		_, err = y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Basis_LOOKUP, tr.awaitState(job, fulfilled).Settlement.Basis)
+	})
+}
+
 func TestADiskThatIsRolledBackToATakeoverTakesItsSubjectUp(t *testing.T) {
 	for name, c := range map[string]struct {
 		steps int

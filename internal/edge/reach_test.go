@@ -126,6 +126,25 @@ func TestANarrowerCredentialLosesNoRecordedStep(t *testing.T) {
 	}, withTLS, withRadios)
 }
 
+func TestATakeoverListsTheStepsThatACredentialNoLongerAllows(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.radioTractor(pki.Everywhere)
+		tr.goOffline()
+		_, _, err := radioCall.Send(y.ctx, tr, tr.subject, "yard/radio/crane")
+		require.NoError(t, err)
+		tr.reissue("")
+		tr.heal()
+		time.Sleep(10 * time.Second)
+
+		tr.takeOver()
+		tr.awaitAshore()
+		require.EqualValues(t, 1, tr.describe().RejectedCount)
+		tr.undock()
+		tr.awaitHolding()
+		require.Zero(t, y.callsHeardBy("yard/radio/crane"))
+	}, withTLS, withRadios)
+}
+
 func TestAcceptedWorkThatSendsOutOfReachIsParked(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.radioTractor("")

@@ -33,6 +33,42 @@ func TestALeadersOwnMoveUndoesNoDecisionThatLandedBeforeIt(t *testing.T) {
 	}
 }
 
+func TestATakeoverCoversATractorThatDockedWithAnActionUnderWay(t *testing.T) {
+	silent := []uint64{firstBoot}
+	docked := func(t *testing.T) *rig {
+		r := newRig(t)
+		r.ok(r.begin(job, runC))
+		r.ok(r.handOver("tractor"))
+		r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c")))
+		r.ok(r.handOver(""))
+		r.ok(r.begin(job, runA))
+		return r
+	}
+	for name, epoch := range map[string]uint64{"for the tractor's epoch": 2, "for the server's": 3} {
+		t.Run("it has stopped, "+name, func(t *testing.T) {
+			r := docked(t)
+			r.refused(refusal.WrongState, r.ordered(&pb.Takeover{Epoch: epoch, Stopped: true}))
+			r.ok(r.ordered(&pb.Takeover{Epoch: epoch, Stopped: true, SilentRuns: silent}))
+			require.Equal(t, inDoubt, r.commitment("c").State)
+			require.Zero(t, r.image(job).QuietMs)
+		})
+	}
+	t.Run("it is heard", func(t *testing.T) {
+		r := docked(t)
+		r.ok(r.ordered(&pb.Takeover{Epoch: 3}))
+		require.Equal(t, open, r.commitment("c").State)
+	})
+	t.Run("it may still act", func(t *testing.T) {
+		r := docked(t)
+		r.refused(refusal.WrongState, r.ordered(&pb.Takeover{Epoch: 1, Stopped: true, SilentRuns: silent}))
+		r.ok(r.ordered(&pb.Takeover{Epoch: 3, SilentRuns: silent}))
+		require.Equal(t, inDoubt, r.commitment("c").State)
+		require.NotZero(t, r.ok(r.begin(job, runB)).QuietMs)
+		r.ok(r.ordered(&pb.Takeover{Epoch: 2, Stopped: true}))
+		require.Zero(t, r.image(job).QuietMs)
+	})
+}
+
 func TestACrowdedOutboxKeepsNoRejectedStepFromTheList(t *testing.T) {
 	rebooted := func(r *rig, epoch uint64) *pb.Command {
 		upload := r.upload(new(entry))

@@ -140,7 +140,7 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 	if !stopped && !slices.ContainsFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
 		barrier := &pb.Barrier{Run: id, UntilMs: m.lastLeaseEnd(run)}
 		if run.Host.IsTractor() && !m.firstRules {
-			barrier.Epoch = h.Epoch
+			barrier.Epoch = m.lastHeld(h, id)
 		}
 		h.Barriers = append(h.Barriers, barrier)
 	}

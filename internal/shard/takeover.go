@@ -68,10 +68,15 @@ func (m *Machine) operatorsTakeover(h *head, t *pb.Takeover, row *pb.DecisionRow
 	case t.Unnamed != 0:
 		row.UnnamedTakeover, row.UnnamedTakeoverMs = t.Unnamed, m.clock
 	}
+	docked, refused := m.dockedToOust(h, t)
+	if refused != nil {
+		return refused
+	}
 	// The next holder would otherwise carry out an earlier move, and so undo this decision.
 	if wish := m.waiting(h, aboutMove()); wish != nil {
 		m.dequeue(h, wish)
 	}
+	m.oustDocked(h, docked, t)
 	m.oust(h, t)
 	if t.Stopped {
 		m.stopWaiting(h, h.Ouster.Run, cmp.Or(h.Ouster.Tractor, m.awaitedTractor(h)))
@@ -90,8 +95,16 @@ func (m *Machine) vouchForEnded(h *head, t *pb.Takeover) *tesselv1.Refusal {
 			return wrongState("epoch %d of %s is over, and the tractor %s has held epoch %d since", t.Epoch, t.Subject, host.Name, b.Epoch)
 		}
 	}
-	if tractor := m.awaitedTractor(h); tractor != "" {
+	docked, refused := m.dockedToOust(h, t)
+	if refused != nil {
+		return refused
+	}
+	m.oustDocked(h, docked, t)
+	tractor := m.awaitedTractor(h)
+	if tractor != "" {
 		m.stopWaiting(h, 0, tractor)
+	}
+	if tractor != "" || len(docked) > 0 {
 		m.save(h)
 	}
 	return nil

@@ -39,6 +39,9 @@ func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	if q.Tractor != "" {
 		s.Runs = v.runsOf(h, q.Tractor)
 	}
+	if q.SilentDocked {
+		s.SilentDocked = v.dockedRuns(h) // The leader takes out those that it hears.
+	}
 	return &pb.Answer{Answer: &pb.Answer_Standing{Standing: s}}
 }
 

@@ -24,6 +24,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	mayWait := m.mayHoldBack(h)
 	defer m.blind(h.position)()
 	for i, entry := range u.Entries {
+		if u.Forbidden != nil && m.mightSave(h, listable(entry)) {
+			return refuse(u.Forbidden.CloneVT())
+		}
 		before := h.position
 		step.Entry = entry
 		answer := m.step(step, mayWait)
@@ -73,6 +76,11 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		result.Spared = spared
 	}
 	return result
+}
+
+// mightSave is false for an entry that can only be a repeat, or be denied.
+func (m *Machine) mightSave(h *head, entry *tesselv1.Entry) bool {
+	return entry == nil || entry.Position > h.position && m.checkWriter(h, entry) == nil
 }
 
 func checkUpload(u *pb.Upload) *tesselv1.Refusal {

@@ -140,7 +140,23 @@ func (a admin) TakeOverSubject(ctx context.Context, req *tesselv1.TakeOverSubjec
 			return nil, err
 		}
 	}
+	if takeover.SilentRuns, err = a.silentDockedRuns(ctx, req.Subject); err != nil {
+		return nil, err
+	}
 	return a.carryOut(ctx, req.Subject, &pb.Command{Command: &pb.Command_Takeover{Takeover: takeover}})
+}
+
+// silentDockedRuns lists the tractors' runs that handed a subject over with an action under way, and are not heard.
+func (a admin) silentDockedRuns(ctx context.Context, id string) (runs []uint64, err error) {
+	at, err := a.shardOf(id)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: id, SilentDocked: true}}})
+	for _, run := range answer.GetStanding().GetSilentDocked() {
+		runs = append(runs, run.Id)
+	}
+	return runs, err
 }
 
 // begin describes a subject once the decision has its token, so that no earlier decision can land unseen.

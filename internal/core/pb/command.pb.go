@@ -736,9 +736,11 @@ type Upload struct {
 	// denies has not overtaken any, and is rejected for good, with those after it.
 	Anchored bool `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
 	// The server's word that the tractor is not of the first release, which could set `anchored` too soon.
-	AnchorsTruly bool               `protobuf:"varint,240,opt,name=anchors_truly,json=anchorsTruly,proto3" json:"anchors_truly,omitempty"`
-	Snapshot     *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Reports      []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
+	AnchorsTruly bool `protobuf:"varint,240,opt,name=anchors_truly,json=anchorsTruly,proto3" json:"anchors_truly,omitempty"`
+	// Why the sender's credential does not allow these entries. None is saved, but they are listed if their writer has lost the subject.
+	Forbidden *tesselv1.Refusal  `protobuf:"bytes,241,opt,name=forbidden,proto3" json:"forbidden,omitempty"`
+	Snapshot  *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Reports   []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The name in the sender's credential, if it has one. It may speak only for that tractor's runs.
 	Tractor       string `protobuf:"bytes,7,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -808,6 +810,13 @@ func (x *Upload) GetAnchorsTruly() bool {
 		return x.AnchorsTruly
 	}
 	return false
+}
+
+func (x *Upload) GetForbidden() *tesselv1.Refusal {
+	if x != nil {
+		return x.Forbidden
+	}
+	return nil
 }
 
 func (x *Upload) GetSnapshot() *tesselv1.Snapshot {
@@ -2563,13 +2572,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x124\n" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\x12\x18\n" +
-	"\agranted\x18\x06 \x01(\tR\agranted\"\x9b\x02\n" +
+	"\agranted\x18\x06 \x01(\tR\agranted\"\xce\x02\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x1a\n" +
 	"\banchored\x18\x04 \x01(\bR\banchored\x12$\n" +
-	"\ranchors_truly\x18\xf0\x01 \x01(\bR\fanchorsTruly\x12/\n" +
+	"\ranchors_truly\x18\xf0\x01 \x01(\bR\fanchorsTruly\x121\n" +
+	"\tforbidden\x18\xf1\x01 \x01(\v2\x12.tessel.v1.RefusalR\tforbidden\x12/\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12+\n" +
 	"\areports\x18\x06 \x03(\v2\x11.tessel.v1.ReportR\areports\x12\x18\n" +
 	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
@@ -2769,10 +2779,10 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*SetServerState)(nil),                // 27: tessel.cluster.SetServerState
 	(*tesselv1.BeginDecisionRequest)(nil), // 28: tessel.v1.BeginDecisionRequest
 	(*Trial)(nil),                         // 29: tessel.cluster.Trial
-	(*tesselv1.Snapshot)(nil),             // 30: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 31: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 32: tessel.v1.InboxItem
-	(*tesselv1.Refusal)(nil),              // 33: tessel.v1.Refusal
+	(*tesselv1.Refusal)(nil),              // 30: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 31: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 32: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 33: tessel.v1.InboxItem
 	(*tesselv1.FiredTimer)(nil),           // 34: tessel.v1.FiredTimer
 	(*tesselv1.Message)(nil),              // 35: tessel.v1.Message
 	(*tesselv1.KeyVerdict)(nil),           // 36: tessel.v1.KeyVerdict
@@ -2800,36 +2810,37 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	13, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
 	23, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
 	10, // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	30, // 20: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	31, // 21: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	30, // 22: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	32, // 23: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	10, // 24: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	8,  // 25: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	33, // 26: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	10, // 27: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	34, // 28: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	8,  // 29: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	20, // 30: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	18, // 31: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	17, // 32: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	16, // 33: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	20, // 34: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	35, // 35: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	36, // 36: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 37: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	33, // 38: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	37, // 39: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	21, // 40: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	16, // 41: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	38, // 42: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	26, // 43: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	19, // 44: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 20: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	31, // 21: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	32, // 22: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	31, // 23: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	33, // 24: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	10, // 25: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	8,  // 26: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	30, // 27: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	10, // 28: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	34, // 29: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	8,  // 30: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	20, // 31: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	18, // 32: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	17, // 33: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	16, // 34: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	20, // 35: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	35, // 36: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	36, // 37: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 38: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	30, // 39: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	37, // 40: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	21, // 41: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	16, // 42: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	38, // 43: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	26, // 44: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	19, // 45: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

@@ -1648,6 +1648,8 @@ type GetStanding struct {
 	Subject    string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Tractor    string                 `protobuf:"bytes,2,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	InboxAfter uint64                 `protobuf:"varint,3,opt,name=inbox_after,json=inboxAfter,proto3" json:"inbox_after,omitempty"`
+	// Asks for that list of Standing.
+	SilentDocked bool `protobuf:"varint,240,opt,name=silent_docked,json=silentDocked,proto3" json:"silent_docked,omitempty"`
 	// The tractor's, as in tessel.v1.Host.
 	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1705,6 +1707,13 @@ func (x *GetStanding) GetInboxAfter() uint64 {
 	return 0
 }
 
+func (x *GetStanding) GetSilentDocked() bool {
+	if x != nil {
+		return x.SilentDocked
+	}
+	return false
+}
+
 func (x *GetStanding) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -1725,6 +1734,8 @@ type Standing struct {
 	Runs []*Run `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
 	// If a tractor holds the subject: that run is known to be silent.
 	HolderSilent bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
+	// The tractors' runs that have handed the subject over, still owe it a report, and are known to be silent.
+	SilentDocked []*Run `protobuf:"bytes,240,rep,name=silent_docked,json=silentDocked,proto3" json:"silent_docked,omitempty"`
 	// On a restored site: the epochs up to this were the earlier site's.
 	EpochFloor    uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1808,6 +1819,13 @@ func (x *Standing) GetHolderSilent() bool {
 		return x.HolderSilent
 	}
 	return false
+}
+
+func (x *Standing) GetSilentDocked() []*Run {
+	if x != nil {
+		return x.SilentDocked
+	}
+	return nil
 }
 
 func (x *Standing) GetEpochFloor() uint64 {
@@ -2577,13 +2595,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1a\n" +
 	"\breleases\x18\x03 \x01(\rR\breleases\x12\x16\n" +
-	"\x06pinned\x18\x04 \x03(\tR\x06pinned\"|\n" +
+	"\x06pinned\x18\x04 \x03(\tR\x06pinned\"\xa2\x01\n" +
 	"\vGetStanding\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1f\n" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
-	"inboxAfter\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xc7\x02\n" +
+	"inboxAfter\x12$\n" +
+	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\x82\x03\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2591,7 +2610,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05inbox\x18\x04 \x01(\v2\x15.tessel.cluster.InboxR\x05inbox\x12/\n" +
 	"\asettled\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12'\n" +
 	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
-	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x12\x1f\n" +
+	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x129\n" +
+	"\rsilent_docked\x18\xf0\x01 \x03(\v2\x13.tessel.cluster.RunR\fsilentDocked\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
 	"epochFloor\"$\n" +
 	"\bGetNeeds\x12\x18\n" +
@@ -2772,21 +2792,22 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	8,  // 56: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
 	36, // 57: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
 	6,  // 58: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	51, // 59: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 60: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 61: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 62: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	53, // 63: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 64: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	53, // 65: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	45, // 66: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	26, // 67: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	36, // 68: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	6,  // 59: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	51, // 60: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 61: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 62: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 63: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	53, // 64: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 65: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	53, // 66: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	45, // 67: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	26, // 68: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	36, // 69: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

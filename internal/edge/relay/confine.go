@@ -34,7 +34,10 @@ func confine(call *pb.Call, id pki.Identity) *tesselv1.Refusal {
 	if about != id.Subject {
 		return forbid(id, "reach another subject")
 	}
-	return confineMessages(call.GetCommand().GetUpload(), id)
+	if upload := call.GetCommand().GetUpload(); upload != nil {
+		upload.Forbidden = confineMessages(upload, id)
+	}
+	return nil
 }
 
 func forbid(id pki.Identity, what string) *tesselv1.Refusal {

@@ -25,7 +25,7 @@ func checkSizes(upload *pb.Upload) *tesselv1.Refusal {
 	return nil
 }
 
-// confineMessages refuses an upload whose steps send a message that the tractor's credential does not allow.
+// confineMessages says why an upload may not be saved, if its steps send a message that the tractor's credential does not allow.
 func confineMessages(upload *pb.Upload, id pki.Identity) *tesselv1.Refusal {
 	check := func(number protowire.Number, value []byte) error {
 		if number != messagesField {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -128,6 +129,9 @@ func (r *Replica) withHearsay(t *tenure, q *pb.Query, answer *pb.Answer) *pb.Ans
 	}
 	if holder := answer.GetStanding().GetAuthority().GetHolder().GetHost(); holder.IsTractor() {
 		answer.GetStanding().HolderSilent = r.Fleet.Silent(holder)
+	}
+	if s := answer.GetStanding(); s != nil {
+		s.SilentDocked = slices.DeleteFunc(s.SilentDocked, func(run *pb.Run) bool { return !r.Fleet.Silent(run.Host) })
 	}
 	return answer
 }

@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// A tractor that hands its subject over keeps the releases of the actions that it has under way, and reports on them.
+// If it dies first, a takeover must reach those too, although its run is no longer the holder.
+
+// dockedRuns lists the tractors' runs, other than the holder, whose reports a subject waits for.
+func (v *view) dockedRuns(h *head) (runs []*pb.Run) {
+	v.unsettled(h, func(row *pb.CommitmentRow) bool {
+		c := row.Commitment
+		id := c.Release.GetRun()
+		if id == 0 || id == h.Run || shown(row).State != tesselv1.CommitmentState_OPEN || slices.ContainsFunc(runs, func(run *pb.Run) bool { return run.Id == id }) {
+			return true
+		}
+		if run := v.run(id); run.GetHost().IsTractor() && !run.Ended && !v.reported(h, c) {
+			runs = append(runs, &pb.Run{Id: id, Host: run.Host})
+		}
+		return true
+	})
+	return runs
+}
+
+// dockedToOust picks the docked runs that an operator's takeover covers. One that is heard is left to report.
+func (m *Machine) dockedToOust(h *head, t *pb.Takeover) (covered []*pb.Run, _ *tesselv1.Refusal) {
+	if m.format < 4 {
+		return nil, nil
+	}
+	for _, run := range m.dockedRuns(h) {
+		switch epoch := m.lastHeld(h, run.Id); {
+		case epoch > t.Epoch:
+			return nil, wrongState("epoch %d of %s is over, and the tractor %s has held epoch %d since", t.Epoch, t.Subject, run.Host.Name, epoch)
+		case slices.Contains(t.SilentRuns, run.Id), t.Epoch == h.Epoch && run.Host.Name == m.oustedTractor(h):
+			covered = append(covered, run)
+		case t.Stopped:
+			return nil, wrongState("the tractor %s is still heard, and has an action of %s under way; let it report, or try again once it is silent", run.Host.Name, t.Subject)
+		}
+	}
+	return covered, nil
+}
+
+func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
+	for _, run := range runs {
+		m.orphanReleases(h, run.Id, m.live[run.Id], t.Reason, t.Stopped)
+	}
+}
+
+// lastHeld is the latest epoch that a run is known to have held. For one that has handed over, its releases tell.
+func (m *Machine) lastHeld(h *head, run uint64) (epoch uint64) {
+	if h.Run == run || m.format < 4 {
+		return h.Epoch
+	}
+	for _, row := range m.releasesTo(run, h.subject) {
+		epoch = max(epoch, row.Commitment.Release.Epoch)
+	}
+	return epoch
+}
