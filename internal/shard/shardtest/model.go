@@ -178,8 +178,10 @@ func (m *model) change(s *modelSubject, change *Change, writer uint64, taken *te
 		require.True(m.t, c.state == open && c.run == 0 && (c.key == "" || c.granted), "%+v was released", c)
 		c.run = writer
 	case change.GetHandBack():
-		require.True(m.t, c.state == open && (c.run == writer || c.givenUp), "%+v was handed back", c)
-		c.run, c.givenUp = 0, false
+		report := taken.GetReport()
+		proved := report.GetUnstarted() && report.Commitment == c.id && report.Release.GetRun() == c.run
+		require.True(m.t, c.state == open && (c.run == writer || c.givenUp) || c.state == inDoubt && proved, "%+v was handed back", c)
+		c.state, c.run, c.givenUp = open, 0, false
 	case change.GetDoubt() != "":
 		require.True(m.t, c.run != 0 && (heard || c.state == inDoubt || m.ended[c.run] || taken.GetRunEnded().GetRun() == c.run), "%+v was doubted", c)
 		c.state = inDoubt
