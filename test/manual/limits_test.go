@@ -135,6 +135,12 @@ var limitSources = map[string]string{
 	"Its credential's `--send-to` patterns":                                         "pki.maxReachBytes",
 	"TLS handshakes a second on a port":                                             "pki.handshakesPerSecond pki.handshakeQueue",
 
+	"Of those, whose time runs out at once and whose commitments are read again":            "api/settle.lastReads",
+	"Pages of journals, descriptions and listings that a server builds at once for callers": "shard/replica.leastTurns",
+	"Further pages, which wait for entries that are not on the server":                      "shard/replica.farPages",
+	"Callers' reads that other servers have passed to a leader":                             "routing/route.maxServedQueries",
+	"Snapshots that a host is saving":                                                       "host.hostSnapshotBytes host.shardSnapshotBytes",
+
 	"Founding servers, at least": "node/config.minServers",
 	"Shards":                     "core/limits.Shards",
 	"Servers' names in its life": "cluster/placement.MaxServers",

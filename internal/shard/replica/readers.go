@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// leastTurns is for a server that has few cores. Others have a turn for every two.
+	leastTurns = 2
 	// turnWait is well within an asker's patience, so no page is built for one who has given up.
 	turnWait = time.Second
 	// farPages may wait at once for entries that are not on this server.
@@ -34,7 +36,7 @@ type line struct {
 }
 
 func newReaders() *readers {
-	turns := max(runtime.GOMAXPROCS(0)/2, 2)
+	turns := max(runtime.GOMAXPROCS(0)/2, leastTurns)
 	return &readers{turns: make(chan struct{}, turns), far: make(chan struct{}, farPages), lines: map[string]*line{}}
 }
 
