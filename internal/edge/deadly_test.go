@@ -1,0 +1,60 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+)
+
+// deadly is a kind whose every handler lasts until the test has killed its tractor.
+type deadly struct {
+	kind.Kind
+	entered chan struct{}
+}
+
+type deadlyState struct {
+	kind.State
+	entered chan struct{}
+}
+
+func (k deadly) New() kind.State { return deadlyState{k.Kind.New(), k.entered} }
+
+func (s deadlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	s.entered <- struct{}{}
+	time.Sleep(time.Second)
+	return s.State.Decide(in, out)
+}
+
+func TestATractorSetsAsideARequestThatKeepsKillingIt(t *testing.T) {
+	knownbug.Expect(t, "it is still tried")
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.kill()
+		request := tr.request("deadly")
+		request.QueueSeconds = 3600
+		_, err := y.direct().Send(y.ctx, request)
+		require.NoError(t, err)
+		deaths := 0
+		for tried := true; tried && deaths < 12; {
+			cfg, entered := tr.config(), make(chan struct{}, 1)
+			cfg.Kinds[0].Kind = deadly{cfg.Kinds[0].Kind, entered}
+			tr.Tractor, err = edge.Start(cfg)
+			require.NoError(t, err)
+			select {
+			case <-entered:
+				deaths++
+			case <-time.After(30 * time.Second):
+				tried = false
+			}
+			tr.kill()
+		}
+		time.Sleep(time.Minute)
+		require.Less(t, deaths, 12, "it is still tried")
+	})
+}

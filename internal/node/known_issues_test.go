@@ -1,0 +1,65 @@
+package node_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+)
+
+func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
+	knownbug.Expect(t, "s1 goes on")
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		clocks, old := wallClocks{}, map[string]*vfs.MemFS{}
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }
+		s.Kill(founders...)
+		for _, name := range founders {
+			old[name] = s.Copy(name)
+		}
+		s.Start("s1", "s2", "s3", "s4")
+		time.Sleep(30 * time.Second)
+		s.AwaitHealth()
+		save(t, s.Client(), "saved", precious)
+		s.Kill(s.Servers()...)
+		for _, name := range founders {
+			s.Disks[name] = old[name]
+			clocks[name].Jump(-time.Hour)
+		}
+		save(t, s.Found().Client(), "forked", precious)
+		s.Start("s4")
+		requireFailure(t, s, "s1", "two histories")
+	})
+}
+
+func TestATimerWhoseHandlerHungOnceIsTriedAgain(t *testing.T) {
+	knownbug.Expect(t, "it waits for an operator")
+	synctest.Test(t, func(t *testing.T) {
+		var tries atomic.Int32
+		k := tessel.Define[int]("alarm")
+		ring := tessel.Command(k, "ring", func(*tessel.Decision, int, int) error {
+			if tries.Add(1) == 1 {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})
+		set := tessel.Command(k, "set", func(d *tessel.Decision, _ int, _ int) error {
+			ring.Schedule(d, "bell", d.Now(), 0)
+			return nil
+		})
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.Shards, cfg.Kinds = 1, []kind.Hosted{k.Hosted()} }
+		_, _, err := set.Send(t.Context(), s.Found().Client(), "s/alarm/a", 0)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Minute)
+		require.EqualValues(t, 2, tries.Load(), "it waits for an operator")
+	})
+}
