@@ -139,6 +139,7 @@ var limitSources = map[string]string{
 	"Pages of journals, descriptions and listings that a server builds at once for callers": "shard/replica.leastTurns",
 	"Further pages, which wait for entries that are not on the server":                      "shard/replica.farPages",
 	"Callers' reads that other servers have passed to a leader":                             "routing/route.maxServedQueries",
+	"Reads a second for followers that are new or idle":                                     "api/gateway.leastPolls",
 	"Snapshots that a host is saving":                                                       "host.hostSnapshotBytes host.shardSnapshotBytes",
 
 	"Founding servers, at least": "node/config.minServers",

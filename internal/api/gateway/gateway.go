@@ -120,6 +120,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
 	g.awaiting = syncx.NewGroup()
 	subjects := &service{
+		polls:       newPolls(),
 		freezes:     newFreezes(config.Env.Clock),
 		settlements: settle.NewWaits(g.awaiting),
 		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,

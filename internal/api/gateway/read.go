@@ -98,6 +98,7 @@ func (s *service) follow(ctx context.Context, req *tesselv1.ReadJournalRequest, 
 	if err != nil {
 		return err
 	}
+	s.polls.await(ctx)
 	page, err := at.journal(ctx, req, 0)
 	for err == nil {
 		if req, err = apiwire.Advance(req, page); err != nil {
@@ -105,6 +106,9 @@ func (s *service) follow(ctx context.Context, req *tesselv1.ReadJournalRequest, 
 		}
 		if err = send(page); err != nil {
 			return err
+		}
+		if len(page.GetEntries()) == 0 {
+			s.polls.await(ctx)
 		}
 		page, err = s.nextPage(ctx, req)
 	}
@@ -122,5 +126,6 @@ func (s *service) nextPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 		if err == nil || !refusal.From(err).Retryable() || !syncx.Sleep(ctx, pause) {
 			return page, err
 		}
+		s.polls.await(ctx)
 	}
 }

@@ -29,6 +29,7 @@ type service struct {
 	load    load
 	feeds   load
 	crowd   *crowd
+	polls   *polls
 	monitor *Monitor
 	backup  TakeBackup
 	keys    *pki.Keys
