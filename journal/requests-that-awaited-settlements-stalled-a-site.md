@@ -5,7 +5,7 @@
 - **Cause.** After a few seconds each waiter became a goroutine that read its commitment twice a second, and whenever its subject's journal grew. Those that came through another server also held the leader's places for queries, which loads need.
 - **Fix.** A leader notes the hashes of the ids that it settles. A server follows those with one query for each shard, and reads commitments in batches with another: once as a wait begins, and again when its hash comes. After a new leader, or if it falls 8,192 behind, it reads them all again. A waiter has no goroutine.
 - **Cost.** One more round trip for a settlement that is not made on the caller's server. A server with a waiter gets 8 bytes for each settlement of that shard. If over 256 waits run out at once, the others say how their commitment stood when it was last read.
-- **Test.** `settle.TestAsManyRequestsAsMayWaitAreReadOnceUntilTheyAreSettled`, `replica.TestAWatcherIsToldOfEverySettlementOrOfAGap`. On real processes, with 55,000 waiters a server, other subjects waited 0.11 s at most.
+- **Test.** `settle.TestAsManyRequestsAsMayWaitAreReadOnceUntilTheyAreSettled`, `replica.TestAWatcherIsToldOfEverySettlementOrOfAGap`. On real processes, with 55,000 waiters a server, other subjects waited 0.11 s at most. With 7,500 requests a second on three servers of two cores, which fills the limit, they waited up to 2.4 s and none failed, but a server was twice taken for silent. That was one run, and its cause was not looked into.
 
 Waking by subject would not do: the subjects that wait are the ones that grow. Longer polls would keep two goroutines for each waiter.
 
