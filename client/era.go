@@ -72,7 +72,7 @@ func dateOf(body []byte, firstSent int64) *tesselv1.SendRequest {
 // mostUnsure is how many ids each of the two generations of unsureIDs holds.
 const mostUnsure = 1 << 17
 
-// unsureIDs dates callers' own ids whose outcome was unknown. A retry tells the server, in case the site has been restored since.
+// unsureIDs dates callers' own ids that may have run, and whose receipts were not final. A retry tells the server, in case the site has been restored since.
 type unsureIDs struct {
 	any           atomic.Bool
 	mu            sync.Mutex

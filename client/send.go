@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -287,11 +288,12 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	}
 	if k.named && (k.mayHaveRun || !lane.Final(receipt)) {
 		// The id may be one that Again took from an earlier receipt, and must find in this one too.
-		req := dateOf(k.body, k.firstSent)
+		// A call that made no attempt has no date of its own, and its id is at least this old.
+		req := dateOf(k.body, cmp.Or(k.firstSent, int64(c.eras[k.to.site]), time.Now().UnixMilli()))
 		if receipt.RequestId == "" {
 			receipt = lane.Stamp(receipt, strings.Clone(req.RequestId), req.Sequence)
 		}
-		if receipt.Status == tesselv1.Status_UNKNOWN {
+		if receipt.Status != tesselv1.Status_REFUSED && !lane.Final(receipt) {
 			c.unsure.add(req)
 		}
 	}

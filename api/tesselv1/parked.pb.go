@@ -280,8 +280,10 @@ func (x *ParkedPage) GetNextPageToken() string {
 }
 
 type RetryParkedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// An item that is parked as may_repeat, and which you have found to be new. No other such item is tried.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *RetryParkedRequest) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *RetryParkedRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type RetryParkedResponse struct {
@@ -784,9 +793,10 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\n" +
 	"ParkedPage\x12)\n" +
 	"\x06parked\x18\x01 \x03(\v2\x11.tessel.v1.ParkedR\x06parked\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\".\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\">\n" +
 	"\x12RetryParkedRequest\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\"\x15\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x15\n" +
 	"\x13RetryParkedResponse\"h\n" +
 	"\x14DiscardParkedRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +

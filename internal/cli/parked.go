@@ -32,11 +32,15 @@ func listParkedCommand() *cobra.Command {
 func retryParkedCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "retry SUBJECT... | --all", Short: "Try parked work at once, and bring back subjects that are set aside"}
 	all := cmd.Flags().Bool("all", false, "every subject that tessel parked list names")
+	id := cmd.Flags().Uint64("id", 0, "with one subject: an item that is parked as may_repeat, and which you have found to be new")
 	var listing tesselv1.ListParkedRequest
 	siteFlag(cmd, &listing.Site, "with --all, the site")
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if *all == (len(args) > 0) {
 			return errors.New("give either subjects or --all")
+		}
+		if *id != 0 && len(args) != 1 {
+			return errors.New("--id needs exactly one subject")
 		}
 		return nil
 	}
@@ -51,7 +55,7 @@ func retryParkedCommand() *cobra.Command {
 		}
 		for _, subject := range subjects {
 			words := func(*tesselv1.RetryParkedResponse) string { return render.Text(subject) + " will try again now." }
-			if err := emitAnswer(ctx, r, r.API.RetryParked, &tesselv1.RetryParkedRequest{Subject: subject}, words); err != nil {
+			if err := emitAnswer(ctx, r, r.API.RetryParked, &tesselv1.RetryParkedRequest{Subject: subject, Id: *id}, words); err != nil {
 				return err
 			}
 		}

@@ -97,10 +97,10 @@ func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalReques
 
 // ownChain is the part of the tractor's chain that is in its spool, at one moment.
 type ownChain struct {
-	spool          *spool.Spool
-	marks          []mark
-	claims         bool
-	saved, flushed uint64
+	spool            *spool.Spool
+	marks            []mark
+	claims, restored bool
+	saved, flushed   uint64
 }
 
 func (l *ledger) ownChain() *ownChain {
@@ -110,7 +110,7 @@ func (l *ledger) ownChain() *ownChain {
 	if !l.trusted() || l.saved < l.claimedAt {
 		return new(ownChain)
 	}
-	return &ownChain{l.spool, slices.Clip(l.marks), l.claims(), l.saved, l.flushed}
+	return &ownChain{l.spool, slices.Clip(l.marks), l.claims(), l.epochFloor > 0, l.saved, l.flushed}
 }
 
 var errNotOnBoard = refusal.New(refusal.Offline, "this tractor is offline, and its spool does not have that part of the journal")
@@ -229,6 +229,8 @@ func (c *ownChain) savedPage(req *tesselv1.ReadJournalRequest) (page *tesselv1.J
 		page.Head = max(page.Head, req.After)
 	case len(req.AfterHash) > 0 || req.After > c.saved:
 		return nil, errNotOnBoard
+	case c.restored && req.After > 0 && !req.AnyHistory:
+		return nil, refusal.New(refusal.Offline, "this tractor is offline and its site has been restored, so a cursor needs after_hash, or any_history if it only skips ahead")
 	}
 	page.Entries, err = c.entries(req, req.After, c.saved)
 	return page, err

@@ -248,3 +248,26 @@ func TestReleasedBackupsRestoreWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOfflineTractorLeadsNoReaderWithoutAHashIntoARestoredHistory(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		file := y.Backup()
+		lost := tr.record(tesselv1.Status_SAVED, "lost")
+		y.Restore(file)
+		y.await("the tractor saves again", func() bool {
+			receipt, _ := tr.Send(y.ctx, tr.request(fmt.Sprint("probe", time.Now().UnixNano())))
+			return receipt.Status == tesselv1.Status_SAVED && receipt.Epoch > lost.Epoch
+		})
+		tr.recordMany(tesselv1.Status_SAVED, "new", 5)
+		head := tr.describe().Position
+		tr.goOffline()
+		time.Sleep(5 * time.Second)
+		read := &tesselv1.ReadJournalRequest{Subject: tr.subject, After: head - 2, Provisional: true}
+		_, err := tr.ownAPI().ReadJournal(y.ctx, read)
+		require.ErrorContains(t, err, "needs after_hash")
+		read.AnyHistory = true
+		_, err = tr.ownAPI().ReadJournal(y.ctx, read)
+		require.NoError(t, err)
+	})
+}

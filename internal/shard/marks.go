@@ -17,9 +17,6 @@ import (
 // forced to go on, uses its positions again, so a mark also has the parcel's era and leaps. A site is restored as a whole,
 // so within one a single mark is enough. Another site's backups may come back in any order, so each of its eras has a mark.
 
-// leapTerms is fewer Raft terms than a forced recovery skips.
-const leapTerms = 1 << 29
-
 // markOf is a parcel's mark as a row.
 func markOf(parcel *pb.Parcel) rowKey {
 	mark := placeOf(parcel.Position, parcel.Index)
@@ -143,7 +140,7 @@ func inJournal(parcel *pb.Parcel, eras []*pb.EraStart) bool {
 }
 
 var errMayRepeat = refusal.New(refusal.MayRepeat,
-	"the sender's site was restored from a backup, and may have sent this message before; retry it if it is new, and otherwise discard it")
+	"the sender's site was restored from a backup, and may have sent this message before; retry it by its id if it is new, and otherwise discard it")
 
 // holdForRuling parks an item with no try to come. Its sender's later items wait behind it.
 func (in *intake) holdForRuling(item *tesselv1.InboxItem) {
@@ -159,21 +156,19 @@ func awaitsRuling(row *tesselv1.Parked) bool {
 	return refusal.Is(row.Failure, refusal.MayRepeat) && row.Failures == 0
 }
 
-// ruleNew takes an operator's word that the held message at the front of each of a subject's queues is new.
-func (m *Machine) ruleNew(h *head) {
-	var last Sender
-	var held []*tesselv1.Parked
-	m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool {
-		if sender := SenderOf(row.Item); sender != "" && sender != last {
-			if last = sender; awaitsRuling(row) {
-				held = append(held, row)
-			}
-		}
-		return false
-	})
-	for _, row := range held {
-		row.Failure = nil
-		m.writeParked(h, SenderOf(row.Item), row)
-		m.setRetry(retry{parkedAlarm, h.subject, string(SenderOf(row.Item))}, m.clock, 0)
+// ruleNew takes an operator's word that a held message is new.
+func (m *Machine) ruleNew(h *head, id uint64) *tesselv1.Refusal {
+	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
+	if row == nil {
+		return noSuchItem(h, id)
 	}
+	if sender := SenderOf(row.Item); awaitsRuling(row) {
+		if first := m.firstParked(h, sender); first.Id != id {
+			return wrongState("item %d of %s waits behind item %d, from the same sender", id, h.subject, first.Id)
+		}
+		row.Failure = nil
+		m.writeParked(h, sender, row)
+		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, m.clock, 0)
+	}
+	return nil
 }

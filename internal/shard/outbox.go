@@ -118,7 +118,7 @@ func (m *Machine) commitParcels(d *draft) {
 	for _, out := range d.parcels {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
 		if out.parcel.Era = m.restored.GetEpochFloor(); m.format >= 4 && out.queue.kind == toSubject {
-			out.parcel.Leaps = m.term / leapTerms
+			out.parcel.Leaps = pb.Leaps(m.term)
 		}
 		m.write(out.queue.parcelKey(at), out.parcel)
 		m.extendQueue(d.head, out.queue, at)

@@ -25,10 +25,18 @@ func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
 	if h.position == 0 && h.InboxItems == 0 && len(m.trials(h.subject)) == 0 {
 		return refuse(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
 	}
-	m.ruleNew(h)
+	if m.format >= 4 && u.Id != 0 {
+		if refused := m.ruleNew(h, u.Id); refused != nil {
+			return refuse(refused)
+		}
+	}
 	m.retryNow(h.subject)
 	m.grantTrial(h)
 	return nil
+}
+
+func noSuchItem(h *head, id uint64) *tesselv1.Refusal {
+	return refusal.New(refusal.NotFound, "%s has no parked item %d; if it was decided or discarded, the journal says so", h.subject, id)
 }
 
 func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result {
@@ -40,7 +48,7 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 	}
 	switch {
 	case row == nil:
-		return refuse(refusal.New(refusal.NotFound, "%s has no parked item %d; if it was decided or discarded, the journal says so", h.subject, id))
+		return refuse(noSuchItem(h, id))
 	case m.heldByFirstRelease(h):
 		return refuse(wrongState("the tractor that holds %s runs a release that would run the item; upgrade or dock it first", h.subject))
 	case row.Item.Discard != nil:

@@ -29,7 +29,7 @@ func (s *service) ListParked(ctx context.Context, req *tesselv1.ListParkedReques
 
 // RetryParked has all of a subject's parked work tried at once.
 func (s *service) RetryParked(ctx context.Context, req *tesselv1.RetryParkedRequest) (*tesselv1.RetryParkedResponse, error) {
-	if _, err := s.unpark(ctx, &pb.Unpark{Subject: req.Subject}); err != nil {
+	if _, err := s.unpark(ctx, &pb.Unpark{Subject: req.Subject, Id: req.Id}); err != nil {
 		return nil, err
 	}
 	return new(tesselv1.RetryParkedResponse), nil

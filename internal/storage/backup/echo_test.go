@@ -236,7 +236,7 @@ func TestMessagesBetweenARestoredSiteAndAnother(t *testing.T) {
 		require.Equal(t, []string{"born", "in the outbox", "since 0", "since 1", "since 2", "at a used position"}, quay.notes(there))
 		require.Equal(t, []string{"born", "in the backup", "after the backup", "during the outage"}, y.notes(here))
 		quay.awaitHeld("quay/clerk/b")
-		_, err := quay.client.API().RetryParked(t.Context(), &tesselv1.RetryParkedRequest{Subject: "quay/clerk/b"})
+		_, err := quay.client.API().RetryParked(t.Context(), &tesselv1.RetryParkedRequest{Subject: "quay/clerk/b", Id: quay.awaitHeld("quay/clerk/b").Id})
 		require.NoError(t, err)
 		quay.await("the timer's message comes again, as an echo", func() bool {
 			return slices.ContainsFunc(quay.commitments()["abroad"], func(c *tesselv1.Commitment) bool { return c.State == inDoubt })

@@ -92,11 +92,14 @@ func TestAnEchoThatMayRepeatAMessageAwaitsARuling(t *testing.T) {
 		y.Restore(file)
 		quay.awaitNote("never sent")
 		y.ship("behind")
-		// Neither time nor a new holder may stand in for the ruling.
+		// Neither time, a new holder nor a retry that does not name it may stand in for the ruling.
+		quay.awaitHeld(dock)
+		_, err := quay.client.API().RetryParked(t.Context(), &tesselv1.RetryParkedRequest{Subject: dock})
+		require.NoError(t, err)
 		quay.restart()
 		time.Sleep(time.Minute)
 		require.ElementsMatch(t, []string{"before", "quiet", "once", "never sent"}, quay.notes(dock))
-		_, err := quay.client.API().DiscardParked(t.Context(), &tesselv1.DiscardParkedRequest{Subject: dock, Id: quay.awaitHeld(dock).Id, By: "ops", Reason: "it came"})
+		_, err = quay.client.API().DiscardParked(t.Context(), &tesselv1.DiscardParkedRequest{Subject: dock, Id: quay.awaitHeld(dock).Id, By: "ops", Reason: "it came"})
 		require.NoError(t, err)
 		quay.awaitNote("behind")
 		require.Len(t, quay.notes(dock), 5)

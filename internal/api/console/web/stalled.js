@@ -52,7 +52,7 @@ export function parkedTable(parked, { withSubject = true } = {}) {
   const skipped = withSubject ? 0 : 1;
   const cells = p => [
     subjectLink(p.subject), [p.id && soft(`${p.id} `), content(p)], standing(p),
-    [button('Retry now', retry(p.subject)), ' ', p.id && discardButton(p)],
+    [p.failure?.code !== 'may_repeat' && button('Retry now', retry(p.subject)), ' ', p.id && discardButton(p)],
   ];
   return table(['Subject', 'Item', 'State', ''].slice(skipped),
     parked.map(p => row(`parked ${p.subject} ${p.id ?? p.item?.handler_retry?.commitment}`, ...cells(p).slice(skipped))));
