@@ -38,9 +38,10 @@ func (p planner) replace(group *pb.Placement, from, to uint64) {
 
 // callOff gives one replica back to a server that has returned, and so still has most of its history.
 func (p planner) callOff() bool {
+	affords := p.affords()
 	for i, group := range p.Groups {
 		for _, former := range group.Formers {
-			if former.StandIn != 0 && p.survey.Leaders[i] != nil && p.returned(former.Server) {
+			if former.StandIn != 0 && p.survey.Leaders[i] != nil && p.returned(former.Server) && affords(group) {
 				p.replace(group, former.StandIn, former.Server)
 				return true
 			}

@@ -44,6 +44,9 @@ type Sighting struct {
 	History *pb.HistoryReport
 }
 
+// gone is false after a brief silence, which may be the fault of one link.
+func (s Sighting) gone() bool { return !s.Heard && s.For >= RepairAfter }
+
 // Survey is what the planner knows of the site.
 type Survey struct {
 	Servers map[string]Sighting
@@ -88,7 +91,7 @@ func Plan(current *pb.SiteMap, survey Survey) *pb.SiteMap {
 		p.finishHistory()
 		p.retire()
 		for moved := true; moved; {
-			moved = p.moving() < p.maxMoving() && (p.repair() || p.callOff()) || p.mayBalance() && p.balanceReplicas()
+			moved = p.repair() || p.callOff() || p.mayBalance() && p.balanceReplicas()
 		}
 		p.chooseWaits()
 		p.replaceLeaders()
@@ -117,8 +120,7 @@ func (p planner) sighting(id uint64) Sighting { return p.survey.Servers[p.Server
 
 // lost reports whether a server's replicas must go elsewhere.
 func (p planner) lost(id uint64) bool {
-	seen := p.sighting(id)
-	return p.Server(id).State == tesselv1.ServerState_LEAVING || !seen.Heard && seen.For >= RepairAfter
+	return p.Server(id).State == tesselv1.ServerState_LEAVING || p.sighting(id).gone()
 }
 
 // welcomes reports whether a server may be given more to do.
@@ -137,6 +139,13 @@ func (p planner) moving() (count int) {
 		}
 	}
 	return count
+}
+
+// affords reports whether a group may be given a move. To redirect one adds none,
+// and the moves to a server that has died may be all that the budget has room for.
+func (p planner) affords() func(*pb.Placement) bool {
+	room := p.moving() < p.maxMoving()
+	return func(group *pb.Placement) bool { return room || group.Moving() }
 }
 
 func (p planner) finishMoves() {

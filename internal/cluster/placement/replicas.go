@@ -26,7 +26,8 @@ func (m move) compare(other move) int {
 // repair moves one replica off a lost server. It may redirect a move under way,
 // since the lost server may be the very one that was joining.
 func (p planner) repair() bool {
-	return p.take(func(m move) bool { return p.lost(m.from) })
+	affords := p.affords()
+	return p.take(func(m move) bool { return p.lost(m.from) && affords(m.group) })
 }
 
 // balanceReplicas makes one move that spreads a group over more racks, or

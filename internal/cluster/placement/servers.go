@@ -31,7 +31,7 @@ func (p planner) admit() {
 func (p planner) retire() {
 	for i, server := range p.Servers {
 		id := uint64(i + 1)
-		if seen := p.sighting(id); server.State == tesselv1.ServerState_LEAVING && !p.keepsAny(id) && (seen.Drained || !seen.Heard) {
+		if seen := p.sighting(id); server.State == tesselv1.ServerState_LEAVING && !p.keepsAny(id) && (seen.Drained || seen.gone()) {
 			server.State = tesselv1.ServerState_REMOVED
 		}
 	}

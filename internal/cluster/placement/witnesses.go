@@ -22,7 +22,14 @@ const witnessCount = 2
 // replica is moving, it also moves to where the site's witnesses are spread evenly.
 func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
 	staying := stayingServers(m)
-	if len(staying) < Copies+witnessCount || len(voters) < Copies {
+	// A voter that is leaving may be dead, and until it is replaced a restart needs witnesses to speak for it.
+	servers := len(staying)
+	for _, id := range voters {
+		if !slices.Contains(staying, id) {
+			servers++
+		}
+	}
+	if servers < Copies+witnessCount || len(voters) < Copies {
 		return nil
 	}
 	var even []uint64

@@ -19,6 +19,9 @@ func TestWitnesses(t *testing.T) {
 	}{
 		"none among four":                {servers: 4, voters: ids{1, 2, 3}, current: ids{4}},
 		"none once the fifth is going":   {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{5}},
+		"they outlast a voter that goes": {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{1}, want: ids{4, 5}},
+		"one outlasts its successor":     {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{4, 5}, going: ids{1}, want: ids{5}},
+		"none once that voter has gone":  {servers: 5, voters: ids{2, 3, 4}, current: ids{5}, going: ids{1}},
 		"none for two voters":            {servers: 5, voters: ids{1, 2}},
 		"the next two after the voters":  {servers: 7, voters: ids{6, 4, 5}, want: ids{1, 7}},
 		"other racks come first":         {servers: 7, voters: ids{1, 2, 3}, racks: "abcadde", want: ids{5, 7}},
