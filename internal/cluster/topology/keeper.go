@@ -4,7 +4,6 @@
 package topology
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
@@ -38,7 +36,7 @@ const (
 type Config struct {
 	// Founders are the names of the site's first servers, in order.
 	Founders []string
-	// Addresses are those of the founders and contacts in the config, by name. They outrank the map's.
+	// Addresses are those of the founders and contacts in the config, by name. See addressOf.
 	Addresses map[string]string
 	Shards    int
 	// Folder is nil on a worker.
@@ -71,6 +69,8 @@ type Keeper struct {
 	restored   bool
 	// siteID is the one that the disk is bound to, if any.
 	siteID atomic.Uint64
+	// peers are the addresses that the mesh was last given.
+	peers map[string]string
 	// forbiddance is why the last attempt to found the site failed.
 	forbiddance atomic.Pointer[string]
 
@@ -203,6 +203,9 @@ func (k *Keeper) run(ctx context.Context) {
 			k.cfg.Fatal(err)
 			return
 		}
+		if m := k.Map(); m != nil {
+			k.setPeers(m, view)
+		}
 		if k.cfg.Folder != nil { // Only a server is believed.
 			told = k.spread(view, told)
 		}
@@ -267,19 +270,7 @@ func (k *Keeper) publish(m *pb.SiteMap) error {
 	if err := k.bind(m.SiteId); err != nil {
 		return err
 	}
-	addresses := map[string]string{}
-	for _, server := range m.Servers {
-		if server.State != tesselv1.ServerState_REMOVED {
-			addresses[server.Name] = cmp.Or(k.cfg.Addresses[server.Name], server.Address)
-		}
-	}
-	for name, address := range k.cfg.Addresses {
-		// A restore brings removed founders back, and a process that stores nothing must meet them to follow it.
-		if m.ID(name) == 0 || k.cfg.Folder == nil {
-			addresses[name] = address
-		}
-	}
-	k.cfg.Mesh.SetPeers(addresses)
+	k.setPeers(m, k.cfg.Roster.View())
 	k.current.Store(m)
 	k.cfg.Roster.Announce(func(p *pb.Presence) {
 		p.SiteId, p.MapVersion, p.Era, p.Lineage = m.SiteId, m.Version, m.Era, m.LineageNow()
