@@ -77,6 +77,8 @@ type Config struct {
 	shares fdlimit.Shares
 	// guest marks a worker that stands for a server of another site.
 	guest bool
+	// homeDrains says that the server of a guest that hosts is draining.
+	homeDrains func() bool
 	// damage is what the lifetime before this one found wrong with the store.
 	damage error
 	// superseded says that the lifetime before this one had joined a site which a restore has replaced.

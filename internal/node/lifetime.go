@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -89,7 +90,14 @@ func begin(cfg Config) (*lifetime, error) {
 // Leave hands the process's subjects and shards to others, so that a Close
 // afterwards disturbs nothing. It gives up when ctx ends.
 func (n *lifetime) Leave(ctx context.Context) error {
-	err := errors.Join(n.upkeep.Leave(ctx), n.visits.leave(ctx))
+	// All at once, or one site's slow action would keep the others' subjects working here.
+	guests := n.visits.all()
+	errs := make([]error, len(guests)+1)
+	var leaving sync.WaitGroup
+	for i, member := range append(guests, n) {
+		leaving.Go(func() { errs[i] = member.upkeep.Leave(ctx) })
+	}
+	leaving.Wait()
 	if n.gateway != nil {
 		// The log has all that a checkpoint would, which can take seconds on a busy disk.
 		n.groups.state.SkipLastFlush()
@@ -97,7 +105,7 @@ func (n *lifetime) Leave(ctx context.Context) error {
 		defer cancel()
 		n.gateway.Finish(ctx)
 	}
-	return err
+	return errors.Join(errs...)
 }
 
 // Close stops the process's parts at once. To the rest of the site it is a crash.
@@ -123,6 +131,7 @@ func (n *lifetime) run(replicas reconciler.Replicas) {
 	n.upkeep = reconciler.Start(reconciler.Config{
 		Maps: n.maps, Roster: n.roster, Replicas: replicas, Host: n.host, Shards: n.router,
 		Clock: n.cfg.Env.Clock, Log: n.cfg.Log, Fatal: n.failed.Report,
+		HomeDrains: n.cfg.homeDrains, Visiting: n.visits.working,
 	})
 	n.parts.AddStop(n.upkeep.Close)
 	n.spawn(n.followRoom)

@@ -40,8 +40,15 @@ func (g *groups) flushWait() time.Duration {
 	return 0
 }
 
+// full lets a disk spend half its reserve on a shard that cannot go on without it. That
+// shard takes no new steps, but its reads and its repair wait until this server has caught up.
 func (g *groups) full(group multiraft.GroupID) bool {
-	return g.health.Load().Full && !g.isControl(uint32(group))
+	health, shard := g.health.Load(), uint32(group)
+	if !health.Full || int(shard) >= g.node.cfg.Shards {
+		return false
+	}
+	needed := g.node.room.lacking(shard) || g.node.roster.View().Report(shard) == nil
+	return health.Spent || !needed
 }
 
 // room knows which shards cannot save because disks are full.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -23,8 +24,10 @@ type visits struct {
 	tasks  *syncx.Group
 }
 
-func (v *visits) start(home *Config, machine env.Env) error {
+func (v *visits) start(home *Config, machine env.Env, drains func() bool) error {
+	v.mu.Lock()
 	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*lifetime{}, syncx.NewGroup()
+	v.mu.Unlock()
 	for site, other := range home.Others {
 		if site == home.Site {
 			continue // One list of sites may serve a whole cluster.
@@ -35,7 +38,7 @@ func (v *visits) start(home *Config, machine env.Env) error {
 			keys: home.keys, Env: machine, Log: home.Log.With("visiting", site),
 		}
 		if other.Host {
-			cfg.Kinds = home.Kinds
+			cfg.Kinds, cfg.homeDrains = home.Kinds, drains
 		}
 		if err := cfg.complete(); err != nil {
 			return fmt.Errorf("site %s: %w", site, err)
@@ -91,15 +94,30 @@ func (v *visits) replaceOnFailure(ctx context.Context, site string, guest *lifet
 	v.to(site)
 }
 
-func (v *visits) leave(ctx context.Context) (err error) {
+func (v *visits) all() []*lifetime {
 	v.mu.RLock()
-	guests := maps.Clone(v.guests)
-	v.mu.RUnlock()
-	for _, guest := range guests {
-		err = errors.Join(err, guest.Leave(ctx))
-	}
-	return err
+	defer v.mu.RUnlock()
+	return slices.Collect(maps.Values(v.guests))
 }
+
+// working reports whether a guest has yet to hand over its site's subjects, or to end an action.
+func (v *visits) working() bool { return slices.ContainsFunc(v.all(), (*lifetime).hasWork) }
+
+func (n *lifetime) hasWork() bool {
+	view := n.roster.View()
+	if len(n.cfg.Kinds) == 0 || view.Heard[n.cfg.Name].GetStatus().GetSafeToStop() {
+		return false
+	}
+	for shard := range uint32(n.cfg.Shards) {
+		if n.host.Acting(shard) {
+			return true
+		}
+	}
+	// A site that is out of reach takes its subjects back by itself, and must not hold up a drain here.
+	return slices.ContainsFunc(view.Routes.Leaders, func(leader int32) bool { return leader != -1 })
+}
+
+func (n *lifetime) drains() bool { return n.roster.View().Heard[n.cfg.Name].GetDraining() }
 
 func (v *visits) close() (err error) {
 	v.mu.Lock()

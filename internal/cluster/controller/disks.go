@@ -8,7 +8,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
-	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -18,21 +17,23 @@ func LacksRoom(m *pb.SiteMap, view *membership.View, shard uint32) string {
 	if int(shard) >= len(m.GetGroups())-1 {
 		return ""
 	}
+	group := membersOf(m, view, shard)
 	var full []string
-	able := 0
-	for _, id := range m.Groups[shard].Want {
-		name := m.Server(id).GetName()
-		if member, heard := view.Heard[name]; member.GetDiskFull() {
+	for _, name := range m.Names(group.all()) {
+		if view.Heard[name].GetDiskFull() {
 			full = append(full, name)
-		} else if heard {
-			able++
 		}
 	}
-	if len(full) == 0 || able > placement.Copies/2 {
+	if len(full) == 0 || group.saveWith(func(id uint64) bool { return hasRoom(m, view, id) }) {
 		return ""
 	}
 	slices.Sort(full)
 	return "the disk is full on " + strings.Join(full, ", ")
+}
+
+func hasRoom(m *pb.SiteMap, view *membership.View, id uint64) bool {
+	member, heard := view.Heard[m.Server(id).GetName()]
+	return heard && !member.DiskFull
 }
 
 func diskProblems(host *tesselv1.HostStatus, presence *pb.Presence) (problems []string) {

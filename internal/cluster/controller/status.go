@@ -57,7 +57,9 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 		group := groupStatus(m, view, uint32(i))
 		trouble := groupTrouble(group)
 		if full := LacksRoom(m, view, uint32(i)); full != "" {
-			trouble = "nothing can be saved, since " + full
+			if trouble = "nothing can be saved, since " + full; group.Leader == "" {
+				trouble += "; " + groupTrouble(group)
+			}
 		}
 		if i == len(m.Groups)-1 {
 			if status.Control = group; trouble != "" {
@@ -70,7 +72,7 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
-	status.Warnings = append(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled)...)
+	status.Warnings = slices.Concat(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled), holdBackNeeded(m, view, status.Hosts))
 	return status
 }
 

@@ -11,12 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 var (
 	errNoLeader  = errors.New("a shard has no leader")
+	errNoRoom    = errors.New("a shard cannot save, since disks are full")
 	errSiteStops = errors.New("no server is staying")
 )
 
@@ -35,13 +38,11 @@ func (k *Keeper) Leave(ctx context.Context) error {
 	var shards errgroup.Group
 	if view := k.Roster.View(); len(view.Heard[k.Roster.Name()].Kinds) > 0 {
 		for shard := range uint32(view.Shards()) {
-			shards.Go(func() error { return k.leaveShard(ctx, shard) })
+			shards.Go(func() error { return k.leaveShardWithRoom(ctx, shard) })
 		}
 	}
 	err := shards.Wait()
-	k.awaitView(ctx, func(view *membership.View) bool {
-		return len(view.Heard[k.Roster.Name()].Leads) == 0 || !aServerStays(view)
-	})
+	k.awaitView(ctx, func(view *membership.View) bool { return !k.hasHeirs(view) })
 	if err = cmp.Or(context.Cause(ctx), err); err != nil && !errors.Is(err, errSiteStops) {
 		return fmt.Errorf("the hand-over did not finish: %w", err)
 	}
@@ -78,6 +79,36 @@ func aServerStays(view *membership.View) bool {
 		}
 	}
 	return false
+}
+
+// hasHeirs reports whether this server leads a group that another, which is staying, could take.
+func (k *Keeper) hasHeirs(view *membership.View) bool {
+	m := k.Maps.Map()
+	for group := range view.Heard[k.Roster.Name()].Leads {
+		for _, name := range m.Names(m.Groups[group].Want) {
+			if member, heard := view.Heard[name]; heard && !member.Draining {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// leaveShardWithRoom gives up on a shard that can save no hand-over, but lets its actions end first.
+func (k *Keeper) leaveShardWithRoom(ctx context.Context, shard uint32) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for syncx.Sleep(ctx, shardTime) {
+			if controller.LacksRoom(k.Maps.Map(), k.Roster.View(), shard) != "" && !k.Host.Acting(shard) {
+				giveUp(errNoRoom)
+			}
+		}
+	}()
+	if err := k.leaveShard(ctx, shard); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // awaitView returns when the view is as wanted, or ctx ends.

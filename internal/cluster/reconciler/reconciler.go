@@ -49,6 +49,10 @@ type Config struct {
 	Clock    env.Clock
 	Log      *slog.Logger
 	Fatal    func(error)
+	// HomeDrains, on a guest, says that its server drains. It may be nil.
+	HomeDrains func() bool
+	// Visiting says that a server's guests still have other sites' work. It may be nil.
+	Visiting func() bool
 }
 
 // Keeper does one process's upkeep.

@@ -101,7 +101,7 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Stalled: counted.stalled, Breakers: k.Host.Breakers()}
 	groups := map[uint32]*pb.GroupReport{}
-	draining, self := k.leaving.Load(), m.ID(k.Roster.Name())
+	draining, self := k.leaving.Load() || k.HomeDrains != nil && k.HomeDrains(), m.ID(k.Roster.Name())
 	recovered, slow := self != 0, k.slowness()
 	if k.Replicas != nil {
 		status.Trouble, status.Slowness = k.Replicas.Trouble(), slow.Reason
@@ -124,10 +124,11 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 		defer k.steerIsDue.Ring() // Once the view shows it.
 		defer k.drainBegun.Ring()
 	}
+	visiting := draining && k.Visiting != nil && k.Visiting()
 	k.Roster.Announce(func(p *pb.Presence) {
 		if found := k.emptied.Load(); draining && found != nil && found.drain == k.drains.Load() {
 			status.Drained = found.subjects == 0
-			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0
+			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0 && !visiting
 		}
 		p.Limping, p.OnProbation = slow.Limping, slow.OnProbation
 		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
@@ -142,13 +143,15 @@ func (s steering) report(self multiraft.NodeID, load uint32) *pb.GroupReport {
 		}
 		return report
 	}
-	report.Load = load
+	report.Load, report.Voters, report.Witnesses = load, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses)
 	if s.reached() {
 		report.Reached = s.place.Since
 	}
 	for _, id := range s.status.Voters {
 		if id == self || s.caughtUp(id) {
 			report.Copies++
+		} else {
+			report.Behind = append(report.Behind, uint64(id))
 		}
 	}
 	return report

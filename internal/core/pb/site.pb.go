@@ -628,7 +628,12 @@ type GroupReport struct {
 	Load       uint32   `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
 	WaitingFor []uint64 `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Replicas that have lost their copies, if that keeps this one waiting.
-	LostCopies    []uint64 `protobuf:"varint,10,rep,packed,name=lost_copies,json=lostCopies,proto3" json:"lost_copies,omitempty"`
+	LostCopies []uint64 `protobuf:"varint,10,rep,packed,name=lost_copies,json=lostCopies,proto3" json:"lost_copies,omitempty"`
+	// From the leader: the group's members now, which lag behind the map's.
+	Voters    []uint64 `protobuf:"varint,11,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Witnesses []uint64 `protobuf:"varint,12,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// From the leader: the voters that `copies` does not count.
+	Behind        []uint64 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +703,27 @@ func (x *GroupReport) GetLostCopies() []uint64 {
 	return nil
 }
 
+func (x *GroupReport) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *GroupReport) GetWitnesses() []uint64 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *GroupReport) GetBehind() []uint64 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
 var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
@@ -746,7 +772,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\x95\x01\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xe3\x01\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
@@ -755,7 +781,10 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"waitingFor\x12\x1f\n" +
 	"\vlost_copies\x18\n" +
 	" \x03(\x04R\n" +
-	"lostCopiesB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"lostCopies\x12\x16\n" +
+	"\x06voters\x18\v \x03(\x04R\x06voters\x12\x1c\n" +
+	"\twitnesses\x18\f \x03(\x04R\twitnesses\x12\x16\n" +
+	"\x06behind\x18\r \x03(\x04R\x06behindB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_site_proto_rawDescOnce sync.Once

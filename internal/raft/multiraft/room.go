@@ -7,9 +7,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-func (g *Group) full() bool {
-	full := g.engine.config.Full
-	return full != nil && full(g.log.id)
+func (e *Engine) full(group GroupID) bool { return e.config.Full != nil && e.config.Full(group) }
+
+func (g *Group) full() bool { return g.engine.full(g.log.id) }
+
+// hasRoomToNote is hasRoomFor for a witness. To the leader, one that takes no note is away.
+func (e *Engine) hasRoomToNote(m message, t testimony) bool {
+	note := m.report
+	vital := note.term > t.term || note.end.term > t.end.term || note.view.index > t.members.index
+	return !e.full(m.group) || vital && len(note.tail.entries) == 0
 }
 
 // hasRoomFor lets a full disk spend its reserve only on what reads and repairs

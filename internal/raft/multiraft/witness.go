@@ -79,7 +79,7 @@ func (e *Engine) witness(m message) {
 		return
 	}
 	asked := m.report
-	if m.kind == kindNote && e.uninformed(asked.view, t.members) {
+	if m.kind == kindNote && (e.uninformed(asked.view, t.members) || !e.hasRoomToNote(m, t)) {
 		return
 	}
 	advances := m.kind == kindNote && asked.term >= t.term && t.end.before(asked.end)

@@ -28,6 +28,8 @@ const (
 
 // Health is how a disk stands.
 type Health struct {
+	// Spent says that half the reserve of a full disk has gone too.
+	Spent bool
 	// Trouble says why the server should give up its work, or is empty.
 	Trouble string
 	Full    bool
@@ -53,7 +55,7 @@ type Watcher struct {
 	tasks  *syncx.Group
 	health Health
 
-	full atomic.Bool
+	full, spent atomic.Bool
 	// probing asks for flushes even if the server is idle, and probe numbers the one under way.
 	probing atomic.Bool
 	probe   atomic.Uint64
@@ -62,7 +64,9 @@ type Watcher struct {
 // Watch starts a watcher, which has reported a full disk by the time that it returns.
 func Watch(cfg Config) *Watcher {
 	w := &Watcher{Config: cfg, tasks: syncx.NewGroup()}
-	w.full.Store(w.lowOnRoom())
+	full, spent := w.lowOnRoom()
+	w.full.Store(full)
+	w.spent.Store(spent)
 	w.report(new(stallJudge))
 	w.tasks.Go(w.judge)
 	w.tasks.Go(w.measureRoom)
@@ -93,7 +97,7 @@ func (w *Watcher) judge(ctx context.Context) {
 }
 
 func (w *Watcher) report(judge *stallJudge) {
-	now := Health{Full: w.full.Load(), Lag: judge.lag}
+	now := Health{Full: w.full.Load(), Spent: w.spent.Load(), Lag: judge.lag}
 	if now.Full {
 		now.Trouble = "its disk is full"
 	} else if judge.stalled() {
@@ -112,16 +116,17 @@ func (w *Watcher) report(judge *stallJudge) {
 }
 
 // lowOnRoom asks for half a reserve more of a disk that is full, so that it does not flap.
-func (w *Watcher) lowOnRoom() bool {
+func (w *Watcher) lowOnRoom() (full, spent bool) {
 	usage, err := w.FS.GetDiskUsage(w.FS.dir)
 	if err != nil {
-		return false // Then only a refused write can tell.
+		return false, false // Then only a refused write can tell.
 	}
 	reserve := min(usage.TotalBytes/reserveShare, maxReserve)
+	spent = usage.AvailBytes < reserve/2
 	if w.full.Load() {
 		reserve += reserve / 2
 	}
-	return usage.AvailBytes < reserve
+	return usage.AvailBytes < reserve, spent
 }
 
 func (w *Watcher) measureRoom(ctx context.Context) {
@@ -132,7 +137,9 @@ func (w *Watcher) measureRoom(ctx context.Context) {
 		if now := w.FS.refusals.Load(); now != refusals {
 			refusals, sinceRefusal, ballasted = now, 0, false
 		}
-		w.full.Store(sinceRefusal < fullAfterRefusal || w.lowOnRoom())
+		full, spent := w.lowOnRoom()
+		w.spent.Store(sinceRefusal < fullAfterRefusal || spent)
+		w.full.Store(sinceRefusal < fullAfterRefusal || full)
 		if !ballasted && !w.full.Load() {
 			ballasted = true
 			if err := w.FS.makeBallast(); err != nil {

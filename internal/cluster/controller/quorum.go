@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// members are the servers that count when a group saves.
+type members struct{ voters, witnesses []uint64 }
+
+// membersOf goes by the group's leader, since the map names a new replica long before it votes.
+// With no leader, any server that keeps a replica may be a voter.
+func membersOf(m *pb.SiteMap, view *membership.View, group uint32) members {
+	if report := view.Report(group); len(report.GetVoters()) > 0 {
+		return members{report.Voters, report.Witnesses}
+	}
+	return members{voters: slices.Concat(m.Groups[group].Want, m.Groups[group].Leaving)}
+}
+
+func (g members) all() []uint64 { return slices.Concat(g.voters, g.witnesses) }
+
+// saveWith reports whether the able servers are most of the voters and, with witnesses, three in all.
+func (g members) saveWith(able func(id uint64) bool) bool {
+	count := func(ids []uint64) (n int) {
+		for _, id := range ids {
+			if able(id) {
+				n++
+			}
+		}
+		return n
+	}
+	return 2*count(g.voters) > len(g.voters) && (len(g.witnesses) == 0 || count(g.all()) >= placement.Copies)
+}
+
+// needing lists the groups that could not save without a server. Another
+// that is drained does not count, since it may have been called safe to stop.
+func needing(m *pb.SiteMap, view *membership.View, server uint64) (groups []uint32) {
+	for i := range m.GetGroups() {
+		group, report := membersOf(m, view, uint32(i)), view.Report(uint32(i))
+		stays := func(id uint64) bool {
+			return id != server && m.Server(id).GetState() == tesselv1.ServerState_ACTIVE && hasRoom(m, view, id) && !slices.Contains(report.GetBehind(), id)
+		}
+		// A group with no leader may be waiting for any server, as its witness.
+		if report == nil || slices.Contains(group.all(), server) && !group.saveWith(stays) {
+			groups = append(groups, uint32(i))
+		}
+	}
+	return groups
+}
+
+// holdBackNeeded takes back a server's word that it is safe to stop, which is only of its own work, and says why.
+func holdBackNeeded(m *pb.SiteMap, view *membership.View, hosts []*tesselv1.HostStatus) (warnings []string) {
+	for _, host := range hosts {
+		if !host.SafeToStop || host.State == 0 || host.State == tesselv1.ServerState_REMOVED {
+			continue
+		}
+		if groups := needing(m, view, m.ID(host.Name)); len(groups) > 0 {
+			host.SafeToStop = false
+			needy := "the control group"
+			if shards := slices.DeleteFunc(groups, func(group uint32) bool { return int(group) == len(m.Groups)-1 }); len(shards) > 0 {
+				needy = placement.ShardList(shards)
+			}
+			if host.State != tesselv1.ServerState_ACTIVE {
+				warnings = append(warnings, fmt.Sprintf("%s is not safe to stop: too few other servers of %s are active and up to date", host.Name, needy))
+			}
+		}
+	}
+	return warnings
+}

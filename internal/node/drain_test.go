@@ -1,0 +1,128 @@
+package node_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// drainFor drains a server, and returns the status some time later.
+func drainFor(s *nodetest.Site, name string, span time.Duration) *tesselv1.SiteStatus {
+	_, err := s.Client().Admin().DrainServer(s.T.Context(), &tesselv1.ServerRequest{Server: name})
+	require.NoError(s.T, err)
+	time.Sleep(span)
+	return s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+}
+
+func awaitSafeToStop(s *nodetest.Site, name string) {
+	s.Await(name+" to be safe to stop", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, name).GetSafeToStop() })
+}
+
+func TestAServerThatAShardNeedsIsNotSafeToStop(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		require.True(t, nodetest.Host(drainFor(s, "s1", 5*time.Second), "s1").SafeToStop)
+		s.Kill("s1")
+		status := drainFor(s, "s2", 5*time.Second)
+		require.False(t, nodetest.Host(status, "s2").SafeToStop)
+		require.Contains(t, strings.Join(status.Warnings, "\n"), "s2 is not safe to stop")
+
+		awaitSafeToStop(s, "s2") // Others have stood in for s1.
+		s.Kill("s2")
+		load := s.StartLoad(24, 200*time.Millisecond)
+		time.Sleep(time.Second)
+		require.Less(t, load.Verify(), 5*time.Second)
+	})
+}
+
+// withBusyGuestHost has east1 host a subject of west, and one of its own.
+func withBusyGuestHost(t *testing.T, test func(east, west *nodetest.Site, act func(s *nodetest.Site))) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		net, crane := nodetest.NewNetwork(1), &timedCrane{starts: map[string][]time.Time{}}
+		east, west := nodetest.NewSite(t, net, "east", 3), nodetest.NewSite(t, net, "west", 3)
+		west.Adjust = func(cfg *node.Config) {
+			hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
+			hosted.Performers = map[string]kind.Performer{"crane": crane}
+			cfg.Kinds = []kind.Hosted{hosted}
+		}
+		east.Adjust = func(cfg *node.Config) {
+			west.Adjust(cfg)
+			cfg.Others = map[string]node.OtherSite{"west": {Servers: west.Founders, Shards: nodetest.Shards, Host: true}}
+		}
+		west.Found()
+		pinTo(t, east.Found().Client(), "east/log/a", "east1")
+		pinTo(t, west.Client(), "west/log/a", "east.east1")
+		test(east, west, func(s *nodetest.Site) {
+			order := pb.Encode(&tesselv1.Append{Commitments: []*tesselv1.Call{{Target: "crane", Data: []byte("15s")}}})
+			_, err := s.Client().Send(t.Context(), &tesselv1.SendRequest{Subject: s.Name + "/log/a", Command: "append.proto", Data: order})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		})
+	})
+}
+
+func TestADrainGivesUpOtherSitesSubjectsAndWaitsForTheirActions(t *testing.T) {
+	withBusyGuestHost(t, func(east, west *nodetest.Site, act func(*nodetest.Site)) {
+		act(west)
+		require.False(east.T, nodetest.Host(drainFor(east, "east1", 5*time.Second), "east1").SafeToStop)
+		awaitSafeToStop(east, "east1")
+		now := describe(east.T, west.Client(), "west/log/a")
+		require.NotEqual(east.T, "east.east1", now.Holder.GetName())
+		require.Empty(east.T, now.Owes)
+	})
+}
+
+func TestASiteThatIsOutOfReachHoldsUpNoDrain(t *testing.T) {
+	withBusyGuestHost(t, func(east, west *nodetest.Site, _ func(*nodetest.Site)) {
+		west.Kill(west.Servers()...)
+		require.True(east.T, nodetest.Host(drainFor(east, "east1", 10*time.Second), "east1").SafeToStop)
+	})
+}
+
+func TestAStopGivesUpOtherSitesSubjectsWhileItWaitsForAnAction(t *testing.T) {
+	withBusyGuestHost(t, func(east, west *nodetest.Site, act func(*nodetest.Site)) {
+		act(east)
+		left, server := make(chan error, 1), east.Running["east1"]
+		go func() { left <- server.Leave(east.T.Context()) }()
+		time.Sleep(3 * time.Second)
+		holder := describe(east.T, west.Client(), "west/log/a").Holder.GetName()
+		require.Empty(east.T, left)
+		require.NoError(east.T, <-left)
+		require.NotEqual(east.T, "east.east1", holder)
+	})
+}
+
+func TestAStopDoesNotWaitForShardsThatLackRoom(t *testing.T) {
+	for _, name := range []string{"s1", "s3"} {
+		t.Run(name, func(t *testing.T) {
+			inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+				load := s.StartLoad(12, 200*time.Millisecond)
+				time.Sleep(time.Second)
+				s.setFree(nearlyFull, "s1", "s2")
+				awaitProblem(s.Site, "nothing can be saved")
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				_ = s.Running[name].Leave(ctx) // It says what it could not hand over.
+				waited := ctx.Err()
+				s.Kill(name)
+				s.Start(name)
+				s.setFree(fault.SmallDiskBytes, "s1", "s2")
+				s.AwaitHealth()
+				load.Verify()
+				require.NoError(t, waited)
+			})
+		})
+	}
+}
