@@ -255,10 +255,11 @@ func TestAnOfflineTractorLeadsNoReaderWithoutAHashIntoARestoredHistory(t *testin
 		file := y.Backup()
 		lost := tr.record(tesselv1.Status_SAVED, "lost")
 		y.Restore(file)
-		y.await("the tractor saves again", func() bool {
-			receipt, _ := tr.Send(y.ctx, tr.request(fmt.Sprint("probe", time.Now().UnixNano())))
-			return receipt.Status == tesselv1.Status_SAVED && receipt.Epoch > lost.Epoch
+		y.await("it holds its subject in the new history", func() bool {
+			d := tr.describe()
+			return d.Epoch > lost.Epoch && d.Holder.GetName() == tr.name
 		})
+		tr.awaitHolding()
 		tr.recordMany(tesselv1.Status_SAVED, "new", 5)
 		head := tr.describe().Position
 		tr.goOffline()
