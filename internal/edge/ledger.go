@@ -157,6 +157,10 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 	}
 	l.head, l.tail = step.Position, append(l.tail, step.Entry)
 	l.queued.follow(entry)
+	// The spool of an earlier version may have steps that take what was stocked before.
+	if entry.Begin.GetHost().GetVersion() >= 4 {
+		l.unstock()
+	}
 	if entry.Parked != nil {
 		l.parkedAt = step.Position
 	}

@@ -82,6 +82,16 @@ func (l *ledger) applyStock(stock *pb.Stock) {
 	}
 }
 
+// unstock is for the start of an epoch. Nothing on board can tell how long the tractor was off, so only the shard knows what has expired.
+func (l *ledger) unstock() {
+	for _, item := range l.mirror.Unstock() {
+		l.stocked = min(l.stocked, item.Sequence-1)
+		if id := item.GetRequest().GetId(); id != nil {
+			l.queued.add(id.Name, id.Sequence)
+		}
+	}
+}
+
 // inboxTime is for pb.Inbox.ReadAtUnixMs.
 func (l *ledger) inboxTime() int64 {
 	if l.readAt == 0 {

@@ -105,6 +105,22 @@ func (r *Mirror) Stock(stock *pb.Stock) (taken int) {
 	return taken
 }
 
+// Unstock gives up the items from the first request that can expire. It returns them, so that they can be fetched again.
+func (r *Mirror) Unstock() []*tesselv1.InboxItem {
+	items := r.Inbox(0).Items
+	for len(items) > 0 && items[0].GetRequest().GetExpires() == nil {
+		items = items[1:]
+	}
+	for _, item := range items {
+		r.m.dequeue(r.h, item)
+	}
+	if len(items) > 0 {
+		r.h.LastSequence = items[0].Sequence - 1
+		r.h.InboxFloor = min(r.h.InboxFloor, r.h.LastSequence)
+	}
+	return items
+}
+
 // Export returns what NewMirror and Stock need to make a copy. It leaves out the
 // settled commitments that nothing waits for, so a copy is smaller.
 func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
