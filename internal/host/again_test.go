@@ -219,3 +219,35 @@ func TestAPerformerThatWasSlowToConnectSendsOnlyWithALease(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedRepeatIsCheckedAtOnce(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		id := s.start("a", declaring(tesselv1.Repeat_DEDUPLICATED)).oweWith(tesselv1.Repeat_DEDUPLICATED)
+		synctest.Wait()
+		s.crane.ends(kind.Failed)
+		s.crane.finds(kind.Done)
+		pass(30 * time.Second)
+		requireSettled(t, s, id, fulfilled, tesselv1.Basis_LOOKUP, 2)
+	})
+}
+
+func TestRepeatsAndTheirChecksAreEachAtMostThirtySecondsApart(t *testing.T) {
+	for name, ending := range map[string]kind.Ending{"unknown": kind.Unknown, "refused": kind.Failed} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				s.crane.ends(kind.Unknown)
+				id := s.start("a", declaring(tesselv1.Repeat_DEDUPLICATED)).oweWith(tesselv1.Repeat_DEDUPLICATED)
+				synctest.Wait()
+				s.crane.ends(ending)
+				pass(5 * time.Minute)
+				for range 10 {
+					calls, checks := s.crane.called(id), s.crane.checks.Load()
+					pass(31 * time.Second)
+					require.Greater(t, s.crane.checks.Load(), checks)
+					require.Greater(t, s.crane.called(id), calls)
+				}
+			})
+		})
+	}
+}

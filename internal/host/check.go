@@ -36,10 +36,14 @@ func (a *incarnation) startChecks() {
 		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) {
 			continue
 		}
+		ownEpoch := c.Release.GetEpoch() == a.epoch
 		if r := a.retries[c.Id]; !r.inDoubt {
 			r.inDoubt, r.failures = true, int(c.Repeats+c.FreshKeys)
 			a.setRetry(c.Id, r)
-			a.delay(c.Id) // A late report may save the question.
+			// A late report may save the question. A check that follows a repeat has had its wait, before the repeat.
+			if repeats || !ownEpoch || c.Repeats == 0 {
+				a.delay(c.Id)
+			}
 			a.firstCheckAt = a.retries[c.Id].at
 		}
 		if repeats || a.delayed(c.Id) {
@@ -52,7 +56,6 @@ func (a *incarnation) startChecks() {
 			a.checking = map[string]bool{}
 		}
 		a.checking[c.Id] = true
-		ownEpoch := c.Release.GetEpoch() == a.epoch
 		a.table.host.goroutines.Go(func() { a.check(action, c, ownEpoch) })
 	}
 }
@@ -60,7 +63,7 @@ func (a *incarnation) startChecks() {
 // repeats reports whether a commitment that may have run is to be sent again. Both its promise and this host's code must allow that.
 func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
 	r := a.retries[c.Id]
-	checkDue := r.unasked && action.checksAfter(c, c.Repeats)
+	checkDue := r.unasked && (action.checksAfter(c, c.Repeats) || r.refused && action.canCheck && c.EchoMs == 0)
 	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
 	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
 	return shard.MayRepeat(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue

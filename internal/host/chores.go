@@ -45,6 +45,8 @@ type retry struct {
 	// unasked means that this host recorded the doubt, and has made no check since. askedKey is the key of its last one.
 	unasked  bool
 	askedKey string
+	// refused means that a repeat was refused, so more repeats alone are unlikely to end the doubt.
+	refused bool
 }
 
 // choreCause is the cause of the steps that stepChores takes.

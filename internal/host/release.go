@@ -92,7 +92,7 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 		switch change.Change.(type) {
 		case *tesselv1.CommitmentChange_Doubt:
 			r := a.retries[change.Id]
-			a.setRetry(change.Id, retry{unasked: true, askedKey: r.askedKey})
+			a.setRetry(change.Id, retry{unasked: true, askedKey: r.askedKey, refused: r.refused})
 			a.choresDue = true
 			a.withdrawFrom(change.Id)
 		case *tesselv1.CommitmentChange_CancelRequested:
@@ -220,6 +220,10 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 		a.setRetry(c.Id, retry{failures: 1}) // The breaker spaces its tries.
 	case unsent:
 		a.delay(c.Id)
+	case result.Ending == kind.Failed && c.Repeats > 0 && a.current(at):
+		r := a.retries[c.Id]
+		r.refused = true
+		a.setRetry(c.Id, r)
 	}
 	if at.refusedAfterCheck(result) {
 		result = kind.Result{Reason: "a repeat was refused, perhaps because a check has closed its key: " + result.Reason}
