@@ -102,6 +102,13 @@ func (l *ledger) hasOnHost(ask *tesselv1.GetOutcomeRequest) bool {
 	return l.pinned[keyOf(ask.RequestId, ask.Sequence)] > 0
 }
 
+// hasUnsaved reports whether a request is under way, or may rest on a step that has no verdict yet.
+func (l *ledger) hasUnsaved(ask *tesselv1.GetOutcomeRequest) bool {
+	onHost := l.hasOnHost(ask)
+	own, unsynced := l.lookUp(ask)
+	return onHost || unsynced || own.GetSuperseded() || own.GetReceipt().GetProvisionalRun() != 0
+}
+
 // mayHaveRun reports whether a request under this id would have to wait for the site's word.
 func (l *ledger) mayHaveRun(ask *tesselv1.GetOutcomeRequest) bool {
 	l.mu.Lock()

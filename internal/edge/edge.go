@@ -139,7 +139,7 @@ func (t *Tractor) start(site string) (err error) {
 	t.code = newOwnCode(cfg)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,
-		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring,
+		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring, Has: t.ledger.hasUnsaved,
 	})
 	t.host = host.New(host.Config{
 		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: localShard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,

@@ -53,9 +53,12 @@ func (q *inquiries) listen() {
 }
 
 func (q *inquiries) answer(inquiry *pb.Inquiry, done func(atWork bool)) {
-	if inquiry.RequestId != "" {
+	switch {
+	case inquiry.TractorBoot != 0:
+		q.node.fleet.Inquire(inquiry, done)
+	case inquiry.RequestId != "":
 		q.node.host.HasRequest(inquiry.Subject, inquiry.RequestId, inquiry.Sequence, done)
-	} else {
+	default:
 		q.node.host.AtWork(inquiry.Subject, inquiry.Commitment, done)
 	}
 }
@@ -80,11 +83,12 @@ func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) b
 }
 
 // put puts a question to a host. One that is heard, here or by a server, and does not answer may be at work.
+// So may a tractor that is not heard, since it goes on offline.
 func (q *inquiries) put(ctx context.Context, inquiry *pb.Inquiry) bool {
-	host := inquiry.Asked
+	host, ofTractor := inquiry.Asked, inquiry.TractorBoot != 0
 	way := q.wayTo(host)
 	if way == "" {
-		return false
+		return ofTractor
 	}
 	nonce, answer := rand.Uint64(), make(chan bool, 1)
 	q.open.Store(nonce, answer)
@@ -100,5 +104,5 @@ func (q *inquiries) put(ctx context.Context, inquiry *pb.Inquiry) bool {
 	case <-time.After(inquiryTime):
 	case <-ctx.Done():
 	}
-	return q.wayTo(host) != ""
+	return ofTractor || q.wayTo(host) != ""
 }

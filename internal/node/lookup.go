@@ -20,8 +20,12 @@ func (b backend) queryWithHost(ctx context.Context, shard uint32, q *pb.Query) (
 	var asking errgroup.Group
 	for _, host := range b.mayHave(ask.Subject, outcome.Host) {
 		asking.Go(func() error {
-			if b.node.inquiries.put(ctx, &pb.Inquiry{Asked: host, Subject: ask.Subject, RequestId: ask.RequestId, Sequence: ask.Sequence}) {
-				return refusal.New(refusal.Unavailable, "request %q may be under way on %s, whose answer is not known yet", ask.RequestId, host)
+			inquiry := &pb.Inquiry{Asked: host, Subject: ask.Subject, RequestId: ask.RequestId, Sequence: ask.Sequence}
+			if outcome.TractorBoot != 0 {
+				inquiry.Asked, inquiry.TractorBoot = outcome.LinkedTo, outcome.TractorBoot
+			}
+			if b.node.inquiries.put(ctx, inquiry) {
+				return errUnderWay(ask.RequestId, host)
 			}
 			return nil
 		})
@@ -29,10 +33,18 @@ func (b backend) queryWithHost(ctx context.Context, shard uint32, q *pb.Query) (
 	err = asking.Wait()
 	// It may have been saved since the first answer.
 	answer, failed := b.Router.Query(ctx, shard, q)
-	if outcome = answer.GetOutcome(); err != nil && outcome.GetReceipt() == nil && !outcome.GetSuperseded() {
+	switch now := answer.GetOutcome(); {
+	case now.GetReceipt() != nil || now.GetSuperseded():
+	case err != nil:
 		return nil, err
+	case now.GetTractorBoot() != 0 && now.TractorBoot != outcome.TractorBoot:
+		return nil, errUnderWay(ask.RequestId, now.Host)
 	}
 	return answer, failed
+}
+
+func errUnderWay(id, host string) error {
+	return refusal.New(refusal.Unavailable, "request %q may be under way on %s, whose answer is not known yet", id, host)
 }
 
 // mayHave lists the hosts that may have a subject's request. With no holder, any that runs the kind may be taking

@@ -123,6 +123,9 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 	case known.row == nil:
 		now := v.authority(h.SubjectRow)
 		outcome.Host = cmp.Or(now.Holder.GetHost().GetName(), now.PinnedTo)
+		if holder := now.Holder.GetHost(); holder.IsTractor() {
+			outcome.TractorBoot = holder.Boot
+		}
 	case known.row.Position == 0:
 		outcome.Receipt = &tesselv1.Receipt{Status: tesselv1.Status_QUEUED}
 		outcome.Failure, outcome.Refusable = known.parked.GetFailure(), v.refusable(v.queuedItem(h, id, known.parked))

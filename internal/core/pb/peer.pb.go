@@ -872,8 +872,10 @@ type Inquiry struct {
 	Asked string `protobuf:"bytes,5,opt,name=asked,proto3" json:"asked,omitempty"`
 	Asker string `protobuf:"bytes,6,opt,name=asker,proto3" json:"asker,omitempty"`
 	// If set, the question is about this request, and not a commitment.
-	RequestId     string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Sequence      uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	RequestId string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Sequence  uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// If set, the server that is asked puts the question to this lifetime of the subject's tractor.
+	TractorBoot   uint64 `protobuf:"fixed64,9,opt,name=tractor_boot,json=tractorBoot,proto3" json:"tractor_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +962,13 @@ func (x *Inquiry) GetRequestId() string {
 func (x *Inquiry) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Inquiry) GetTractorBoot() uint64 {
+	if x != nil {
+		return x.TractorBoot
 	}
 	return 0
 }
@@ -1141,7 +1150,7 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
-	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"\xd9\x01\n" +
+	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"\xfc\x01\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
@@ -1153,7 +1162,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05asker\x18\x06 \x01(\tR\x05asker\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\tR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\b \x01(\x04R\bsequence\"\xcb\x02\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\x12!\n" +
+	"\ftractor_boot\x18\t \x01(\x06R\vtractorBoot\"\xcb\x02\n" +
 	"\tLifetimes\x12\x10\n" +
 	"\x03own\x18\x01 \x03(\x06R\x03own\x12=\n" +
 	"\x06latest\x18\x02 \x03(\v2%.tessel.cluster.Lifetimes.LatestEntryR\x06latest\x12=\n" +

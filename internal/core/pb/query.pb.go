@@ -899,7 +899,10 @@ type Outcome struct {
 	// The subject's tractor runs the first release.
 	FirstReleaseTractor bool `protobuf:"varint,201,opt,name=first_release_tractor,json=firstReleaseTractor,proto3" json:"first_release_tractor,omitempty"`
 	// If nothing is known: the host that holds the subject, or that it is pinned to.
-	Host          string `protobuf:"bytes,202,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,202,opt,name=host,proto3" json:"host,omitempty"`
+	// If that host is a tractor that holds the subject: its lifetime, and the server that it is linked to, if any.
+	TractorBoot   uint64 `protobuf:"fixed64,203,opt,name=tractor_boot,json=tractorBoot,proto3" json:"tractor_boot,omitempty"`
+	LinkedTo      string `protobuf:"bytes,204,opt,name=linked_to,json=linkedTo,proto3" json:"linked_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +996,20 @@ func (x *Outcome) GetFirstReleaseTractor() bool {
 func (x *Outcome) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *Outcome) GetTractorBoot() uint64 {
+	if x != nil {
+		return x.TractorBoot
+	}
+	return 0
+}
+
+func (x *Outcome) GetLinkedTo() string {
+	if x != nil {
+		return x.LinkedTo
 	}
 	return ""
 }
@@ -2528,7 +2545,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"siteStatus\x12@\n" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
-	"\x06answer\"\xc2\x02\n" +
+	"\x06answer\"\x84\x03\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +
@@ -2540,7 +2557,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\trefusable\x183 \x01(\bR\trefusable\x12\x1d\n" +
 	"\tundecided\x18\xc8\x01 \x01(\bR\tundecided\x123\n" +
 	"\x15first_release_tractor\x18\xc9\x01 \x01(\bR\x13firstReleaseTractor\x12\x13\n" +
-	"\x04host\x18\xca\x01 \x01(\tR\x04host\"\x9f\x01\n" +
+	"\x04host\x18\xca\x01 \x01(\tR\x04host\x12\"\n" +
+	"\ftractor_boot\x18\xcb\x01 \x01(\x06R\vtractorBoot\x12\x1c\n" +
+	"\tlinked_to\x18\xcc\x01 \x01(\tR\blinkedTo\"\x9f\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
 	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +

@@ -38,7 +38,9 @@ type Up struct {
 	// The call uses up one credit.
 	OnCredit bool `protobuf:"varint,6,opt,name=on_credit,json=onCredit,proto3" json:"on_credit,omitempty"`
 	// With link: the tractor has a backlog to send. False gives its credit back.
-	WantsCredit   bool `protobuf:"varint,7,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`
+	WantsCredit bool `protobuf:"varint,7,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`
+	// The answer to Down.question. It comes alone.
+	Answered      *RequestQuestion `protobuf:"bytes,200,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,82 @@ func (x *Up) GetWantsCredit() bool {
 	return false
 }
 
+func (x *Up) GetAnswered() *RequestQuestion {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+// RequestQuestion asks a tractor whether it has a request of which its shard may not know.
+type RequestQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Has           bool                   `protobuf:"varint,4,opt,name=has,proto3" json:"has,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestQuestion) Reset() {
+	*x = RequestQuestion{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestQuestion) ProtoMessage() {}
+
+func (x *RequestQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestQuestion.ProtoReflect.Descriptor instead.
+func (*RequestQuestion) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RequestQuestion) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RequestQuestion) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RequestQuestion) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RequestQuestion) GetHas() bool {
+	if x != nil {
+		return x.Has
+	}
+	return false
+}
+
 // Call is one thing that a tractor asks.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -139,7 +217,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[1]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +229,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[1]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +242,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Call) GetCall() isCall_Call {
@@ -252,14 +330,16 @@ type Down struct {
 	// In answer to a heartbeat that names no tractor: the server's name.
 	Server string `protobuf:"bytes,100,opt,name=server,proto3" json:"server,omitempty"`
 	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
-	Suspects      []string `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Suspects []string `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// Only for a tractor of version 4 or later.
+	Question      *RequestQuestion `protobuf:"bytes,200,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Down) Reset() {
 	*x = Down{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[2]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +351,7 @@ func (x *Down) String() string {
 func (*Down) ProtoMessage() {}
 
 func (x *Down) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[2]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +364,7 @@ func (x *Down) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Down.ProtoReflect.Descriptor instead.
 func (*Down) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Down) GetTag() uint64 {
@@ -371,6 +451,13 @@ func (x *Down) GetSuspects() []string {
 	return nil
 }
 
+func (x *Down) GetQuestion() *RequestQuestion {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
 // TractorLink is how one lifetime of a tractor stands.
 type TractorLink struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +489,7 @@ type TractorLink struct {
 
 func (x *TractorLink) Reset() {
 	*x = TractorLink{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[3]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +501,7 @@ func (x *TractorLink) String() string {
 func (*TractorLink) ProtoMessage() {}
 
 func (x *TractorLink) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[3]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +514,7 @@ func (x *TractorLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorLink.ProtoReflect.Descriptor instead.
 func (*TractorLink) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TractorLink) GetName() string {
@@ -547,7 +634,7 @@ type TractorLinks struct {
 
 func (x *TractorLinks) Reset() {
 	*x = TractorLinks{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +646,7 @@ func (x *TractorLinks) String() string {
 func (*TractorLinks) ProtoMessage() {}
 
 func (x *TractorLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +659,7 @@ func (x *TractorLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorLinks.ProtoReflect.Descriptor instead.
 func (*TractorLinks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TractorLinks) GetLinks() []*TractorLink {
@@ -599,7 +686,7 @@ type Spooled struct {
 
 func (x *Spooled) Reset() {
 	*x = Spooled{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +698,7 @@ func (x *Spooled) String() string {
 func (*Spooled) ProtoMessage() {}
 
 func (x *Spooled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +711,7 @@ func (x *Spooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spooled.ProtoReflect.Descriptor instead.
 func (*Spooled) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Spooled) GetRecords() []*SpoolRecord {
@@ -654,7 +741,7 @@ type SpoolRecord struct {
 
 func (x *SpoolRecord) Reset() {
 	*x = SpoolRecord{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +753,7 @@ func (x *SpoolRecord) String() string {
 func (*SpoolRecord) ProtoMessage() {}
 
 func (x *SpoolRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +766,7 @@ func (x *SpoolRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolRecord.ProtoReflect.Descriptor instead.
 func (*SpoolRecord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpoolRecord) GetRecord() isSpoolRecord_Record {
@@ -843,7 +930,7 @@ type SpooledStep struct {
 
 func (x *SpooledStep) Reset() {
 	*x = SpooledStep{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +942,7 @@ func (x *SpooledStep) String() string {
 func (*SpooledStep) ProtoMessage() {}
 
 func (x *SpooledStep) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +955,7 @@ func (x *SpooledStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpooledStep.ProtoReflect.Descriptor instead.
 func (*SpooledStep) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpooledStep) GetPosition() uint64 {
@@ -906,7 +993,7 @@ type Stock struct {
 
 func (x *Stock) Reset() {
 	*x = Stock{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1005,7 @@ func (x *Stock) String() string {
 func (*Stock) ProtoMessage() {}
 
 func (x *Stock) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1018,7 @@ func (x *Stock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stock.ProtoReflect.Descriptor instead.
 func (*Stock) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stock) GetItems() []*tesselv1.InboxItem {
@@ -967,7 +1054,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1066,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1079,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Loss) GetSaved() uint64 {
@@ -1021,7 +1108,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1120,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1133,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetOffset() uint64 {
@@ -1094,7 +1181,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1193,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1206,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1233,7 +1320,7 @@ type MarkFile struct {
 
 func (x *MarkFile) Reset() {
 	*x = MarkFile{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1332,7 @@ func (x *MarkFile) String() string {
 func (*MarkFile) ProtoMessage() {}
 
 func (x *MarkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1345,7 @@ func (x *MarkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFile.ProtoReflect.Descriptor instead.
 func (*MarkFile) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MarkFile) GetNumber() uint64 {
@@ -1293,7 +1380,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcf\x01\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1303,14 +1390,21 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"compressed\x18\x05 \x01(\bR\n" +
 	"compressed\x12\x1b\n" +
 	"\ton_credit\x18\x06 \x01(\bR\bonCredit\x12!\n" +
-	"\fwants_credit\x18\a \x01(\bR\vwantsCredit\"\xbb\x01\n" +
+	"\fwants_credit\x18\a \x01(\bR\vwantsCredit\x12<\n" +
+	"\banswered\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\banswered\"v\n" +
+	"\x0fRequestQuestion\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x10\n" +
+	"\x03has\x18\x04 \x01(\bR\x03has\"\xbb\x01\n" +
 	"\x04Call\x123\n" +
 	"\acommand\x18\x01 \x01(\v2\x17.tessel.cluster.CommandH\x00R\acommand\x12-\n" +
 	"\x05query\x18\x02 \x01(\v2\x15.tessel.cluster.QueryH\x00R\x05query\x12,\n" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
 	"\bheard_ms\x18\n" +
 	" \x01(\x04R\aheardMsB\x06\n" +
-	"\x04call\"\x83\x03\n" +
+	"\x04call\"\xc1\x03\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1323,7 +1417,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
-	"\bsuspects\x18e \x03(\tR\bsuspects\"\xd2\x03\n" +
+	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xd2\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1411,70 +1506,73 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
-	(*Call)(nil),                 // 1: tessel.cluster.Call
-	(*Down)(nil),                 // 2: tessel.cluster.Down
-	(*TractorLink)(nil),          // 3: tessel.cluster.TractorLink
-	(*TractorLinks)(nil),         // 4: tessel.cluster.TractorLinks
-	(*Spooled)(nil),              // 5: tessel.cluster.Spooled
-	(*SpoolRecord)(nil),          // 6: tessel.cluster.SpoolRecord
-	(*SpooledStep)(nil),          // 7: tessel.cluster.SpooledStep
-	(*Stock)(nil),                // 8: tessel.cluster.Stock
-	(*Loss)(nil),                 // 9: tessel.cluster.Loss
-	(*Progress)(nil),             // 10: tessel.cluster.Progress
-	(*Checkpoint)(nil),           // 11: tessel.cluster.Checkpoint
-	(*MarkFile)(nil),             // 12: tessel.cluster.MarkFile
-	(*Command)(nil),              // 13: tessel.cluster.Command
-	(*Query)(nil),                // 14: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 15: tessel.v1.SendRequest
-	(*Result)(nil),               // 16: tessel.cluster.Result
-	(*Answer)(nil),               // 17: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 18: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 19: tessel.v1.Refusal
-	(*tesselv1.Code)(nil),        // 20: tessel.v1.Code
-	(*tesselv1.Snapshot)(nil),    // 21: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 22: tessel.v1.Report
-	(*Base)(nil),                 // 23: tessel.cluster.Base
-	(*Remembered)(nil),           // 24: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 25: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 26: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 27: tessel.v1.RequestID
+	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
+	(*Call)(nil),                 // 2: tessel.cluster.Call
+	(*Down)(nil),                 // 3: tessel.cluster.Down
+	(*TractorLink)(nil),          // 4: tessel.cluster.TractorLink
+	(*TractorLinks)(nil),         // 5: tessel.cluster.TractorLinks
+	(*Spooled)(nil),              // 6: tessel.cluster.Spooled
+	(*SpoolRecord)(nil),          // 7: tessel.cluster.SpoolRecord
+	(*SpooledStep)(nil),          // 8: tessel.cluster.SpooledStep
+	(*Stock)(nil),                // 9: tessel.cluster.Stock
+	(*Loss)(nil),                 // 10: tessel.cluster.Loss
+	(*Progress)(nil),             // 11: tessel.cluster.Progress
+	(*Checkpoint)(nil),           // 12: tessel.cluster.Checkpoint
+	(*MarkFile)(nil),             // 13: tessel.cluster.MarkFile
+	(*Command)(nil),              // 14: tessel.cluster.Command
+	(*Query)(nil),                // 15: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 16: tessel.v1.SendRequest
+	(*Result)(nil),               // 17: tessel.cluster.Result
+	(*Answer)(nil),               // 18: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 19: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 20: tessel.v1.Refusal
+	(*tesselv1.Code)(nil),        // 21: tessel.v1.Code
+	(*tesselv1.Snapshot)(nil),    // 22: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 23: tessel.v1.Report
+	(*Base)(nil),                 // 24: tessel.cluster.Base
+	(*Remembered)(nil),           // 25: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 26: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 27: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 28: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
-	3,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
-	13, // 1: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	14, // 2: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	15, // 3: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	16, // 4: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	17, // 5: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	18, // 6: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	19, // 7: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
-	20, // 8: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
-	3,  // 9: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	3,  // 10: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
-	6,  // 11: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	7,  // 12: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	21, // 13: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	22, // 14: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	8,  // 15: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	23, // 16: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	9,  // 17: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	10, // 18: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	24, // 19: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	25, // 20: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	26, // 21: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	10, // 22: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	23, // 23: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	8,  // 24: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	12, // 25: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	27, // 26: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
+	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
+	14, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	15, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	16, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	17, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	18, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	19, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	20, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
+	21, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	4,  // 11: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
+	4,  // 12: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
+	7,  // 13: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	8,  // 14: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	22, // 15: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	23, // 16: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	9,  // 17: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	24, // 18: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	10, // 19: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	11, // 20: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	25, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	26, // 22: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	27, // 23: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	11, // 24: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	24, // 25: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	9,  // 26: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	13, // 27: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	28, // 28: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1484,12 +1582,12 @@ func file_tessel_cluster_tractor_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_query_proto_init()
-	file_tessel_cluster_tractor_proto_msgTypes[1].OneofWrappers = []any{
+	file_tessel_cluster_tractor_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_Command)(nil),
 		(*Call_Query)(nil),
 		(*Call_Send)(nil),
 	}
-	file_tessel_cluster_tractor_proto_msgTypes[6].OneofWrappers = []any{
+	file_tessel_cluster_tractor_proto_msgTypes[7].OneofWrappers = []any{
 		(*SpoolRecord_Step)(nil),
 		(*SpoolRecord_Snapshot)(nil),
 		(*SpoolRecord_Report)(nil),
@@ -1506,7 +1604,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

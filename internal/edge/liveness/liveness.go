@@ -34,6 +34,8 @@ type Fleet struct {
 	roster *membership.Roster
 	clock  env.Clock
 	wake   func(subject string)
+	// inquire is nil unless tractors can link to this process.
+	inquire func(_ *pb.Inquiry, done func(has bool))
 
 	mu                sync.RWMutex
 	byName, bySubject map[string][]*record

@@ -43,6 +43,9 @@ type link struct {
 	calls           int
 	// spoke says that something was sent since the last beat, or a call began.
 	spoke bool
+	// questions holds those that the tractor has yet to answer, by their numbers.
+	questions    map[uint64]func(has bool)
+	lastQuestion uint64
 }
 
 // receive returns why the link ended.
@@ -57,7 +60,9 @@ func (l *link) receive() error {
 		if err != nil {
 			return err
 		}
-		if up.Tag == 0 || up.Link != nil {
+		if up.Answered != nil {
+			l.answered(up.Answered)
+		} else if up.Tag == 0 || up.Link != nil {
 			err = l.heartbeat(up)
 		}
 		if up.Tag != 0 && err == nil {

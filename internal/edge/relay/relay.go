@@ -65,6 +65,7 @@ func New(cfg Config) *Relay {
 		quotas: quotas{bySubject: map[string]*quota{}}, links: map[*link]struct{}{}, bySubject: map[string]map[*link]struct{}{},
 	}
 	cfg.Fleet.OnWake(r.wake)
+	cfg.Fleet.OnInquiry(r.inquire)
 	r.tasks.Go(r.report)
 	r.tasks.Go(r.beat)
 	r.tasks.Go(r.warn)

@@ -55,6 +55,8 @@ type Config struct {
 	// Standing says how the tractor stands. Woken and Credited pass on a server's news. None may block.
 	Standing        func() *pb.TractorLink
 	Woken, Credited func()
+	// Has says whether the tractor may have a request of which its shard does not know. It must not block.
+	Has func(*tesselv1.GetOutcomeRequest) bool
 }
 
 // Client keeps links to two servers, and uses one of them at a time.

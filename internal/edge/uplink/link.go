@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/pki"
@@ -170,5 +171,11 @@ func (l *link) receive(down *pb.Down) {
 	}
 	if down.Credit > 0 {
 		c.cfg.Credited()
+	}
+	if q := down.Question; q != nil {
+		has := c.cfg.Has(&tesselv1.GetOutcomeRequest{RequestId: q.RequestId, Sequence: q.Sequence})
+		c.mu.Lock()
+		l.send(&pb.Up{Answered: &pb.RequestQuestion{Number: q.Number, Has: has}})
+		c.mu.Unlock()
 	}
 }

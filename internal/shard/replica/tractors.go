@@ -117,6 +117,9 @@ func (r *Replica) withHearsay(t *tenure, q *pb.Query, answer *pb.Answer) *pb.Ans
 		// One that is docked forwards requests, and will have the subject again.
 		outcome.FirstReleaseTractor = r.Fleet.VersionOf(q.GetOutcome().Subject) == version.First
 	}
+	if outcome := answer.GetOutcome(); q.AsksHost && outcome.GetTractorBoot() != 0 {
+		outcome.LinkedTo = r.Fleet.LinkedTo(outcome.Host, outcome.TractorBoot)
+	}
 	if d := answer.GetDescription(); d != nil {
 		d.Tractor = r.Fleet.Of(d.Subject, d.Holder)
 		r.addCannotRead(d)
