@@ -9,6 +9,6 @@ a failover. So after an answer that took over a second, the shard's clock is rea
 
 **Cost.** One more query after a slow page that has requests.
 
-**Left.** A tractor has no clock that it trusts while it is off. A request that it had fetched and not yet decided when its power failed does not age meanwhile.
+**Left.** A tractor has no clock that it trusts while it is off. A request that it had fetched and not yet decided when its power failed did not age meanwhile. That was [fixed later](a-request-did-not-age-while-its-tractor-was-off.md).
 
 **Test.** `edge.TestTheTimeThatAnInboxTakesToArriveCountsTowardsExpiry`.

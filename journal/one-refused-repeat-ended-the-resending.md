@@ -6,6 +6,6 @@
 
 **Fix.** The mark is gone.
 
-**Cost.** A target that keeps refusing is called every 30 s until someone rules or cancels. An action with a check is asked after its eighth repeat, as documented, and no longer at the first refusal.
+**Cost.** A target that keeps refusing is called every 30 s until someone rules or cancels. It also put off the check, which [was a mistake](repeats-put-off-their-checks.md).
 
 **Test.** `host.TestARefusedRepeatSettlesOnlyAHarmlessAction`. It had asserted that the calls stop; it now requires that a later one fulfils the commitment.
