@@ -131,6 +131,7 @@ var limitSources = map[string]string{
 	"One tractor's calls, over all its links":                                       "edge/relay.maxHeldCalls edge/relay.maxHeldBytes",
 	"All tractors' calls":                                                           "edge/relay.maxFleetBytes",
 	"One tractor's reads at once":                                                   "edge/relay.maxReads edge/relay.maxWaitingReads edge/relay.maxLoads",
+	"Lookups that wait for one tractor's word":                                      "edge/relay.maxQuestions node.inquiryTime",
 	"Answers that one tractor has not read":                                         "edge/relay.maxUnsentBytes",
 	"Its credential's `--send-to` patterns":                                         "pki.maxReachBytes",
 	"TLS handshakes a second on a port":                                             "pki.handshakesPerSecond pki.handshakeQueue",
