@@ -55,7 +55,12 @@ func TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal(t *testing.T) {
 	for padding, snapshots := range map[int]int{0: 13, 1 << 20: 3} {
 		t.Run(strconv.Itoa(padding), func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
-				require.EqualValues(t, snapshots, fill(s, scripted{padding: padding}, 40, script{Note: "x", Pad: 100_000}).Snapshots)
+				a := s.start("a", running(scripted{padding: padding}))
+				for range 40 {
+					a.save(box, script{Note: "x", Pad: 100_000})
+					synctest.Wait() // A snapshot that is still on its way would put the next one off.
+				}
+				require.EqualValues(t, snapshots, a.Stats().Snapshots)
 			})
 		})
 	}
