@@ -246,20 +246,30 @@ func TestABadObjectIsMendedWhileACopyRemainsAndReportedIfNoneDoes(t *testing.T) 
 }
 
 func TestAServerWithAnotherArchiveDropsNothingThatItCannotReadThere(t *testing.T) {
-	onSite(t, limit, func(t *testing.T, s *site) {
-		s.write(1)
-		odd := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == s.AwaitHealth().Shards[0].Leader })[0]
-		shared := s.archive
-		s.archive = fault.NewArchive(2)
-		s.archive.Set(fault.ArchiveFaults{Spoil: 1})
-		s.Kill(odd)
-		s.Start(odd)
-		s.write(60)
-		s.awaitProblem("lacks the site's mark")
-		kept, _ := s.local(odd)
-		require.Zero(t, kept[0].After)
-		require.NotEmpty(t, archivetest.Names(t, shared, folder))
-	})
+	for problem, marked := range map[string]bool{"lacks the site's mark": false, "missing or damaged": true} {
+		t.Run(problem, func(t *testing.T) {
+			onSite(t, limit, func(t *testing.T, s *site) {
+				s.write(1)
+				odd := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == s.AwaitHealth().Shards[0].Leader })[0]
+				shared := s.archive
+				s.archive = fault.NewArchive(2)
+				if marked {
+					time.Sleep(10 * time.Second)
+					marks := archivetest.Names(t, shared, s.Name)
+					require.Len(t, marks, 1)
+					require.NoError(t, s.archive.Put(t.Context(), s.Name+"/"+marks[0], archive.Bytes(nil)))
+				}
+				s.archive.Set(fault.ArchiveFaults{Spoil: 1})
+				s.Kill(odd)
+				s.Start(odd)
+				s.write(60)
+				s.awaitProblem(problem)
+				kept, _ := s.local(odd)
+				require.Zero(t, kept[0].After)
+				require.NotEmpty(t, archivetest.Names(t, shared, folder))
+			})
+		})
+	}
 }
 
 func TestBackupsOfASiteThatHasDroppedHistory(t *testing.T) {
