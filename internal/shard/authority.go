@@ -118,7 +118,6 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
 	m.register(entry.Run, entry.Begin.Host)
-	m.noteEra(h, entry)
 	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
 	h.pin(now.PinnedTo)
 	if !m.firstRules && m.heldByFirstRelease(h) {

@@ -15,7 +15,8 @@ import (
 
 // A receiver tells a repeat by a mark: the last parcel that it took from the same sender. A sender that is restored, or
 // forced to go on, uses its positions again, so a mark also has the parcel's era and leaps. A site is restored as a whole,
-// so within one a single mark is enough. Another site's backups may come back in any order, so each of its eras has a mark.
+// so within one a single mark is enough. Another site's backups may come back in any order, and may hold steps that a
+// forced recovery gave up, so it has a mark for each era and count of leaps.
 
 // markOf is a parcel's mark as a row.
 func markOf(parcel *pb.Parcel) rowKey {
@@ -40,9 +41,12 @@ func bare(parcel *pb.Parcel) *pb.Parcel {
 	return &pb.Parcel{Position: parcel.Position, Index: parcel.Index, Era: parcel.Era, Leaps: parcel.Leaps}
 }
 
-// LastTaken returns the mark for an era, or nil.
-func LastTaken(marks *pb.Marks, era uint64) *pb.Parcel {
-	if i := slices.IndexFunc(marks.Last, func(p *pb.Parcel) bool { return p.Era == era }); i >= 0 {
+// sameStretch holds for parcels between which no position was used again.
+func sameStretch(a, b *pb.Parcel) bool { return a.Era == b.Era && a.Leaps == b.Leaps }
+
+// LastTaken returns the mark for a parcel's era and leaps, or nil.
+func LastTaken(marks *pb.Marks, parcel *pb.Parcel) *pb.Parcel {
+	if i := slices.IndexFunc(marks.Last, func(p *pb.Parcel) bool { return sameStretch(p, parcel) }); i >= 0 {
 		return marks.Last[i]
 	}
 	return nil
@@ -50,7 +54,7 @@ func LastTaken(marks *pb.Marks, era uint64) *pb.Parcel {
 
 // Lacks reports whether a receiver in another site has yet to take a parcel.
 func Lacks(marks *pb.Marks, parcel *pb.Parcel) bool {
-	last := LastTaken(marks, parcel.Era)
+	last := LastTaken(marks, parcel)
 	return parcel.Era >= marks.OldestEra && (last == nil || laterMark(markOf(parcel), markOf(last)))
 }
 
@@ -101,7 +105,7 @@ func (r *receiver) take(parcel *pb.Parcel) {
 		r.mark = markOf(parcel)
 		return
 	}
-	r.marks.Last = slices.DeleteFunc(r.marks.Last, func(p *pb.Parcel) bool { return p.Era == parcel.Era })
+	r.marks.Last = slices.DeleteFunc(r.marks.Last, func(p *pb.Parcel) bool { return sameStretch(p, parcel) })
 	r.marks.Last = append(r.marks.Last, bare(parcel))
 }
 
@@ -136,7 +140,7 @@ func inJournal(parcel *pb.Parcel, eras []*pb.EraStart) bool {
 	if i < 0 && parcel.Era != 0 {
 		return false
 	}
-	return i+1 == len(eras) || parcel.Position <= eras[i+1].After
+	return i+1 == len(eras) || parcel.Position <= eras[i+1].After && parcel.Leaps <= eras[i+1].Leaps
 }
 
 var errMayRepeat = refusal.New(refusal.MayRepeat,

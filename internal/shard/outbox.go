@@ -120,6 +120,9 @@ func (m *Machine) commitParcels(d *draft) {
 		if out.parcel.Era = m.restored.GetEpochFloor(); m.format >= 4 && out.queue.kind == toSubject {
 			out.parcel.Leaps = pb.Leaps(m.term)
 		}
+		if out.queue.abroad() {
+			d.head.Leaps = out.parcel.Leaps
+		}
 		m.write(out.queue.parcelKey(at), out.parcel)
 		m.extendQueue(d.head, out.queue, at)
 		d.head.OutboxItems++

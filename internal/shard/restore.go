@@ -136,10 +136,11 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 	}
 }
 
-// noteEra records where a journal goes on after a restore. It comes before the entry that begins an epoch.
-func (m *Machine) noteEra(h *head, begin *tesselv1.Entry) {
-	if floor := m.restored.GetEpochFloor(); h.Epoch < floor && m.format >= 4 {
-		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: begin.Position - 1})
+// noteEra records where a journal goes on after a restore. It comes before an entry's parcels, and before the entry begins an epoch.
+func (m *Machine) noteEra(h *head, entry *tesselv1.Entry) {
+	if floor := m.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && m.format >= 4 {
+		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.Leaps})
+		h.Leaps = 0
 	}
 }
 

@@ -159,6 +159,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.commitCommitments(d)
 	m.commitTimers(d)
 	m.commitGrant(d)
+	m.noteEra(h, entry)
 	m.commitParcels(d)
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {

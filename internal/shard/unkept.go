@@ -21,7 +21,7 @@ func (m *Machine) noteUnkept(delivery *pb.Parcels, era uint64) {
 		row = &pb.UnkeptRow{Era: era}
 	}
 	for _, parcel := range delivery.Parcels {
-		if n := len(row.Stretches); n > 0 && row.Stretches[n-1].Last.Era == parcel.Era && row.Stretches[n-1].Last.Leaps == parcel.Leaps {
+		if n := len(row.Stretches); n > 0 && sameStretch(row.Stretches[n-1].Last, parcel) {
 			row.Stretches[n-1].Last = bare(parcel)
 		} else {
 			row.Stretches = append(row.Stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: bare(parcel)})

@@ -1814,9 +1814,11 @@ func (x *HolderWord) GetGaveUp() bool {
 
 // EraStart says that a journal's entries after a position were written since the restore that had this epoch floor.
 type EraStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Those of the last parcel to another site in the era before. The journal lacks the entry of one with more.
+	Leaps         uint64 `protobuf:"varint,3,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,10 +1867,17 @@ func (x *EraStart) GetAfter() uint64 {
 	return 0
 }
 
+func (x *EraStart) GetLeaps() uint64 {
+	if x != nil {
+		return x.Leaps
+	}
+	return 0
+}
+
 // Marks is what a receiver keeps of a sender in another site.
 type Marks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last parcel that it took of each era, without its content.
+	// The last parcel that it took of each era and count of leaps, without its content.
 	Last []*Parcel `protobuf:"bytes,1,rep,name=last,proto3" json:"last,omitempty"`
 	// The highest from_floor that it has met. No earlier site of the sender's delivers any more.
 	FromFloor uint64 `protobuf:"varint,2,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
@@ -2664,10 +2673,11 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"HolderWord\x12)\n" +
 	"\x02of\x18\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\x02of\x12\x17\n" +
-	"\agave_up\x18\x02 \x01(\bR\x06gaveUp\"6\n" +
+	"\agave_up\x18\x02 \x01(\bR\x06gaveUp\"L\n" +
 	"\bEraStart\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"q\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"q\n" +
 	"\x05Marks\x12*\n" +
 	"\x04last\x18\x01 \x03(\v2\x16.tessel.cluster.ParcelR\x04last\x12\x1d\n" +
 	"\n" +

@@ -672,6 +672,7 @@ func (m *EraStart) CloneVT() *EraStart {
 	r := new(EraStart)
 	r.Floor = m.Floor
 	r.After = m.After
+	r.Leaps = m.Leaps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2734,6 +2735,11 @@ func (m *EraStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leaps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leaps))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.After != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
 		i--
@@ -4214,6 +4220,9 @@ func (m *EraStart) SizeVT() (n int) {
 	}
 	if m.After != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
+	}
+	if m.Leaps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leaps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8582,6 +8591,25 @@ func (m *EraStart) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.After |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+			}
+			m.Leaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leaps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14299,6 +14327,25 @@ func (m *EraStart) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.After |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+			}
+			m.Leaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leaps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

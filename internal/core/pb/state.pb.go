@@ -27,8 +27,10 @@ const (
 type SubjectRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where its journal went on after each restore, oldest first.
-	Eras  []*EraStart `protobuf:"bytes,220,rep,name=eras,proto3" json:"eras,omitempty"`
-	Epoch uint64      `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Eras []*EraStart `protobuf:"bytes,220,rep,name=eras,proto3" json:"eras,omitempty"`
+	// Those of its last parcel to another site since then.
+	Leaps uint64 `protobuf:"varint,221,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The run that began the epoch, unless it handed over or was taken over.
 	Run      uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	PinnedTo string `protobuf:"bytes,3,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
@@ -103,6 +105,13 @@ func (x *SubjectRow) GetEras() []*EraStart {
 		return x.Eras
 	}
 	return nil
+}
+
+func (x *SubjectRow) GetLeaps() uint64 {
+	if x != nil {
+		return x.Leaps
+	}
+	return 0
 }
 
 func (x *SubjectRow) GetEpoch() uint64 {
@@ -1005,10 +1014,11 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\x96\a\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xad\a\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
-	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x14\n" +
+	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
+	"\x05leaps\x18\xdd\x01 \x01(\x04R\x05leaps\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1b\n" +
 	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12.\n" +

@@ -27,6 +27,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 		return (*SubjectRow)(nil)
 	}
 	r := new(SubjectRow)
+	r.Leaps = m.Leaps
 	r.Epoch = m.Epoch
 	r.Run = m.Run
 	r.PinnedTo = m.PinnedTo
@@ -354,6 +355,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Leaps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leaps))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Eras) > 0 {
 		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
@@ -1304,6 +1312,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Leaps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Leaps))
+	}
 	if m.AwaitsHost {
 		n += 3
 	}
@@ -2191,6 +2202,25 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+			}
+			m.Leaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leaps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsHost", wireType)
@@ -4333,6 +4363,25 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+			}
+			m.Leaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leaps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsHost", wireType)

@@ -100,7 +100,7 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 	if !shard.Lacks(marks, last) {
 		return nil
 	}
-	if taken := shard.LastTaken(marks, last.Era); taken != nil && taken.Leaps == last.Leaps {
+	if taken := shard.LastTaken(marks, last); taken != nil {
 		after = max(after, taken.Position-1)
 	}
 	for after < last.Position {

@@ -148,14 +148,73 @@ func TestMessagesArriveFromPositionsThatAnAbandonmentUsesAgain(t *testing.T) {
 		}
 		quay.await("all have come", func() bool { return len(quay.notes(dock)) == 6 })
 		y.Kill("yard1", "yard2")
-		y.Disks["yard1"], y.Disks["yard2"] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
-		y.Start("yard1", "yard2", "yard3")
-		y.await("the site goes on", func() bool {
-			_, _ = y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Yes: true})
-			_, err := y.client.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: named("voice")})
-			return err == nil
-		})
+		y.Start("yard3")
+		y.abandonDisks("yard1", "yard2")
 		y.ship("afterwards")
 		quay.awaitNote("afterwards")
+	})
+}
+
+// abandonDisks starts some stopped servers empty, and accepts the loss.
+func (y *yard) abandonDisks(servers ...string) {
+	y.T.Helper()
+	for _, name := range servers {
+		y.Disks[name] = vfs.NewCrashableMem()
+	}
+	y.Start(servers...)
+	y.await("the site goes on", func() bool {
+		_, _ = y.client.Admin().AbandonServers(y.T.Context(), &tesselv1.AbandonRequest{Yes: true})
+		_, err := y.client.API().Describe(y.T.Context(), &tesselv1.DescribeRequest{Subject: named("voice")})
+		return err == nil || refusal.Is(err, refusal.NotFound)
+	})
+}
+
+func TestMessagesInABackupArriveThoughTheirStepsWereAbandoned(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.ship("early")
+		quay.awaitNote("early")
+		time.Sleep(time.Second)
+		servers := quay.Servers()
+		quay.Kill(servers...)
+		y.Kill("yard3")
+		for i := range 5 {
+			y.ship(fmt.Sprint(i))
+		}
+		file := y.Backup()
+		y.Kill("yard1", "yard2")
+		quay.Start(servers...)
+		y.Start("yard3")
+		y.abandonDisks("yard1", "yard2")
+		y.ship("between")
+		quay.awaitNote("between")
+
+		for _, last := range []string{"last", "again"} {
+			y.Restore(file)
+			y.ship(last)
+			quay.awaitNote(last)
+		}
+		require.Equal(t, []string{"early", "between", "0", "1", "2", "3", "4", "last", "again"}, quay.notes(dock))
+	})
+}
+
+func TestAnEchoOfAMessageSentAfterAnAbandonmentAwaitsARuling(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.send(named("voice"), order{After: time.Minute, Then: &order{To: dock, Then: &order{Note: "once"}}})
+		time.Sleep(time.Second)
+		y.Kill("yard3")
+		for range 10 {
+			y.send(named("voice"), order{Note: "takes a position"})
+		}
+		file := y.Backup()
+		y.Kill("yard1", "yard2")
+		y.Start("yard3")
+		y.abandonDisks("yard1", "yard2")
+		quay.awaitNote("once")
+
+		y.Restore(file)
+		quay.awaitHeld(dock)
+		require.Equal(t, []string{"once"}, quay.notes(dock))
 	})
 }
