@@ -32,7 +32,7 @@ func TestAFeedsFileHasOnlyWholeLinesAfterAKill(t *testing.T) {
 	defer file.Close()
 
 	const events = 100
-	for _, torn := range []string{`{"specversion":"1.0","id":"35-6`, ""} {
+	for _, torn := range []string{`{"specversion":"1.0","id":"35-6`, `{"whole":"but for its line break"}`, ""} {
 		s.append("yard/log/a", `{"events":[`+strings.Repeat(`{"type":"moved"},`, events-1)+`{"type":"moved"}]}`)
 		feed(file, "--cursor-file", filepath.Join(dir, "yard.cursor"))
 		_, err = file.WriteString(torn)
@@ -43,6 +43,6 @@ func TestAFeedsFileHasOnlyWholeLinesAfterAKill(t *testing.T) {
 	for line := range strings.Lines(string(text)) {
 		require.True(t, json.Valid([]byte(line)), line)
 	}
-	require.Equal(t, 2*events, strings.Count(string(text), "\n"))
+	require.Equal(t, 3*events+1, strings.Count(string(text), "\n"))
 	feed(lineEnds{t})
 }

@@ -49,7 +49,7 @@ func feedCommand() *cobra.Command {
 			return err
 		}
 		if f.request.Cursor != "" { // The cursor is behind any line that an earlier run left unfinished.
-			if err := dropTornLine(f.out); err != nil {
+			if err := mendLastLine(f.out); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,8 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -30,30 +32,36 @@ func regularFile(out io.Writer) (*os.File, int64) {
 	return nil, 0
 }
 
-// dropTornLine cuts a file back to its last whole line. A kill, a full disk or a power cut can end even one write early.
-func dropTornLine(out io.Writer) error {
+// mendLastLine readies a file for more lines. A kill, a full disk or a power cut can end even one write early.
+// Only JSON that is cut short is taken off, since anything else may be whole, or somebody else's.
+func mendLastLine(out io.Writer) error {
 	file, size := regularFile(out)
 	if size == 0 {
 		return nil
 	}
-	reader, err := os.Open(file.Name()) // The output is open only for writing.
-	whole := size
-	if err == nil {
+	whole, torn := int64(0), false
+	if reader, err := os.Open(file.Name()); err == nil { // The output is open only for writing.
 		defer reader.Close()
-		whole, err = endOfLastLine(reader, size)
+		if whole, err = endOfLastLine(reader, size); err == nil && whole == size {
+			return nil
+		}
+		torn = err == nil && isTornObject(io.NewSectionReader(reader, whole, size-whole))
 	}
-	if err != nil { // An empty line is better than two that run together.
-		_, err = fmt.Fprintln(file)
+	if !torn {
+		_, err := fmt.Fprintln(file)
 		return err
-	}
-	if whole == size {
-		return nil
 	}
 	if err := file.Truncate(whole); err != nil {
 		return err
 	}
-	_, err = file.Seek(whole, io.SeekStart)
+	_, err := file.Seek(whole, io.SeekStart)
 	return err
+}
+
+func isTornObject(line io.Reader) bool {
+	text := bufio.NewReader(line)
+	first, _ := text.Peek(1)
+	return string(first) == "{" && errors.Is(json.NewDecoder(text).Decode(new(json.RawMessage)), io.ErrUnexpectedEOF)
 }
 
 func endOfLastLine(file io.ReaderAt, end int64) (int64, error) {

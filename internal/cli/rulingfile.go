@@ -31,8 +31,10 @@ const (
 type rulingRow struct {
 	line             int
 	subject, id, key string
-	state            tesselv1.CommitmentState
-	reason           string
+	// wholeKey has any white space around the key, which may be part of it.
+	wholeKey string
+	state    tesselv1.CommitmentState
+	reason   string
 }
 
 // readRulings reads a CSV file. defaults has the state and reason for rows that give none.
@@ -147,6 +149,9 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return ""
 	}
 	row := rulingRow{subject: cell("subject"), id: cell("id"), key: cell("key"), state: defaults.state, reason: cmp.Or(cell("reason"), defaults.reason)}
+	if i := slices.Index(header, "key"); row.key != "" {
+		row.wholeKey = cells[i]
+	}
 	if word := cell("ruling"); word != "" {
 		row.state = parseState(word)
 	}

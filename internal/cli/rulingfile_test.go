@@ -22,7 +22,8 @@ func TestFilesOfRulingsAreReadAsPeopleSaveThem(t *testing.T) {
 	} {
 		rows, err := readRulings(strings.NewReader(text), rulingRow{})
 		require.NoError(t, err, name)
-		require.Equal(t, []rulingRow{{line: 3, key: "K-1", state: tesselv1.CommitmentState_FULFILLED, reason: "Köln, gate 4"}}, rows, name)
+		require.Equal(t, "K-1", strings.TrimSpace(rows[0].wholeKey), name)
+		require.Equal(t, []rulingRow{{line: 3, key: "K-1", wholeKey: rows[0].wholeKey, state: tesselv1.CommitmentState_FULFILLED, reason: "Köln, gate 4"}}, rows, name)
 	}
 }
 
@@ -47,4 +48,15 @@ func TestAMistakeInAFileOfRulingsIsNamedWithItsLine(t *testing.T) {
 		_, err := readRulings(strings.NewReader(text), rulingRow{state: tesselv1.CommitmentState_CANCELLED})
 		require.ErrorContains(t, err, want, text)
 	}
+}
+
+func TestASavedPlanKeepsAKeysWhiteSpace(t *testing.T) {
+	c := &tesselv1.Commitment{Subject: "yard/log/a", Id: "1", IdempotencyKey: "yard/k/K-1 ", State: tesselv1.CommitmentState_IN_DOUBT}
+	var file strings.Builder
+	require.NoError(t, writeRulings(&file, []*ruling{{rulingRow: rulingRow{state: tesselv1.CommitmentState_FULFILLED, reason: "seen"}, commitment: c, progress: planned}}))
+	rows, err := readRulings(strings.NewReader(file.String()), rulingRow{})
+	require.NoError(t, err)
+	again := &ruling{rulingRow: rows[0]}
+	again.plan(c)
+	require.Equal(t, planned, again.progress, again.why)
 }

@@ -109,6 +109,9 @@ func (r *ruling) fail(err error) { r.progress, r.why = failed, refusal.From(err)
 // plan says what a ruling would do to its commitment.
 func (r *ruling) plan(c *tesselv1.Commitment) {
 	r.commitment = c
+	if r.wholeKey == c.IdempotencyKey {
+		r.key = r.wholeKey
+	}
 	switch first, otherKey := cmp.Or(c.Settlement, c.PendingRuling), shard.CheckRuledKey(c, r.key); {
 	case otherKey != nil:
 		r.fail(otherKey)

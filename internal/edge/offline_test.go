@@ -330,3 +330,51 @@ func TestASnapshotThatDoesNotRestoreFallsBackToTheSite(t *testing.T) {
 		require.Equal(t, `{"events":901}`, string(tr.appendJSON().Data))
 	})
 }
+
+// upgraded is the built-in kind under code that reads only the snapshots that it took itself. They outweigh its journal, so none falls due.
+type upgraded struct{ kind.Kind }
+
+type upgradedState struct{ kind.State }
+
+const upgradedVersion, upgradedPadding = 99, 1 << 20
+
+func (k upgraded) New() kind.State { return upgradedState{k.Kind.New()} }
+
+func (k upgraded) Restore(version uint32, data []byte) (kind.State, error) {
+	if version != upgradedVersion {
+		return nil, errors.New("unknown version")
+	}
+	state, err := k.Kind.Restore(1, data[upgradedPadding:])
+	return upgradedState{state}, err
+}
+
+func (s upgradedState) Snapshot() (uint32, []byte, error) {
+	_, data, err := s.State.Snapshot()
+	return upgradedVersion, append(make([]byte, upgradedPadding), data...), err
+}
+
+func TestATractorThatPassedASnapshotOverStartsOfflineAfterOneLink(t *testing.T) {
+	inYard(t, 16, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(saved, "e", 900)
+		tr.dock()
+		tr.awaitAshore()
+		tr.call("ashore")
+		tr.undock()
+		tr.awaitHolding()
+		startUpgraded := func() {
+			tr.kill()
+			cfg := tr.config()
+			cfg.Kinds[0].Kind = upgraded{cfg.Kinds[0].Kind}
+			var err error
+			tr.Tractor, err = edge.Start(cfg)
+			require.NoError(t, err)
+		}
+		startUpgraded()
+		tr.awaitHolding()
+		time.Sleep(5 * time.Second)
+		tr.goOffline()
+		startUpgraded()
+		tr.record(provisional, "offline")
+	})
+}

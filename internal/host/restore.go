@@ -52,6 +52,7 @@ func (l *load) fetch() error {
 			}
 		}
 		forms := l.start(warm)
+		l.tail.passedOver = l.tail.passedOver || ask.SnapshotBefore != 0
 		if a.kind.code != nil {
 			l.view.MarkNewForms(forms)
 		}

@@ -47,6 +47,8 @@ type tail struct {
 	measured   bool
 	// snapshotBytes is the last snapshot's size.
 	snapshotBytes int
+	// passedOver says that a newer snapshot was of no use. Until it is replaced, a load needs entries that need not be at hand.
+	passedOver bool
 }
 
 // tailAfter is the empty tail of a snapshot, which may be nil.
@@ -65,7 +67,7 @@ func (t *tail) add(entry *tesselv1.Entry, bytes int) (doubled bool) {
 
 func (t *tail) due() bool {
 	slow := t.entries >= slowEntries && time.Duration(t.last-t.first)*time.Second >= slowSpan
-	return t.entries >= maxTailEntries || t.bytes >= max(t.snapshotBytes, t.stateBytes) && (slow || t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
+	return t.passedOver || t.entries >= maxTailEntries || t.bytes >= max(t.snapshotBytes, t.stateBytes) && (slow || t.entries >= snapshotEntries || t.bytes >= snapshotBytes)
 }
 
 // worthMeasuring reports whether the state's size may be far from what is known. grown says whether to go by the tail's size too.

@@ -181,3 +181,24 @@ func TestAnAbandonmentThatWasHeldUpGivesNothingUp(t *testing.T) {
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "on two"))
 	})
 }
+
+func TestAServerWhoseJoiningWasAbandonedDoesNotHaltTheSite(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Kill("s3")
+		s.Start("s4")
+		time.Sleep(2 * time.Second)
+		s.Kill("s1", "s2", "s4")
+		s.Start("s3")
+		awaitProblem(s, "no leader")
+		_, err := abandon(t, s, true, "s1", "s2")
+		require.NoError(t, err)
+		save(t, s.Client(), "chosen", precious)
+
+		s.Start("s4")
+		time.Sleep(10 * time.Second)
+		require.Empty(t, s.Running["s3"].Failed())
+		requireFailure(t, s, "s4", "the history that was given up")
+		s.Kill("s4")
+		save(t, s.Client(), "afterwards", precious)
+	})
+}

@@ -92,9 +92,9 @@ func Erase(data *datadir.Folder) error { return data.Remove(stateFile) }
 
 // propose reports whether a map became the site's.
 func (r *Replica) propose(ctx context.Context, next *pb.SiteMap) bool {
-	next.Stamp(r.Clock.Now().UnixMilli())
-	p := &proposal{data: pb.Encode(next), done: make(chan bool, 1)}
 	r.mu.Lock()
+	next.Stamp(r.Clock.Now().UnixMilli(), r.term)
+	p := &proposal{data: pb.Encode(next), done: make(chan bool, 1)}
 	leads := r.term != 0
 	if leads {
 		r.proposal = p

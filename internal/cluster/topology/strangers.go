@@ -34,7 +34,10 @@ func (k *Keeper) checkSite(view *membership.View) error {
 		case k.cfg.Folder == nil:
 			against = append(against, name)
 		case stranger.SiteId == m.SiteId:
-			if m.LineageNow().Forgot(stranger.Lineage) {
+			if own := m.LineageNow(); own.GivesWayTo(stranger.Lineage) {
+				if own.Leaps < stranger.Lineage.GetLeaps() {
+					return k.halt(name + " went on after an operator abandoned servers, and this server's disk is of the history that was given up")
+				}
 				return k.halt(name + " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy")
 			}
 		case m.Era == 0 && m.ID(name) == 0 && stranger.Lineage.GetFoundedUnixMs() < m.Lineage.GetFoundedUnixMs():

@@ -13,9 +13,10 @@ func (m *SiteMap) Begin(unixMs int64) {
 	m.Lineage = &Lineage{FoundedUnixMs: unixMs, PlannedUnixMs: unixMs, JoinedUnixMs: make([]int64, len(m.Servers))}
 }
 
-// Stamp marks a map that was planned from a copy of the one before.
-func (m *SiteMap) Stamp(unixMs int64) {
+// Stamp marks a map that was planned from a copy of the one before, in a term of the control group.
+func (m *SiteMap) Stamp(unixMs int64, term uint64) {
 	l := m.LineageNow()
+	l.Leaps = max(l.Leaps, Leaps(term))
 	l.PlannedUnixMs = max(unixMs, l.PlannedUnixMs+1)
 	for len(l.JoinedUnixMs) < len(m.Servers) {
 		l.JoinedUnixMs = append(l.JoinedUnixMs, l.PlannedUnixMs)
@@ -36,6 +37,14 @@ func (l *Lineage) Forgot(other *Lineage) bool {
 		}
 	}
 	return false
+}
+
+// GivesWayTo reports whether this is the one of two histories that must stop: the one that an operator has given up, or else the one that forgot.
+func (l *Lineage) GivesWayTo(other *Lineage) bool {
+	if l.GetLeaps() != other.GetLeaps() {
+		return l.GetLeaps() < other.GetLeaps() && l.Forks(other)
+	}
+	return l.Forgot(other)
 }
 
 // Forks reports whether two maps of one site are of different histories.

@@ -137,7 +137,9 @@ type Lineage struct {
 	FoundedUnixMs int64 `protobuf:"varint,1,opt,name=founded_unix_ms,json=foundedUnixMs,proto3" json:"founded_unix_ms,omitempty"`
 	PlannedUnixMs int64 `protobuf:"varint,2,opt,name=planned_unix_ms,json=plannedUnixMs,proto3" json:"planned_unix_ms,omitempty"`
 	// For each of the map's servers, the planned_unix_ms of the map that added it. 0 for founders, and before version 4.
-	JoinedUnixMs  []int64 `protobuf:"varint,3,rep,packed,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
+	JoinedUnixMs []int64 `protobuf:"varint,3,rep,packed,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
+	// Rises with each forced recovery of the control group, by which an operator chooses a history.
+	Leaps         uint64 `protobuf:"varint,4,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *Lineage) GetJoinedUnixMs() []int64 {
 		return x.JoinedUnixMs
 	}
 	return nil
+}
+
+func (x *Lineage) GetLeaps() uint64 {
+	if x != nil {
+		return x.Leaps
+	}
+	return 0
 }
 
 type Server struct {
@@ -737,11 +746,12 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12%\n" +
 	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\x122\n" +
-	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\x7f\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\x95\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +
-	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\"\xcd\x01\n" +
+	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\x12\x14\n" +
+	"\x05leaps\x18\x04 \x01(\x04R\x05leaps\"\xcd\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -65,6 +65,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	r := new(Lineage)
 	r.FoundedUnixMs = m.FoundedUnixMs
 	r.PlannedUnixMs = m.PlannedUnixMs
+	r.Leaps = m.Leaps
 	if rhs := m.JoinedUnixMs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -391,6 +392,11 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leaps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leaps))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.JoinedUnixMs) > 0 {
 		var pksize2 int
@@ -1015,6 +1021,9 @@ func (m *Lineage) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Leaps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leaps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1606,6 +1615,25 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinedUnixMs", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+			}
+			m.Leaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leaps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3474,6 +3502,25 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinedUnixMs", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+			}
+			m.Leaps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leaps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -234,3 +234,24 @@ func BenchmarkMarshal(b *testing.B) {
 		})
 	}
 }
+
+func TestWhatLiesInASlicesRoomIsThereAgain(t *testing.T) {
+	type parts struct {
+		Slices [3][]int
+		Last   *int
+	}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		route := []int{1, 2, 3, 4, 5, 6, 7}
+		live := parts{Last: &route[6]}
+		for i := range live.Slices {
+			live.Slices[i] = route[2*i : 2*i+random.IntN(3) : 2*i+2+random.IntN(6-2*i)]
+		}
+		again := roundTrip(t, live)
+		for step := range 6 {
+			i := random.IntN(len(live.Slices))
+			live.Slices[i], again.Slices[i] = append(live.Slices[i], -step), append(again.Slices[i], -step)
+			require.Equal(t, live, again, "seed %d", seed)
+		}
+	}
+}

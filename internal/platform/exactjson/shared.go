@@ -14,6 +14,8 @@ type shared struct {
 	With path `json:"with"`
 	// Within says that With is the value pointed to, or a slice's first element. Otherwise it is an equal pointer, slice or map.
 	Within bool `json:"within,omitempty"`
+	// Spare says that With is past its slice's length, in room that an append would use. The value is moved there.
+	Spare bool `json:"spare,omitempty"`
 }
 
 // region is the memory that a pointer, slice or map refers to.
@@ -69,7 +71,7 @@ func (r *regions) add(v reflect.Value, at *trail) bool {
 	return true
 }
 
-// patches first gives each slice the room that it has, or that any which shares it has. It then joins equal references,
+// patches first gives each slice the room that it has, or that any which shares it has, and moves into that room what lay there. It then joins equal references,
 // points those that lie within another region into it, and cuts each slice to its own capacity.
 // The first region is the root's.
 func (r *regions) patches() (_ []patch, err error) {
@@ -81,7 +83,10 @@ func (r *regions) patches() (_ []patch, err error) {
 		err = cmp.Or(err, pathErr)
 		return p
 	}
-	var grow, join, point, cut []patch
+	var grow, move, join, point, cut []patch
+	// base is the last slice with room to spare, which ends at limit. grow's last patch is for it.
+	var base referred
+	var limit uintptr
 	root := r.list[0].region
 	slices.SortStableFunc(r.list, outerFirst)
 	for rest := r.list; len(rest) > 0; {
@@ -92,13 +97,21 @@ func (r *regions) patches() (_ []patch, err error) {
 		sharers := rest[:count]
 		rest = rest[count:]
 		end := reach(sharers)
-		if len(rest) > 0 && rest[0].start < end {
-			return nil, errShared(pathOf(rest[0].first))
-		}
-		if outer.typ.Kind() == reflect.Slice && end > outer.start+outer.size {
+		inRoom := outer.start < limit
+		if inRoom {
+			each := base.typ.Elem()
+			if outer.typ.Kind() == reflect.Map || outer.typ.Elem() != each || (outer.start-base.start)%each.Size() != 0 {
+				return nil, errShared(pathOf(outer.first))
+			}
+			slot := strconv.Itoa(int((outer.start - base.start) / each.Size()))
+			move = append(move, patch{At: pathOf(outer.first), Shares: &shared{With: append(pathOf(base.first), slot), Within: true, Spare: true}})
+			limit = max(limit, end, outer.start+outer.size)
+			grow[len(grow)-1].Capacity = int((limit - base.start) / each.Size())
+		} else if outer.typ.Kind() == reflect.Slice && end > outer.start+outer.size {
+			base, limit = outer, end
 			grow = append(grow, patch{At: pathOf(outer.first), Capacity: int((end - outer.start) / outer.typ.Elem().Size())})
 		}
-		if count == 1 && len(outer.others) == 0 {
+		if alone := count == 1 && len(outer.others) == 0; alone && !inRoom && (len(rest) == 0 || rest[0].start >= limit) {
 			continue
 		}
 		source := pathOf(outer.first)
@@ -114,7 +127,7 @@ func (r *regions) patches() (_ []patch, err error) {
 					join = append(join, patch{At: at, Shares: &shared{With: pathOf(ref.first)}})
 				}
 				if i > 0 {
-					point = append(point, patch{At: at, Shares: &shared{slices.Concat(source, inner), true}})
+					point = append(point, patch{At: at, Shares: &shared{With: slices.Concat(source, inner), Within: true}})
 				}
 				if place.capacity > 0 {
 					cut = append(cut, patch{At: at, Capacity: place.capacity})
@@ -122,7 +135,7 @@ func (r *regions) patches() (_ []patch, err error) {
 			}
 		}
 	}
-	return slices.Concat(grow, join, point, cut), err
+	return slices.Concat(grow, move, join, point, cut), err
 }
 
 func errShared(at path) error {
@@ -195,6 +208,9 @@ func (r region) pathTo(inner region) (p path, found bool) {
 
 func (s *shared) applyTo(root reflect.Value, at path) error {
 	return edit(root, at, func(v reflect.Value) error {
+		if s.Spare {
+			return s.move(root, v)
+		}
 		with, first := s.With, 0
 		sliced := s.Within && v.Kind() == reflect.Slice
 		if sliced {
@@ -219,5 +235,32 @@ func (s *shared) applyTo(root reflect.Value, at path) error {
 			v.Set(source.Convert(v.Type()))
 			return nil
 		})
+	})
+}
+
+// move copies what a slice or a pointer refers to into another slice's room, and has it refer there.
+func (s *shared) move(root, v reflect.Value) error {
+	last := len(s.With) - 1
+	if last < 0 || v.Kind() != reflect.Slice && (v.Kind() != reflect.Pointer || v.IsNil()) {
+		return errMisfits
+	}
+	first, _ := strconv.Atoi(s.With[last])
+	count := 1
+	if v.Kind() == reflect.Slice {
+		count = v.Len()
+	}
+	return edit(root, s.With[:last], func(source reflect.Value) error {
+		if source.Kind() != reflect.Slice || source.Type().Elem() != v.Type().Elem() || first < 0 || first+count > source.Cap() {
+			return errMisfits
+		}
+		room := source.Slice(first, first+count)
+		if v.Kind() == reflect.Slice {
+			reflect.Copy(room, v)
+		} else {
+			room.Index(0).Set(v.Elem())
+			room = room.Index(0).Addr()
+		}
+		v.Set(room.Convert(v.Type()))
+		return nil
 	})
 }
