@@ -68,7 +68,7 @@ type Machine struct {
 	// spare is nil between calls of Apply.
 	spare    *spares
 	archived uint64
-	// restored is nil unless the shard comes from a backup.
+	// restored is nil unless the shard's site comes from a backup.
 	restored *pb.Restoration
 }
 
@@ -138,6 +138,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	if batch.GetRestore() != nil {
 		m.restore(batch.Restore)
 	}
+	m.recallRestoration(batch)
 	results := make([]*pb.Result, len(batch.GetCommands()))
 	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
 	for done := 0; done < len(results); {

@@ -20,11 +20,24 @@ func describeRestoration(r *pb.Restoration) string {
 	return "the site was restored from its backup of " + time.UnixMilli(r.TakenUnixMs).UTC().Format(time.RFC3339)
 }
 
-// restore ends every run, and marks all pending work as an echo.
-func (m *Machine) restore(r *pb.Restoration) {
+func (m *Machine) setRestoration(r *pb.Restoration) {
 	m.restored = r.CloneVT()
 	m.memo.restored = m.restored
 	m.write(restoreTable.key(), r)
+}
+
+// recallRestoration puts a shard that went on empty back in its site's era. It has no work from the backup to mark.
+func (m *Machine) recallRestoration(batch *pb.Batch) {
+	if era := int64(batch.GetSiteEra()); era > 0 && m.restored == nil && m.format >= 4 {
+		m.setRestoration(&pb.Restoration{
+			EpochFloor: batch.SiteEra, TakenUnixMs: cmp.Or(batch.BackupUnixMs, era), UntilUnixMs: era + RestoreSlack.Milliseconds(),
+		})
+	}
+}
+
+// restore ends every run, and marks all pending work as an echo.
+func (m *Machine) restore(r *pb.Restoration) {
+	m.setRestoration(r)
 	m.setArchived(r.Archived)
 	echoMS := uint64(r.UntilUnixMs - r.TakenUnixMs)
 	for _, subject := range m.subjectsIn(pendingTable.key()) {

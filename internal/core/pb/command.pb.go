@@ -108,6 +108,9 @@ type Batch struct {
 	Compare *Slice `protobuf:"bytes,10,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Never in a log: it is applied to a copy from a backup, before any replica runs.
 	Restore *Restoration `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
+	// SiteMap's era and backup_unix_ms, for a shard that went on empty and so has forgotten the restore.
+	SiteEra      uint64 `protobuf:"varint,220,opt,name=site_era,json=siteEra,proto3" json:"site_era,omitempty"`
+	BackupUnixMs int64  `protobuf:"varint,221,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	// The leader's Raft term. Within one, the shard's clock misses no time.
 	Term uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	// Adds a segment to the shard's history, if it follows the last of its level.
@@ -209,6 +212,20 @@ func (x *Batch) GetRestore() *Restoration {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Batch) GetSiteEra() uint64 {
+	if x != nil {
+		return x.SiteEra
+	}
+	return 0
+}
+
+func (x *Batch) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
 }
 
 func (x *Batch) GetTerm() uint64 {
@@ -2531,7 +2548,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcf\x03\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x92\x04\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -2544,7 +2561,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\toutage_ms\x18\v \x01(\x04R\boutageMs\x12/\n" +
 	"\acompare\x18\n" +
 	" \x01(\v2\x15.tessel.cluster.SliceR\acompare\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\x12\x12\n" +
+	"\arestore\x18( \x01(\v2\x1b.tessel.cluster.RestorationR\arestore\x12\x1a\n" +
+	"\bsite_era\x18\xdc\x01 \x01(\x04R\asiteEra\x12%\n" +
+	"\x0ebackup_unix_ms\x18\xdd\x01 \x01(\x03R\fbackupUnixMs\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +

@@ -143,16 +143,19 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		return nil, nil
 	}
 	reached, wall := r.Clock.Reached().UnixMilli(), r.Clock.Now().UnixMilli()
+	site := r.Map()
 	return pb.Encode(&pb.Batch{
-		Format:      t.format.Load(),
-		Term:        t.term,
-		ClockMs:     t.clock(r.Clock.Uptime()),
-		WallUnixMs:  wall,
-		WallDoubtMs: uint32(min(max(wall-reached, 0), math.MaxUint32)),
-		MostAlarms:  new(t.mostAlarms.Swap(0)),
-		OutageMs:    t.takeOutage(),
-		Commands:    commands,
-		Seal:        seal,
-		Excerpts:    excerpts,
+		Format:       t.format.Load(),
+		SiteEra:      site.GetEra(),
+		BackupUnixMs: site.GetBackupUnixMs(),
+		Term:         t.term,
+		ClockMs:      t.clock(r.Clock.Uptime()),
+		WallUnixMs:   wall,
+		WallDoubtMs:  uint32(min(max(wall-reached, 0), math.MaxUint32)),
+		MostAlarms:   new(t.mostAlarms.Swap(0)),
+		OutageMs:     t.takeOutage(),
+		Commands:     commands,
+		Seal:         seal,
+		Excerpts:     excerpts,
 	}), p
 }

@@ -138,7 +138,7 @@ func TestARestoredSiteIsSentMoreThanItsSendersKeep(t *testing.T) {
 }
 
 func TestMessagesArriveFromPositionsThatAnAbandonmentUsesAgain(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
+	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.ship("everywhere")
 		time.Sleep(time.Second)
