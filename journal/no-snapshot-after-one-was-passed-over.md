@@ -6,7 +6,8 @@
 
 **Cause.** It [passed the earlier snapshot over](earlier-snapshots.md), and took no new one, since its journal was too short for one to be due. A raised `Version` had the same effect.
 
-**Fix.** A load that passes a snapshot over makes one due at its next step, which the epoch's beginning is.
+**Fix.** A load that passes a snapshot over takes a new one: at once if the host holds the subject, and otherwise with the step that begins its epoch.
+Waiting for that step was not enough, since a tractor begins its epoch before it loads.
 
 **Cost.** One snapshot for each such load.
 

@@ -156,6 +156,9 @@ func (a *incarnation) install(l *load, held bool) {
 	if held {
 		a.hold(l.image.Authority.Epoch)
 		a.findOrphans()
+		if a.tail.passedOver { // A tractor has begun its epoch already, and may be switched off before its next step.
+			a.snapshot()
+		}
 	} else {
 		a.suspect(l.image)
 	}
