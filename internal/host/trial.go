@@ -79,7 +79,12 @@ func (t *table) checkTrials(image *pb.Image) *tesselv1.Refusal {
 		} else if last.TryDue(now) {
 			continue
 		}
-		return shard.SetAside(last)
+		// The host looks again only after the refusal's wait, which must not outlast the rest.
+		refused := shard.SetAside(last)
+		if rest := last.NextTry().Sub(now); rest > 0 && rest < refused.RetryAfter() {
+			refused.RetryAfterMs = uint32(rest.Milliseconds()) + 1
+		}
+		return refused
 	}
 	return nil
 }
