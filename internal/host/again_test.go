@@ -154,6 +154,7 @@ func TestARefusedRepeatSettlesOnlyAHarmlessAction(t *testing.T) {
 					return
 				}
 				refused := s.crane.called(id)
+				require.Less(t, refused, 30, "the repeats back off")
 				s.crane.ends(kind.Done)
 				pass(31 * time.Second)
 				requireSettled(t, s, id, fulfilled, tesselv1.Basis_REPORT, refused+1)

@@ -66,6 +66,7 @@ func (w *World) Drain() {
 			}
 		}
 	}
+	require.Empty(w.t, w.fronts())
 	require.Equal(w.t, w.model.sent, w.model.received)
 }
 
