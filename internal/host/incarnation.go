@@ -160,8 +160,13 @@ func (a *incarnation) busy() bool {
 // busyBesideCalls is busy, but for the subject's flights and attempts, whose ends bring their own turns.
 func (a *incarnation) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
-		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && a.before(a.firstCheckAt) ||
+		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
 		len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
+}
+
+// quietEndsSoon keeps a subject in memory. A load would begin its wait anew, since an idle shard's clock stands still.
+func (a *incarnation) quietEndsSoon() bool {
+	return a.before(a.quietUntil) && !a.before(a.quietUntil-quietPoll)
 }
 
 // discard drops all that was decided and is not saved. The subject loads again
