@@ -18,7 +18,7 @@ import (
 func running(k scripted) func(*host.Config) { return func(c *host.Config) { c.Kinds[0].Kind = k } }
 
 // fill saves count steps on box, and leaves it vacant.
-func fill(s *site, k scripted, count int, step script) host.Stats {
+func fill(s *site, k scripted, count int, step script) {
 	a := s.start("a", running(k))
 	for range count - 1 {
 		a.begin(step.to(box))
@@ -26,7 +26,6 @@ func fill(s *site, k scripted, count int, step script) host.Stats {
 	a.save(box, step)
 	synctest.Wait()
 	s.fence(a, true)
-	return a.Stats()
 }
 
 func TestRestoreUsesTheNewestSnapshotThatWorks(t *testing.T) {
