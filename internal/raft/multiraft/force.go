@@ -212,6 +212,13 @@ func (g *Group) checkAbsences(s *survey, without []NodeID) error {
 	return nil
 }
 
+// termAt is the least term for a group that is forced at some time. Every server may have forgotten
+// an earlier recovery, and then only the clock is ahead of it: no group leaps once a second.
+func termAt(now time.Time) uint64 {
+	const mostSeconds = math.MaxInt64 / termLeap
+	return uint64(min(max(now.Unix(), 0), mostSeconds)) * termLeap
+}
+
 // leap moves the machine past the end of the log, in one step so that a crash
 // leaves all of it or none. The log then follows, as it does after a copy.
 func (g *Group) leap(s *survey, loss Loss) error {
@@ -227,7 +234,7 @@ func (g *Group) leap(s *survey, loss Loss) error {
 		}
 		s.applying = true
 		g.workers.Add(1)
-		mark = Mark{next.index, highestTerm(g.log, s.answers, s.attested) + termLeap, next.appendTo(nil)}
+		mark = Mark{next.index, max(highestTerm(g.log, s.answers, s.attested)+termLeap, termAt(time.Now())), next.appendTo(nil)}
 		tail, err = raftStorage{g}.Entries(g.applied.index+1, loss.Kept+1, math.MaxUint64)
 		return err
 	})

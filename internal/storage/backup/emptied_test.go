@@ -52,3 +52,12 @@ func TestAnEmptiedShardOfARestoredSiteSendsAndTakesMessages(t *testing.T) {
 		y.exchange(quay, "after")
 	})
 }
+
+func TestAShardThatIsEmptiedTwiceSendsItsMessages(t *testing.T) {
+	inYardOfFour(t, func(y, quay *yard) {
+		for _, note := range []string{"once", "twice"} {
+			y.emptyVoice()
+			y.exchange(quay, note)
+		}
+	})
+}
