@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/raft/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -61,6 +62,8 @@ type Group struct {
 	members, view    members
 	applied, flushed point
 	unflushed        []write
+	// refilledAt is set until the record that the log is no longer emptied is flushed. A crash before then would find it emptied.
+	refilledAt wal.Position
 	// acknowledged is the term and index of the last acknowledgement sent.
 	acknowledged point
 	// lastTick holds the indexes at the last tick, and the commit index at the one before.

@@ -116,6 +116,9 @@ func (g *Group) releaseFlushed(flushed wal.Position) {
 			}
 		}
 	}
+	if g.refilledAt != 0 && g.refilledAt <= flushed {
+		g.refilledAt, g.published.stale = 0, true
+	}
 	if n > 0 {
 		g.unflushed = slices.Delete(g.unflushed, 0, n)
 		g.releaseAcks()

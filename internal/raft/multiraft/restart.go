@@ -267,6 +267,8 @@ func (g *Group) checkFloor() {
 		if g.log.emptied {
 			g.log.emptied = false
 			g.engine.store.writeState(g.log, g.log.term, g.log.vote)
+			g.refilledAt = g.log.written
+			g.afterFlush(nil)
 		}
 		g.planFirstElection()
 		g.published.stale = true

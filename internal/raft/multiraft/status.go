@@ -32,7 +32,7 @@ func (g *Group) publish() {
 		Leader: g.leadership.Leader, Term: max(g.leadership.Term, g.log.term),
 		Voters: g.members.voters, Learners: g.members.learners, Witnesses: g.members.witnesses,
 		Commit: g.log.commit, Applied: g.applied.index, MembersSaved: g.leads() && g.log.commit > g.leading.membersKnownAt,
-		Followers: g.followers(), Recovering: g.restart.recovering, WaitingFor: g.waitingFor(), LostCopies: g.lostCopies(),
+		Followers: g.followers(), Recovering: g.restart.recovering || g.refilledAt != 0, WaitingFor: g.waitingFor(), LostCopies: g.lostCopies(),
 	}
 	g.published.status.Store(s)
 	g.published.stale = false
