@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // swelling is a kind whose state has its padding only from its third event on.
@@ -55,6 +56,19 @@ func TestALargeStateFromSmallEventsCountsAgainstTheCache(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALargeStateThatALaterEventBuildsQuicklyCountsAgainstTheCache(t *testing.T) {
+	knownbug.Expect(t, "they weigh nothing")
+	run(t, func(t *testing.T, s *site) {
+		const padding = 100_000
+		a := s.start("a", func(c *host.Config) { c.Kinds[0].Kind, c.Memory.Bytes = swelling{scripted{padding: padding}}, 11*padding })
+		for i := range 20 {
+			a.note(fmt.Sprint(other, i), 3)
+		}
+		pass(6 * time.Second)
+		require.EqualValues(t, 5, a.Stats().Awake, "they weigh nothing")
+	})
 }
 
 func TestALargeStandbyFromASmallEventCountsAgainstTheCache(t *testing.T) {
