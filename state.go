@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/exactjson"
 )
 
@@ -19,7 +20,7 @@ type untypedKind[S any] struct{ *Kind[S] }
 func (k untypedKind[S]) New() kind.State { return &state[S]{kind: k.Kind} }
 
 // ExactSince leaves out versions that could lose part of a state, or build it in the host's time zone.
-func (untypedKind[S]) ExactSince() uint32 { return 4 }
+func (untypedKind[S]) ExactSince() uint32 { return version.ExactSnapshots }
 
 func (k untypedKind[S]) Restore(version uint32, data []byte) (kind.State, error) {
 	restored, err := k.restore(version, data)

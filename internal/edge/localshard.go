@@ -32,6 +32,10 @@ func (s localShard) Propose(_ uint32, commands [][]byte, done func([]*pb.Result)
 }
 
 func (s localShard) submit(c *pb.Command, done func(*pb.Result)) {
+	if snapshot := c.GetSnapshot().GetSnapshot(); snapshot != nil && s.keepReplay(snapshot) {
+		done(pb.Accepted)
+		return
+	}
 	s.mu.Lock()
 	record, denied := s.admit(c)
 	if denied == nil {
@@ -132,6 +136,9 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 			return nil, err
 		}
 		older = answer.GetImage().GetSnapshot()
+		if own := s.keptReplay(); own.GetPosition() > older.GetPosition() && own.Position < q.GetLoad().SnapshotBefore {
+			older = own
+		}
 	}
 	for {
 		answer, err := s.answerHost(q, older)

@@ -45,8 +45,9 @@ type load struct {
 	// readAt is the uptime at which the shard read the image's inbox.
 	readAt time.Duration
 	// view is nil if the subject is neither this run's nor free for it.
-	view *decide.View
-	tail tail
+	view     *decide.View
+	tail     tail
+	progress progress
 }
 
 func (a *incarnation) wantsView() bool {
@@ -156,7 +157,8 @@ func (a *incarnation) install(l *load, held bool) {
 	if held {
 		a.hold(l.image.Authority.Epoch)
 		a.findOrphans()
-		if a.tail.passedOver { // A tractor has begun its epoch already, and may be switched off before its next step.
+		// A tractor has begun its epoch already, and may be switched off before its next step.
+		if a.tail.passedOver && a.table.hasRoomForSnapshot(&a.tail) {
 			a.snapshot()
 		}
 	} else {

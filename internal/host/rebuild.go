@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -59,12 +61,13 @@ func (l *load) restore(calls *decide.Calls) error {
 
 // replay applies the entries after a position, up to the image's.
 func (l *load) replay(calls *decide.Calls, at uint64) error {
+	l.progress.position, l.progress.hash = at, nil
 	for page := l.image.Tail; at < l.image.Position; at, page = at+1, page[1:] {
 		if len(page) == 0 {
 			ask := &tesselv1.ReadJournalRequest{Subject: l.a.id, After: at}
 			answer, err := l.a.table.query(&pb.Query{Relaxed: !l.strict, Query: &pb.Query_Journal{Journal: ask}})
 			if err != nil {
-				return err
+				return cmp.Or(l.keepProgress(at), err)
 			}
 			page = answer.GetJournal().GetEntries()
 		}
@@ -83,9 +86,51 @@ func (l *load) replay(calls *decide.Calls, at uint64) error {
 			return l.a.stop("entry %d of %s cannot be applied: %v", entry.Position, l.a.id, err)
 		}
 		l.tail.add(entry, entry.SizeVT())
+		if l.progress.hash = page[0].Hash; entry.Position == l.image.Position {
+			l.progress.hash = l.image.Hash
+		}
+		if time.Now().After(l.progress.due) {
+			if err := l.keepProgress(entry.Position); err != nil {
+				return err
+			}
+		}
 	}
 	if at > 0 && !l.a.table.measure(l.a.id, l.view, &l.tail, true) {
-		return refusal.New(refusal.Unavailable, "the state of %s is still with an encoder that hangs", l.a.id)
+		return l.encoderHangs()
 	}
+	return nil
+}
+
+func (l *load) encoderHangs() error {
+	return refusal.New(refusal.Unavailable, "the state of %s is still with an encoder that hangs", l.a.id)
+}
+
+// A replay leaves a snapshot every progressEvery, or less often if that would take over one part in progressShare of its time.
+const progressEvery, progressShare = 2 * time.Second, 10
+
+// progress is how a long replay outlasts a failed read, its callers' patience and its host.
+type progress struct {
+	// position is that of the snapshot from which the next load would start, and due is when to leave another.
+	position uint64
+	due      time.Time
+	// hash is that of the last entry applied. An image's tail may come without them.
+	hash []byte
+}
+
+// keepProgress saves the state, which is as of a position, and waits for that. It fails only if the replay cannot go on.
+func (l *load) keepProgress(at uint64) error {
+	t, began := l.a.table, time.Now()
+	if t.host.ctx.Err() != nil || at == l.progress.position || len(l.progress.hash) == 0 || !t.hasRoomForSnapshot(&l.tail) {
+		return t.host.ctx.Err()
+	}
+	snapshot, err := t.encodeState(l.a.id, l.view)
+	if errors.Is(err, errGivenUp) {
+		return l.encoderHangs()
+	}
+	if l.tail.note(snapshot, err); err == nil {
+		snapshot.Position, snapshot.Hash = at, l.progress.hash
+		await(t.host.ctx, t.saveSnapshot(l.a.id, snapshot))
+	}
+	l.progress.position, l.progress.due = at, time.Now().Add(max(progressEvery, progressShare*time.Since(began)))
 	return nil
 }

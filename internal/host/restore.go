@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -14,6 +15,7 @@ import (
 func (l *load) fetch() error {
 	a, id := l.a, hashmap.OfString(l.a.id)
 	ask := &pb.Load{Subject: a.id, EventsOnly: a.table.host.provisional == nil}
+	l.progress.due = time.Now().Add(progressEvery)
 	warm, _ := a.table.standbys.claim(id)
 	defer a.table.standbys.release(id, warm)
 	if warm != nil {

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
@@ -10,9 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 func running(k scripted) func(*host.Config) { return func(c *host.Config) { c.Kinds[0].Kind = k } }
@@ -130,4 +134,80 @@ func TestIdleSubjectsLeaveMemoryAndStayHeld(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, fulfilled, s.commitment(box, id).State)
 	})
+}
+
+// slowPages has a host read the journal 100 entries a second, and fails every nth page, if n is not 0.
+func (n *node) slowPages(failing int64) {
+	var pages atomic.Int64
+	n.setRewrite(func(_ *pb.Query, answer *pb.Answer) *pb.Answer {
+		if image := answer.GetImage(); image != nil {
+			image.Tail = image.Tail[:min(len(image.Tail), 100)]
+		} else if page := answer.GetJournal(); page != nil {
+			if failing != 0 && pages.Add(1)%failing == 0 {
+				return shard.Refused(refusal.New(refusal.Unavailable, "the archive is away"))
+			}
+			page.Entries = page.Entries[:min(len(page.Entries), 100)]
+			sleep(n.site.ctx, time.Second)
+		}
+		return answer
+	})
+}
+
+// revised is a release of the scripted kind that passes over the snapshots of the plain one.
+type revised struct{ scripted }
+
+type revisedState struct{ kind.State }
+
+func (k revised) New() kind.State { return revisedState{k.scripted.New()} }
+
+func (k revised) Restore(version uint32, data []byte) (kind.State, error) {
+	if version != 2 {
+		return nil, errors.New("an earlier version")
+	}
+	state, err := k.scripted.Restore(version, data)
+	return revisedState{state}, err
+}
+
+func (s revisedState) Snapshot() (uint32, []byte, error) {
+	_, data, err := s.State.Snapshot()
+	return 2, data, err
+}
+
+func runningRevised(k scripted) func(*host.Config) {
+	return func(c *host.Config) { c.Kinds[0].Kind = revised{k} }
+}
+
+func TestALongReplayKeepsItsProgress(t *testing.T) {
+	const entries = 3000
+	for name, c := range map[string]struct {
+		failing int64
+		killed  bool
+		seconds uint32
+	}{"reads fail": {failing: 4}, "hosts die": {killed: true}, "requests time out": {seconds: 5}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				fill(s, scripted{}, entries, script{Note: "x"})
+				var b *node
+				for try := range 10 {
+					if b == nil || c.killed {
+						b = s.start(fmt.Sprint("b", try), runningRevised(scripted{}))
+						b.slowPages(c.failing)
+					}
+					request := script{}.to(box)
+					request.QueueSeconds = c.seconds
+					answer := b.begin(request)
+					if c.killed {
+						pass(10 * time.Second)
+						b.Close()
+					}
+					if receipt := answer.wait(t); receipt.Status == tesselv1.Status_SAVED {
+						require.Equal(t, strconv.Itoa(entries), string(receipt.Data))
+						return
+					}
+					pass(2 * time.Second)
+				}
+				require.Fail(t, "the subject never loads")
+			})
+		})
+	}
 }

@@ -129,7 +129,9 @@ func (a *incarnation) snapshot() {
 	a.table.saveSnapshot(a.id, snapshot)
 }
 
-func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) {
+// saveSnapshot returns a channel that is closed once the shard has answered.
+func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) <-chan struct{} {
+	answered := make(chan struct{})
 	save := &pb.SaveSnapshot{Subject: id, Snapshot: snapshot}
 	bytes := int64(len(snapshot.Data))
 	t.snapshotting.Add(bytes)
@@ -140,7 +142,9 @@ func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) {
 		if result.Verdict == pb.Verdict_ACCEPTED {
 			t.host.snapshots.Add(1)
 		}
+		close(answered)
 	})
+	return answered
 }
 
 // encodeState leaves the view to the encoder if it returns errGivenUp.

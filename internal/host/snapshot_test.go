@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,7 +63,9 @@ func TestALargeStateThatALaterEventBuildsQuicklyCountsAgainstTheCache(t *testing
 	knownbug.Expect(t, "they weigh nothing")
 	run(t, func(t *testing.T, s *site) {
 		const padding = 100_000
-		a := s.start("a", func(c *host.Config) { c.Kinds[0].Kind, c.Memory.Bytes = swelling{scripted{padding: padding}}, 11*padding })
+		a := s.start("a", func(c *host.Config) {
+			c.Kinds[0].Kind, c.Memory.Bytes = swelling{scripted{padding: padding}}, 11*padding
+		})
 		for i := range 20 {
 			a.note(fmt.Sprint(other, i), 3)
 		}
@@ -112,5 +115,33 @@ func TestSnapshotsThatFallDueTogetherGoAFewAtATime(t *testing.T) {
 			a.note(fmt.Sprint(other, i), 1)
 		}
 		require.EqualValues(t, subjects, a.Stats().Snapshots, "the others follow their next steps")
+	})
+}
+
+func TestSnapshotsThatReplaceUselessOnesGoAFewAtATime(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const subjects, atOnce = 20, 4
+		var useless atomic.Bool
+		k := scripted{padding: 300_000, restores: func(int) bool { return !useless.Load() }}
+		a := s.start("a", running(k), func(c *host.Config) { c.Memory.Idle = time.Minute })
+		for i := range subjects {
+			a.save(fmt.Sprint(other, i), script{Note: "x", Pad: 310_000})
+			synctest.Wait()
+		}
+		pass(2 * time.Minute)
+		require.Zero(t, a.Stats().Awake)
+		useless.Store(true)
+		a.answers.shut()
+		for i := range subjects {
+			a.Wake(fmt.Sprint(other, i))
+			synctest.Wait()
+		}
+		a.answers.open()
+		synctest.Wait()
+		require.EqualValues(t, subjects+atOnce, a.Stats().Snapshots)
+		for i := range subjects {
+			a.note(fmt.Sprint(other, i), 1)
+		}
+		require.EqualValues(t, 2*subjects, a.Stats().Snapshots, "the others follow their next steps")
 	})
 }

@@ -193,15 +193,18 @@ func Excerpt(tables Reader, lack *pb.Excerpt) (*pb.Excerpt, error) {
 	return excerpt, err
 }
 
-// Tail returns the positions of a subject's newest snapshot and of its head. A load reads what is between them.
-func Tail(tables Reader, subject string) (after, through uint64, err error) {
+// Tail returns the position after which a load reads a subject's entries, and how many of those no snapshot covers.
+func Tail(tables Reader, subject string) (after, uncovered uint64, err error) {
 	err = guard(func() {
 		h := newView(tables).head(subject)
-		if through = h.position; len(h.Snapshots) > 0 {
+		if len(h.Snapshots) > 0 {
 			after = slices.Max(h.Snapshots)
 		}
+		if uncovered = h.position - after; h.ExactSnapshot != nil {
+			after = *h.ExactSnapshot
+		}
 	})
-	return after, through, err
+	return after, uncovered, err
 }
 
 // receiptAt returns the receipt of a saved request. The one that stands in for it is given only to a machine or a near query.

@@ -10,6 +10,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 const keptSnapshots = 2
@@ -37,24 +39,64 @@ func (m *Machine) takeSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 	case !m.hasHash(h, snapshot.Position, snapshot.Hash):
 		return wrongState("the snapshot does not match the journal of %s at %d", h.subject, snapshot.Position)
 	}
+	// An exact snapshot is kept however old it is: it may be the progress of a replay that passed over the newer ones.
+	exact := m.format >= 4 && isExact(snapshot)
 	i, present := slices.BinarySearch(h.Snapshots, snapshot.Position)
 	if present {
-		if kept := m.soundSnapshot(h, snapshot.Position); kept != nil && bytes.Equal(kept.Hash, snapshot.Hash) && kept.Version >= snapshot.Version {
+		kept := m.soundSnapshot(h, snapshot.Position)
+		if kept != nil && bytes.Equal(kept.Hash, snapshot.Hash) && !m.supersedes(snapshot, kept) {
 			return nil
 		}
-	} else {
-		if len(h.Snapshots)-i >= keptSnapshots {
-			return nil
-		}
+	} else if !exact && len(h.Snapshots)-i >= keptSnapshots {
+		return nil
+	}
+	m.noteExactness(h, snapshot)
+	if !present {
 		h.Snapshots = slices.Insert(h.Snapshots, i, snapshot.Position)
 	}
 	m.write(snapshotKey(h.subject, snapshot.Position), snapshot)
 	if len(h.Snapshots) > keptSnapshots {
-		m.remove(snapshotKey(h.subject, h.Snapshots[0]))
-		h.Snapshots = slices.Delete(h.Snapshots, 0, 1)
+		doomed := 0
+		if exact && i == 0 || h.GetExactSnapshot() == h.Snapshots[0] {
+			doomed = 1
+		}
+		m.remove(snapshotKey(h.subject, h.Snapshots[doomed]))
+		h.Snapshots = slices.Delete(h.Snapshots, doomed, doomed+1)
 	}
 	m.save(h)
 	return nil
+}
+
+// isExact is false for a snapshot that a Go kind passes over, as an earlier version took it, and for nil.
+func isExact(snapshot *tesselv1.Snapshot) bool {
+	return snapshot.GetTesselVersion() >= version.ExactSnapshots
+}
+
+// supersedes compares two snapshots of one entry.
+func (m *Machine) supersedes(snapshot, kept *tesselv1.Snapshot) bool {
+	if m.format >= 4 && isExact(snapshot) != isExact(kept) {
+		return isExact(snapshot)
+	}
+	return snapshot.Version > kept.Version
+}
+
+// noteExactness keeps the snapshots of a tractor that is not upgraded from displacing the one that other hosts can use, or its tail.
+func (m *Machine) noteExactness(h *head, arriving *tesselv1.Snapshot) {
+	newest := len(h.Snapshots) == 0 || arriving.Position >= slices.Max(h.Snapshots)
+	switch id, _ := subject.Parse(h.subject); {
+	case m.format < 4 || id.Kind == subject.LogKind: // The built-in kind uses every snapshot.
+	case isExact(arriving) && newest:
+		h.ExactSnapshot = nil
+	case isExact(arriving) && h.ExactSnapshot != nil:
+		h.ExactSnapshot = new(arriving.Position)
+	case newest && h.ExactSnapshot == nil:
+		h.ExactSnapshot = new(uint64)
+		for _, position := range h.Snapshots {
+			if isExact(m.soundSnapshot(h, position)) {
+				h.ExactSnapshot = new(position)
+			}
+		}
+	}
 }
 
 // newestSnapshot returns the last sound snapshot between two positions, both left out, or nil.

@@ -38,8 +38,11 @@ type SubjectRow struct {
 	Ouster   *Ouster    `protobuf:"bytes,4,opt,name=ouster,proto3" json:"ouster,omitempty"`
 	Barriers []*Barrier `protobuf:"bytes,5,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	// The positions of the snapshots, oldest first.
-	Snapshots    []uint64 `protobuf:"varint,6,rep,packed,name=snapshots,proto3" json:"snapshots,omitempty"`
-	LastSequence uint64   `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	Snapshots []uint64 `protobuf:"varint,6,rep,packed,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Set while the newest snapshot is from a tractor before version 4, which a Go kind passes over.
+	// It is the position of the one that such a load starts from, or 0 for the journal's start.
+	ExactSnapshot *uint64 `protobuf:"varint,260,opt,name=exact_snapshot,json=exactSnapshot,proto3,oneof" json:"exact_snapshot,omitempty"`
+	LastSequence  uint64  `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// No inbox item is at or before this sequence.
 	InboxFloor uint64 `protobuf:"varint,8,opt,name=inbox_floor,json=inboxFloor,proto3" json:"inbox_floor,omitempty"`
 	InboxItems int64  `protobuf:"varint,9,opt,name=inbox_items,json=inboxItems,proto3" json:"inbox_items,omitempty"`
@@ -154,6 +157,13 @@ func (x *SubjectRow) GetSnapshots() []uint64 {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *SubjectRow) GetExactSnapshot() uint64 {
+	if x != nil && x.ExactSnapshot != nil {
+		return *x.ExactSnapshot
+	}
+	return 0
 }
 
 func (x *SubjectRow) GetLastSequence() uint64 {
@@ -1014,7 +1024,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xad\a\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xed\a\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1024,7 +1034,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12.\n" +
 	"\x06ouster\x18\x04 \x01(\v2\x16.tessel.cluster.OusterR\x06ouster\x123\n" +
 	"\bbarriers\x18\x05 \x03(\v2\x17.tessel.cluster.BarrierR\bbarriers\x12\x1c\n" +
-	"\tsnapshots\x18\x06 \x03(\x04R\tsnapshots\x12#\n" +
+	"\tsnapshots\x18\x06 \x03(\x04R\tsnapshots\x12+\n" +
+	"\x0eexact_snapshot\x18\x84\x02 \x01(\x04H\x00R\rexactSnapshot\x88\x01\x01\x12#\n" +
 	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12\x1f\n" +
 	"\vinbox_floor\x18\b \x01(\x04R\n" +
 	"inboxFloor\x12\x1f\n" +
@@ -1051,7 +1062,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12!\n" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
-	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\"j\n" +
+	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThroughB\x11\n" +
+	"\x0f_exact_snapshot\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
@@ -1168,6 +1180,7 @@ func file_tessel_cluster_state_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_site_proto_init()
+	file_tessel_cluster_state_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

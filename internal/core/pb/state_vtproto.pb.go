@@ -70,6 +70,10 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 		copy(tmpContainer, rhs)
 		r.Snapshots = tmpContainer
 	}
+	if rhs := m.ExactSnapshot; rhs != nil {
+		tmpVal := *rhs
+		r.ExactSnapshot = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -343,6 +347,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactSnapshot != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExactSnapshot))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.AwaitsHost {
 		i--
@@ -1318,6 +1329,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.AwaitsHost {
 		n += 3
 	}
+	if m.ExactSnapshot != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExactSnapshot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2241,6 +2255,26 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsHost = bool(v != 0)
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactSnapshot", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExactSnapshot = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4402,6 +4436,26 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsHost = bool(v != 0)
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactSnapshot", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExactSnapshot = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

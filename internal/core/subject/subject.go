@@ -16,6 +16,9 @@ import (
 // ID is a subject's name for life: site/kind/name.
 type ID struct{ Site, Kind, Name string }
 
+// LogKind is the name of the built-in kind.
+const LogKind = "log"
+
 // Parse checks and splits an id. The name is free-form text, slashes included.
 func Parse(id string) (ID, error) {
 	if len(id) > limits.SubjectBytes {

@@ -10,6 +10,8 @@ const (
 	// Current is this release's. Raise it with any change to a verdict, a stored
 	// row or a message that the last release would misread.
 	Current = 4
+	// ExactSnapshots is the first whose snapshots of a Go kind cannot differ from the journal.
+	ExactSnapshots = 4
 )
 
 // Of turns a message's field into a version.

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 const (
@@ -40,7 +41,7 @@ func (l *logKind) Hosted() kind.Hosted {
 	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats}
 }
 
-func (*logKind) Name() string { return "log" }
+func (*logKind) Name() string { return subject.LogKind }
 
 func (l *logKind) New() kind.State { return &logState{kind: l} }
 

@@ -347,8 +347,10 @@ func TestASegmentThatASealHasOvertakenIsNoDamage(t *testing.T) {
 	}
 }
 
-func (r *rig) snapshot(w *writer) {
-	snapshot := &tesselv1.Snapshot{Position: w.position, Hash: bytes.Clone(w.hash[:]), Checksum: chain.Checksum(nil)}
+func (r *rig) snapshot(w *writer) { r.snapshotBy(w, shard.BatchFormat) }
+
+func (r *rig) snapshotBy(w *writer, version uint32) {
+	snapshot := &tesselv1.Snapshot{Position: w.position, Hash: bytes.Clone(w.hash[:]), Checksum: chain.Checksum(nil), TesselVersion: version}
 	require.Same(r, pb.Accepted, r.Do(st.Batch(0, 0, st.Snapshot(w.subject, snapshot)), false))
 }
 
@@ -401,6 +403,36 @@ func TestALoadNeedsNoSegmentThatWasDropped(t *testing.T) {
 	r.dropAll()
 	from, to := positionKey(nil, tailArea, shardID, quiet.subject, 0), positionKey(nil, tailArea, shardID, quiet.subject, math.MaxUint64)
 	r.scanKeys(from, to, func(key []byte) { t.Errorf("%q is kept", key) })
+}
+
+func TestALoadThatPassesOverAnEarlierTractorsSnapshotsNeedsNoSegment(t *testing.T) {
+	for _, hadExact := range []bool{true, false} {
+		r, w, from := open(t, vfs.NewMem()), newWriter(job), uint64(0)
+		if r.record(w, 3, 10); hadExact {
+			r.snapshot(w)
+			from = w.position
+		}
+		for range 4 {
+			r.record(w, 4, 1000)
+			r.snapshotBy(w, 0)
+			r.sealAll()
+			r.dropAll()
+		}
+		image := r.Query(st.Load(job)).GetImage()
+		for image.GetSnapshot() != nil && image.Snapshot.TesselVersion == 0 {
+			image = r.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: job, SnapshotBefore: image.Snapshot.Position}}}).GetImage()
+		}
+		require.Len(t, image.GetTail(), int(w.position-from))
+
+		// An exact snapshot ends that tail, even where one of the tractor's is.
+		r.snapshot(w)
+		require.NotZero(t, r.Query(st.Load(job)).GetImage().GetSnapshot().GetTesselVersion())
+		r.record(w, 1, 10)
+		r.sealAll()
+		r.dropAll()
+		first, last := positionKey(nil, tailArea, shardID, job, 0), positionKey(nil, tailArea, shardID, job, w.position)
+		r.scanKeys(first, last, func(key []byte) { t.Errorf("%q is kept", key) })
+	}
 }
 
 func TestACrashAtAnyWriteOfSealingLosesNothing(t *testing.T) {

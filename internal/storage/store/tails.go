@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
-// A subject's tail is its entries after its newest snapshot, which a failover reads. However old
+// A subject's tail is its entries after the newest snapshot that a server can use, which a failover reads. However old
 // they are, they stay on the site: before a segment is given up, the tails in it move to the database.
 
 // longestTail is far beyond what a host lets gather. A longer one is of a subject that cannot take snapshots.
@@ -130,11 +131,11 @@ func (d *disk) draftTails(tables shard.Reader, file segment.File, rows *draft) (
 	}
 	unread := file.Entries(func(next []byte, last uint64) bool {
 		put()
-		var head uint64
+		var uncovered uint64
 		var failed error
 		subject = append(subject[:0], next...)
-		if after, head, failed = shard.Tail(tables, string(subject)); head-after > longestTail {
-			after = head
+		if after, uncovered, failed = shard.Tail(tables, string(subject)); uncovered > longestTail {
+			after = math.MaxUint64 - 1
 		}
 		err = errors.Join(err, failed, d.scan(positionKey(nil, tailArea, id, subject, 0), positionKey(nil, tailArea, id, subject, after+1), func(key, _ []byte) bool {
 			rows.delete(key)
