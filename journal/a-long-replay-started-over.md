@@ -1,0 +1,18 @@
+# A long replay started over
+
+**Found by** a model that tried to break [an earlier fix](earlier-snapshots.md), on real processes.
+
+**How it showed.** After the upgrade, a subject whose replay took 24 s never loaded on servers that were restarted every 8 s. A failed read had the same effect,
+and so did a request that timed out: no epoch began, so the rebuilt state was dropped. A raised `Version` did the same.
+
+**Cause.** A replay's state was only in memory until a step followed it.
+
+**Fix.** A replay saves a snapshot every 2 s, and when a read fails. The shard used to drop one older than its two, or at the same position as one of them; it now keeps it beside the newest.
+A tractor keeps it in a file, tied to its chain by the hash of the snapshot that was passed over. The subject above loaded after six restarts.
+
+The snapshot that [replaces a useless one](no-snapshot-after-one-was-passed-over.md) also ignored the pacing of snapshots. It now waits for the next step if there is no room.
+
+**Cost.** Up to a tenth of a long replay's time. A state that cannot be encoded keeps no progress. Kills during a replay on trial still count as its deaths:
+clearing them at each snapshot would let a deadly event kill hosts for ever, if those snapshots did not restore.
+
+**Test.** `host.TestALongReplayKeepsItsProgress`, `edge.TestATractorsLongReplayOutlastsPowerCuts`, `host.TestSnapshotsThatReplaceUselessOnesGoAFewAtATime`.
