@@ -22,8 +22,8 @@ import (
 func running(k scripted) func(*host.Config) { return func(c *host.Config) { c.Kinds[0].Kind = k } }
 
 // fill saves count steps on box, and leaves it vacant.
-func fill(s *site, k scripted, count int, step script) {
-	a := s.start("a", running(k))
+func fill(s *site, count int, step script) {
+	a := s.start("a")
 	for range count - 1 {
 		a.begin(step.to(box))
 	}
@@ -38,7 +38,7 @@ func TestRestoreUsesTheNewestSnapshotThatWorks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
-				fill(s, scripted{}, 1000, script{Note: "x"})
+				fill(s, 1000, script{Note: "x"})
 				var applied atomic.Int64
 				b := s.start("b", running(scripted{applied: &applied, restores: func(count int) bool { return count <= test.newest }}))
 				b.setRewrite(func(_ *pb.Query, answer *pb.Answer) *pb.Answer {
@@ -71,7 +71,7 @@ func TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal(t *testing.T) {
 
 func TestAnEventThatCannotBeAppliedStopsOnlyItsSubject(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
-		fill(s, scripted{}, 1, script{Note: "new"})
+		fill(s, 1, script{Note: "new"})
 		b := s.start("b", running(scripted{unreadable: "new"}))
 		for range 3 {
 			requireCode(t, refusal.Stopped, b.send(script{}.to(box)))
@@ -85,7 +85,7 @@ func TestAnEventThatCannotBeAppliedStopsOnlyItsSubject(t *testing.T) {
 
 func TestAnEventThatEndsARestoresGoroutineStopsOnlyItsSubject(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
-		fill(s, scripted{}, 1, script{Note: "new"})
+		fill(s, 1, script{Note: "new"})
 		b := s.start("b", running(scripted{exits: true}))
 		for range 40 { // More than may load at once.
 			requireCode(t, refusal.Stopped, b.send(script{}.to(box)))
@@ -186,7 +186,7 @@ func TestALongReplayKeepsItsProgress(t *testing.T) {
 	}{"reads fail": {failing: 4}, "hosts die": {killed: true}, "requests time out": {seconds: 5}} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
-				fill(s, scripted{}, entries, script{Note: "x"})
+				fill(s, entries, script{Note: "x"})
 				var b *node
 				for try := range 10 {
 					if b == nil || c.killed {
