@@ -23,9 +23,9 @@ const (
 )
 
 // API returns the whole public API. Each call goes from server to server until
-// it has an answer or its context ends (30 s without a deadline), and fails with
-// a *tesselv1.Refusal. FollowJournal and FollowFeed resume by themselves and have no time limit.
-// SendStream alone is tied to one server: SendAsync is the form that fails over.
+// it has an answer or its context ends (without a deadline, after 30 s in which no large
+// answer is arriving), and fails with a *tesselv1.Refusal. FollowJournal and FollowFeed resume by themselves
+// and have no time limit. SendStream alone is tied to one server: SendAsync is the form that fails over.
 func (c *Client) API() tesselv1.SubjectsClient {
 	return api{tesselv1.NewSubjectsClient(anyServer{c}), c}
 }
@@ -46,10 +46,10 @@ func (a api) Send(ctx context.Context, req *tesselv1.SendRequest, _ ...grpc.Call
 type anyServer struct{ client *Client }
 
 func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, options ...grpc.CallOption) error {
-	if _, bounded := ctx.Deadline(); !bounded {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
-		defer cancel()
+	if _, bounded := ctx.Deadline(); !bounded && apiwire.PatienceOf(ctx) == nil {
+		usual := apiwire.WithPatience(ctx, defaultTimeout)
+		defer usual.Close()
+		ctx = usual
 	}
 	decides := method == tesselv1.Subjects_CancelCommitment_FullMethodName || method == tesselv1.Subjects_ResolveCommitment_FullMethodName ||
 		method == tesselv1.Subjects_RetryParked_FullMethodName || method == tesselv1.Subjects_DiscardParked_FullMethodName ||
@@ -57,6 +57,12 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 	patience := readPatience
 	if decides {
 		patience = decisionPatience
+		// Only a deadline lets it hold back a last attempt, whose answer would be cut off.
+		if given := apiwire.PatienceOf(ctx); given != nil {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, given.Span)
+			defer cancel()
+		}
 	}
 	if method == tesselv1.Admin_AbandonServers_FullMethodName {
 		patience = longPatience // It watches the shards for seconds before it answers.

@@ -42,25 +42,36 @@ func (c countedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// afterLull calls f once a span has passed in which no large message was arriving, or when more has come than any
-// one message holds, which was then for other calls. It returns a function that calls this off.
+// watch returns a function that reports whether a large message has been arriving since it was last called.
+// It says no once more has come than any one message holds, which was then for other calls.
+func (in *inflow) watch() (arriving func() bool) {
+	start := in.large.Load()
+	last := start
+	return func() bool {
+		from := last
+		last = in.large.Load()
+		return last-from >= smallMessageBytes && last-start <= apiwire.ReplyMessageBytes
+	}
+}
+
+// afterLull calls f once a span has passed in which no large message was arriving. It returns a function that calls this off.
 func (in *inflow) afterLull(span time.Duration, f func()) (stop func()) {
 	var stopped atomic.Bool
 	var timer atomic.Pointer[time.Timer]
-	var watch func(from int64)
-	start := in.large.Load()
-	watch = func(from int64) {
+	var wait func()
+	arriving := in.watch()
+	wait = func() {
 		timer.Store(time.AfterFunc(span, func() {
-			switch now := in.large.Load(); {
+			switch {
 			case stopped.Load():
-			case now-from >= smallMessageBytes && now-start <= apiwire.ReplyMessageBytes:
-				watch(now)
+			case arriving():
+				wait()
 			default:
 				f()
 			}
 		}))
 	}
-	watch(start)
+	wait()
 	return func() {
 		stopped.Store(true)
 		timer.Load().Stop()

@@ -68,8 +68,8 @@ func (k *call) Prefetch(depth int) {
 }
 
 // Send runs one request, and retries it until ctx ends, or for 30 s if ctx has no
-// deadline. If the status is not SAVED, QUEUED or PROVISIONAL, the receipt comes with
-// its *tesselv1.Refusal as the error. After UNKNOWN, Again makes a safe retry.
+// deadline, and 2 s more for each 50 KB of data. If the status is not SAVED, QUEUED or PROVISIONAL,
+// the receipt comes with its *tesselv1.Refusal as the error. After UNKNOWN, Again makes a safe retry.
 func (c *Client) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
 	answer := make(chan *tesselv1.Receipt, 1)
 	deadline, _ := ctx.Deadline()
@@ -89,7 +89,7 @@ func (c *Client) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1
 	return receipt, nil
 }
 
-// SendAsync is Send without the wait. A zero deadline means 30 s from now.
+// SendAsync is Send without the wait. A zero deadline is as in Send.
 // Requests that are in flight together may run in any order. req is copied, and may be reused at once.
 //
 // done is called once. It may send again, but must not block. If the client
@@ -101,7 +101,7 @@ func (c *Client) SendAsync(req *tesselv1.SendRequest, deadline time.Time, done f
 // start admits and dispatches a call, unless its caller has stopped waiting already.
 func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped error, done func(*tesselv1.Receipt)) *call {
 	if deadline.IsZero() {
-		deadline = time.Now().Add(defaultTimeout + settle.Bound(req))
+		deadline = time.Now().Add(defaultTimeout + limits.RoundTrip(len(req.GetData())) + settle.Bound(req))
 	}
 	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
 	k.body, k.to, k.named = encode(c.unsure.dated(req)), destinationOf(req.GetSubject()), req.GetRequestId() != "" || req.GetSequence() != 0

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +13,10 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // slowConn takes in 50 KB a second.
@@ -34,6 +38,10 @@ func TestALargePageCrossesASlowLinkOnce(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *client.Client) error{
 		"a read": func(ctx context.Context, c *client.Client) error {
 			_, err := c.API().ReadJournal(ctx, ask)
+			return err
+		},
+		"a read whose timeout is shorter than its answer": func(ctx context.Context, c *client.Client) error {
+			_, err := paging.Call(ctx, 2*time.Second, c.API().ReadJournal, ask)
 			return err
 		},
 		"a follower": func(ctx context.Context, c *client.Client) error {
@@ -86,5 +94,58 @@ func TestAReadLeavesAServerThatIsCutOffThoughItsLinkIsBusy(t *testing.T) {
 		_, err := busy.API().Describe(c.within(1100*time.Millisecond), &tesselv1.DescribeRequest{Subject: tractor})
 		require.NoError(c, err)
 		time.Sleep(2 * time.Second)
+	})
+}
+
+// slowUplink sends 50 KB a second.
+type slowUplink slowConn
+
+func (c slowUplink) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, 1000) {
+		time.Sleep(time.Duration(len(piece)) * 20 * time.Microsecond)
+		n, err := c.Conn.Write(piece)
+		c.carried.Add(int64(n))
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func TestTheLargestRequestCrossesASlowLinkOnce(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		var carried atomic.Int64
+		network := c.net.Boot("client")
+		slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := network.Dial(ctx, address)
+			return slowUplink{conn, &carried}, err
+		}))
+		require.NoError(c, err)
+		time.Sleep(time.Second)
+		_, err = slow.Send(c.Context(), &tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, limits.RequestBytes)})
+		require.NoError(c, slow.Close())
+		time.Sleep(time.Second)
+		require.NoError(c, err)
+		require.Less(c, carried.Load(), int64(limits.RequestBytes*11/10))
+	})
+}
+
+func TestOtherCallsAnswersDoNotKeepARefusedReadGoing(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		busy := c.connect(addresses[:1], client.WithGivenAddressesOnly())
+		c.servers[0].OnQuery(gatewaytest.NoQuorum)
+		c.onSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1, Data: make([]byte, 10_000)})
+		})
+		sending, began := c.within(time.Minute), time.Now()
+		go func() {
+			for ; sending.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, _ = busy.Send(sending, &tesselv1.SendRequest{Subject: tractor, Command: "c"})
+			}
+		}()
+		_, err := paging.Call(c.Context(), 5*time.Second, busy.API().Describe, &tesselv1.DescribeRequest{Subject: tractor})
+		require.True(c, refusal.Is(err, refusal.Unavailable), err)
+		require.Less(c, time.Since(began), 10*time.Second)
+		time.Sleep(time.Minute)
 	})
 }

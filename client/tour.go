@@ -120,6 +120,9 @@ func (t *tour) patience(first time.Duration) time.Duration {
 
 // within ends the stay if wait takes too long while no large answer is arriving.
 func (s *stay) within(patience time.Duration, wait func() error) error {
+	if whole := apiwire.PatienceOf(s.ctx); whole != nil {
+		whole.Watch(s.inflow.watch())
+	}
 	defer s.inflow.afterLull(patience, s.leave)()
 	return wait()
 }

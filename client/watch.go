@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
@@ -127,7 +128,7 @@ func (c *Client) reasonToLeave(k *call, now time.Time) string {
 		k.waitsFrom = max(k.waitsFrom, k.link.answeredAt)
 	}
 	switch {
-	case !now.Before(k.deadline) || c.ticks-k.waitsFrom >= resendTicks<<min(max(k.attempts-1, 0), 2)+int(k.await()/tick):
+	case !now.Before(k.deadline) || c.ticks-k.waitsFrom >= resendTicks<<min(max(k.attempts-1, 0), 2)+int((k.await()+limits.RoundTrip(len(k.body)))/tick):
 		return "did not answer in time"
 	case !k.link.usable() && c.pick(k.destination()) != nil:
 		return "fell silent"

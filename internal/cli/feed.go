@@ -8,11 +8,11 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/api/cloudevents"
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
@@ -70,17 +70,16 @@ func readCursor(path string) (string, error) {
 }
 
 func (f *feedPrinter) run(ctx context.Context) error {
-	reading, giveUp := context.WithCancel(ctx)
-	defer giveUp()
+	// The timeout is for servers, not for whoever reads the output. Once it has begun, following waits for ever.
+	reading := apiwire.WithPatience(ctx, f.Timeout)
+	defer reading.Close()
 	stream, err := f.API.FollowFeed(reading, &f.request)
 	if err != nil {
 		return err
 	}
-	// The timeout is for servers, not for whoever reads the output. Once it has begun, following waits for ever.
-	late := time.AfterFunc(f.Timeout, giveUp)
 	for {
 		page, err := stream.Recv()
-		switch late.Stop(); {
+		switch reading.Pause(); {
 		case errors.Is(err, io.EOF) || f.follow && ctx.Err() != nil:
 			return nil
 		case err != nil:
@@ -94,7 +93,7 @@ func (f *feedPrinter) run(ctx context.Context) error {
 			return err
 		}
 		if !f.follow {
-			late.Reset(f.Timeout)
+			reading.Restart()
 		}
 	}
 }

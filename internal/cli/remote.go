@@ -57,7 +57,7 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 	r := &remote{}
 	servers, credential := serverFlag(cmd.Flags()), credentialFlag(cmd.Flags())
 	cmd.Flags().BoolVar(&r.json, "json", false, "print JSON, one object to a line")
-	cmd.Flags().DurationVar(&r.Timeout, "timeout", defaultTimeout, "how long to keep trying each call")
+	cmd.Flags().DurationVar(&r.Timeout, "timeout", defaultTimeout, "how long to keep trying each call, unless its answer is arriving")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		addresses, err := servers()
 		if err = cmp.Or(refuseEmptyFlags(cmd.Flags()), err); err != nil {

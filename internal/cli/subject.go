@@ -95,7 +95,7 @@ func (r *remote) data(ctx context.Context, args []string) ([]byte, error) {
 }
 
 func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout+settle.Bound(request))
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout+limits.RoundTrip(len(request.Data))+settle.Bound(request))
 	defer cancel()
 	receipt, err := r.client.Send(ctx, request)
 	receipt = receipt.CloneVT()

@@ -50,7 +50,7 @@ func (a *incarnation) validity(f *flight) *pb.Validity {
 	if f.epoch == a.epoch || a.shardClock.term == 0 {
 		return nil
 	}
-	span := limits.CommandAge
+	span := limits.CommandAge + limits.Crossing(int(f.bytes))
 	if f.request != nil {
 		span = min(span, f.request.patience())
 	}

@@ -16,7 +16,7 @@ func (s *service) ageCheck(heardMS uint64) func(*tesselv1.SendRequest) *tesselv1
 		return func(*tesselv1.SendRequest) *tesselv1.Refusal { return nil }
 	}
 	return func(req *tesselv1.SendRequest) *tesselv1.Refusal {
-		if age := limits.RequestAge(req.QueueSeconds); limits.OlderThan(age, heardMS, now) {
+		if age := limits.RequestAge(req.QueueSeconds, len(req.Data)); limits.OlderThan(age, heardMS, now) {
 			return refusal.New(refusal.Overloaded, "the request may have been on its way for over %v", age)
 		}
 		return nil

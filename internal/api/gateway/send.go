@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 )
@@ -17,7 +18,7 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	_, _ = s.siteOf(req.Subject) // Unlike a stream, it can wait until the site is known.
 	deadline, _ := ctx.Deadline()
 	req.AwaitSettlementMs = settle.Within(req, deadline)
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout+settle.Bound(req))
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout+limits.RoundTrip(len(req.Data))+settle.Bound(req))
 	defer cancel()
 	named := req.RequestId != ""
 	answer := make(chan *tesselv1.Receipt, 1)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/api/verify"
 )
 
@@ -19,12 +20,12 @@ type Reader struct {
 	Timeout time.Duration
 }
 
-// Call makes one call of the API within a timeout.
+// Call makes one call of the API within a timeout. The Go client extends that of a read while its answer is arriving.
 func Call[Request, Answer any](ctx context.Context, timeout time.Duration,
 	call func(context.Context, Request, ...grpc.CallOption) (Answer, error), request Request) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return call(ctx, request)
+	patience := apiwire.WithPatience(ctx, timeout)
+	defer patience.Close()
+	return call(patience, request)
 }
 
 // Journal yields a journal's entries, at least up to where its head was at the start.

@@ -9,6 +9,8 @@ const (
 	troubleAfter = 100 * time.Millisecond
 	// deafWordLasts is how long a peer's word that it is deaf holds. The word that it hears again may wait behind a large frame.
 	deafWordLasts = 2 * heartbeatGap
+	// backedUpAfter is how long frames must trickle in before their link counts as what holds them up.
+	backedUpAfter = 200 * time.Millisecond
 	// longestTick is the most silence that one tick may count. A tick later than
 	// this means that the process was frozen or starved, and could not have heard.
 	longestTick = 2 * tick
@@ -143,6 +145,9 @@ func (p *peer) listen(span time.Duration) {
 	if !l.waiting.Load() {
 		span = 0
 	}
+	if l.trickling += span; !l.partway.Load() {
+		l.trickling = 0
+	}
 	l.unheard += span
 	p.Silence += span
 	l.deafWord.Add(-int64(span))
@@ -175,12 +180,17 @@ func (l *link) keepAlive(elapsed time.Duration) {
 	if wrote && beat == kindHearing {
 		l.idle = elapsed
 	}
-	wasBrisk := l.pulse.brisk()
 	l.pulse.pass(elapsed, l.sentNow.Swap(0))
-	brisk := l.pulse.brisk()
+	brisk, bits := l.pulse.brisk(), Channel(0)
+	if brisk {
+		bits |= briskBeat
+	}
+	if l.trickling >= backedUpAfter {
+		bits |= backedUpBeat
+	}
 	// Half a tick of slack keeps a slightly early tick from skipping its turn.
-	if beat != l.lastBeat || brisk != wasBrisk || brisk && !wrote || l.idle >= heartbeatGap-tick/2 {
-		l.lastBeat, l.idle = beat, 0
-		l.out.heartbeat(beat, brisk)
+	if beat != l.lastBeat || bits != l.lastBits || brisk && !wrote || l.idle >= heartbeatGap-tick/2 {
+		l.lastBeat, l.lastBits, l.idle = beat, bits, 0
+		l.out.heartbeat(beat, bits)
 	}
 }

@@ -29,10 +29,13 @@ type link struct {
 	// What the reader tells the detector.
 	received *atomic.Bool // bytes arrived since the last tick
 	waiting  atomic.Bool  // the reader wants bytes, so it is not in a handler
+	partway  atomic.Bool  // only part of a frame has come
 	deafWord atomic.Int64 // how much longer the peer's word holds that it does not hear us
 
 	// peerBrisk says that the peer has promised a frame at every tick.
 	peerBrisk atomic.Bool
+	// peerBackedUp says that the peer waits for the rest of our frames.
+	peerBackedUp atomic.Bool
 	// sentNow counts the calls of SendNow since the last tick.
 	sentNow atomic.Int64
 
@@ -42,6 +45,9 @@ type link struct {
 	unheard  time.Duration
 	idle     time.Duration
 	lastBeat kind
+	lastBits Channel
+	// trickling is how long the reader has been found waiting for the rest of a frame, at every tick.
+	trickling time.Duration
 }
 
 // Read reads the connection, and leaves a trace for the detector.
@@ -133,7 +139,7 @@ func (m *Mesh) linkBroke(l *link) {
 }
 
 func (m *Mesh) receive(l *link) error {
-	frames := frameReader{from: bufio.NewReaderSize(l, bufferSize), limit: MaxFrame}
+	frames := frameReader{from: bufio.NewReaderSize(l, bufferSize), limit: MaxFrame, partway: &l.partway}
 	for {
 		f, err := frames.next()
 		if err != nil {
@@ -148,6 +154,11 @@ func (m *Mesh) receive(l *link) error {
 	}
 }
 
+func (l *link) noteBeat(bits Channel) {
+	l.peerBrisk.Store(bits&briskBeat != 0)
+	l.peerBackedUp.Store(bits&backedUpBeat != 0)
+}
+
 func (m *Mesh) deliver(l *link, f frame) error {
 	switch f.kind {
 	case kindData:
@@ -160,10 +171,10 @@ func (m *Mesh) deliver(l *link, f frame) error {
 		}
 	case kindHearing:
 		l.deafWord.Store(0)
-		l.peerBrisk.Store(f.channel == briskBeat)
+		l.noteBeat(f.channel)
 	case kindDeaf:
 		l.deafWord.Store(int64(deafWordLasts))
-		l.peerBrisk.Store(f.channel == briskBeat)
+		l.noteBeat(f.channel)
 	case kindStatus:
 		m.update(l, func(p *peer) {
 			if !bytes.Equal(p.Status, f.body) {

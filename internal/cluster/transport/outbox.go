@@ -143,12 +143,8 @@ func (o *outbox) setStatus(status []byte) {
 	o.setUrgent(&o.status, frame{kind: kindStatus, body: status})
 }
 
-func (o *outbox) heartbeat(beat kind, brisk bool) {
-	f := frame{kind: beat}
-	if brisk {
-		f.channel = briskBeat
-	}
-	o.setUrgent(&o.beat, f)
+func (o *outbox) heartbeat(beat kind, bits Channel) {
+	o.setUrgent(&o.beat, frame{kind: beat, channel: bits})
 }
 
 func (o *outbox) setUrgent(slot **frame, f frame) {

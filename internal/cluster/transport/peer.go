@@ -102,6 +102,14 @@ func (m *Mesh) Suspect(name string) bool {
 	return p.Suspect || m.Silent(name)
 }
 
+// BackedUp reports whether frames to or from a peer are on their way, and wait for a slow link. That is not silence.
+func (m *Mesh) BackedUp(name string) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	p := m.peers[name]
+	return p != nil && p.link != nil && (p.link.trickling >= backedUpAfter || p.link.peerBackedUp.Load())
+}
+
 // linkTo returns the current link to a peer, or nil.
 func (m *Mesh) linkTo(name string) *link {
 	m.mu.RLock()

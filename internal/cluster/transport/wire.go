@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 )
 
 // A frame is a big-endian 32-bit length, a kind, a channel, then the body.
@@ -23,8 +24,13 @@ const (
 	kindLastPiece
 )
 
-// briskBeat, in a heartbeat's channel byte, promises a frame at every brisk tick until the next heartbeat.
-const briskBeat Channel = 1
+// The bits of a heartbeat's channel byte. Each holds until the next heartbeat.
+const (
+	// briskBeat promises a frame at every brisk tick.
+	briskBeat Channel = 1 << iota
+	// backedUpBeat says that the receiver's frames arrive more slowly than it writes them.
+	backedUpBeat
+)
 
 type frame struct {
 	kind    kind
@@ -65,10 +71,13 @@ type frameReader struct {
 	header [headerSize]byte
 	// pieces is the start of a large frame.
 	pieces []byte
+	// partway, if there is one, is set while only part of a frame has come.
+	partway *atomic.Bool
 }
 
 // next returns the next whole frame.
 func (r *frameReader) next() (frame, error) {
+	r.notePartway(false)
 	for {
 		f, err := r.read()
 		if err != nil || f.kind != kindPiece && f.kind != kindLastPiece {
@@ -85,6 +94,12 @@ func (r *frameReader) next() (frame, error) {
 	}
 }
 
+func (r *frameReader) notePartway(inBody bool) {
+	if partway := inBody || len(r.pieces) > 0; r.partway != nil && r.partway.Load() != partway {
+		r.partway.Store(partway)
+	}
+}
+
 func (r *frameReader) tooLarge() error {
 	return fmt.Errorf("%w: a frame is over the limit of %d bytes", errProtocol, r.limit)
 }
@@ -98,6 +113,7 @@ func (r *frameReader) read() (frame, error) {
 		return frame{}, r.tooLarge()
 	}
 	f := frame{kind: kind(r.header[4]), channel: Channel(r.header[5]), body: make([]byte, length)}
+	r.notePartway(true)
 	_, err := io.ReadFull(r.from, f.body)
 	return f, err
 }

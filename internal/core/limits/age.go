@@ -9,12 +9,22 @@ const CommandAge = 10 * time.Second
 // ShortestHop leaves room for a slow link, since a hop is timed from a reading that is a round trip old.
 const ShortestHop = 2 * time.Second
 
-// RequestAge is CommandAge for a request, which may have asked to live for less.
-func RequestAge(queueSeconds uint32) time.Duration {
+// SlowestLink is the least rate, in bytes a second, at which a request of any size gets through.
+const SlowestLink = 50_000
+
+// Crossing is how long so many bytes take on the slowest link, in whole seconds.
+func Crossing(bytes int) time.Duration { return time.Duration(bytes/SlowestLink) * time.Second }
+
+// RoundTrip is Crossing for a request's data on the way to its host, and again in its step on the way back.
+func RoundTrip(dataBytes int) time.Duration { return 2 * Crossing(dataBytes) }
+
+// RequestAge is CommandAge for a request, which needs time for its data too, and may have asked to live for less.
+func RequestAge(queueSeconds uint32, dataBytes int) time.Duration {
+	longest := CommandAge + Crossing(dataBytes)
 	if queueSeconds == 0 {
-		return CommandAge
+		return longest
 	}
-	return min(max(time.Duration(queueSeconds)*time.Second, ShortestHop), CommandAge)
+	return min(max(time.Duration(queueSeconds)*time.Second, ShortestHop), longest)
 }
 
 // Reading is an uptime as a receiver tells it to its senders. It is never 0.

@@ -31,9 +31,13 @@ func (r *readings) forgetSilent(view *membership.View) {
 	}
 }
 
+func longestHop(req *tesselv1.SendRequest) time.Duration {
+	return limits.RequestAge(req.QueueSeconds, len(req.Data))
+}
+
 // outlived reports whether a request has been in this process for too long to be sent on.
 func outlived(req *tesselv1.SendRequest, arrived, now time.Duration) bool {
-	return now-arrived > limits.RequestAge(req.QueueSeconds)
+	return now-arrived > longestHop(req)
 }
 
 var errOutlived = refusal.New(refusal.Unavailable, "the request was held up for over %v, or for longer than it had to live", limits.CommandAge)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
@@ -20,8 +21,10 @@ const (
 	// searchTime is how long a request looks for its holder before it is
 	// queued or refused. It outlasts a failover.
 	searchTime = 700 * time.Millisecond
-	// workTime is how long a request waits for a holder that has it.
+	// workTime is how long a request waits for a holder that has it, not counting while the link to there is backed up.
 	workTime = 5 * time.Second
+	// longestJourney lets the largest request, its step and its reply cross the slowest link in turn.
+	longestJourney = 2 * time.Minute
 )
 
 // desk keeps the open requests for one shard's subjects. The gateway bounds how many there are.
@@ -43,9 +46,13 @@ type journey struct {
 	began time.Duration
 	// arrived is the time of the last patrol before the request came.
 	arrived time.Duration
-	hop     hop
+	// heldUpAt is when the link to where it is was last seen backed up.
+	heldUpAt time.Duration
+	hop      hop
 	// placed is as in pb.Forward, for the latest hop.
 	placed bool
+	// justHeard is set for the hop that follows a fresh reading of its receiver's clock.
+	justHeard bool
 	// at is where the request is now. If it is zero, the request waits for retryAt.
 	at      membership.Link
 	retryAt time.Duration
@@ -72,6 +79,9 @@ type leg struct {
 	heard uint64
 }
 
+// noRequest is always found stale, and so brings a fresh reading of its receiver's clock.
+var noRequest = new(tesselv1.SendRequest)
+
 // aim starts a journey's next hop, or parks it if there is nowhere to go.
 func (d *desk) aim(j *journey, to membership.Link, placed bool) leg {
 	if to.Name == "" {
@@ -82,8 +92,14 @@ func (d *desk) aim(j *journey, to membership.Link, placed bool) leg {
 	j.hop.round++
 	next := leg{hop: j.hop, req: j.req, to: to.Name, placed: placed}
 	if to.Name != d.Roster.Name() {
-		next.heard = d.readings.of(to.Name).Load()
+		// A large request must not cross a slow link only to be found stale.
+		if j.justHeard || limits.Crossing(len(j.req.Data)) == 0 {
+			next.heard = d.readings.of(to.Name).Load()
+		} else {
+			next.req = noRequest
+		}
 	}
+	j.justHeard = false
 	return next
 }
 
@@ -123,6 +139,7 @@ func (d *desk) redirected(h hop, host string) {
 	case outlived(j.req, j.arrived, d.Clock.Uptime()):
 		d.park(j, errOutlived)
 	case host == "":
+		j.justHeard = true
 		next = d.aim(j, d.Roster.View().Link(j.at.Name), j.placed)
 	default:
 		next = d.aim(j, d.Roster.View().Link(host), true)
@@ -190,8 +207,11 @@ func (d *desk) review() {
 		if !parked {
 			waits := !slices.Contains(suspects, j.at.Name)
 			if age >= searchTime {
+				if d.Mesh.BackedUp(j.at.Name) {
+					j.heldUpAt = now
+				}
 				// Without a leader its holder cannot save it, so the caller hears sooner.
-				waits = age < workTime && leader.Name != ""
+				waits = now-max(j.began, j.heldUpAt) < workTime && age < longestJourney && leader.Name != ""
 			}
 			if waits && j.at == view.Link(j.at.Name) {
 				continue

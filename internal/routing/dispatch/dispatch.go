@@ -258,7 +258,7 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 		return
 	}
 	now := limits.Reading(d.Clock.Uptime())
-	stale := limits.OlderThan(limits.RequestAge(forward.Request.QueueSeconds), forward.HeardMs, now)
+	stale := limits.OlderThan(longestHop(forward.Request), forward.HeardMs, now)
 	answer := func(receipt *tesselv1.Receipt, place string) {
 		back := pb.Return{Ticket: forward.Ticket, Receipt: receipt, Place: place, Stale: stale, UptimeMs: now}
 		if !d.Mesh.OfferAnswer(from, membership.ReturnChannel, pb.Encode(&back)) {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -55,7 +54,7 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		return refusal.Receipt(errOutlived), 0
 	}
 	seconds := cmp.Or(req.QueueSeconds, uint32(unaskedQueueTime/time.Second))
-	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity.Within(limits.RequestAge(req.QueueSeconds)), Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
+	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity.Within(longestHop(req)), Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
 		Id:      &tesselv1.RequestID{Name: req.RequestId, Sequence: req.Sequence},
 		Command: req.Command,
 		Data:    req.Data,
