@@ -12,6 +12,9 @@ and asked to cancel, and the claim waits until it is settled or in doubt.
 At first every subject's claim waited so. But a job that is reassigned wants to hear at once that the first tractor is still at work, and the freight example's test then failed by the order of two messages.
 Only a claim of the holder's own subject waits.
 
+The shard's property test ends by delivering all that is under way, with no host at work, so 29 of its long run's seeds then failed on such a claim.
+Its ending now makes the host's moves for that one kind of wait, and still requires every queue to be empty.
+
 **Cost.** Such a claim is tried again after 0.5 to 4 s. Behind a holder on an offline tractor it can wait as long as the lease.
 
 **Tests.** `shard.TestAStepMayOweAKeyBeforeItCancelsTheHolder`, `shard.TestAClaimWaitsWhileItsHolderIsBeingCancelled`.

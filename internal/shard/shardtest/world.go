@@ -1,6 +1,7 @@
 package shardtest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -63,11 +64,38 @@ func (w *World) Drain() {
 			if delivered := shard.DeliverHere(front, w.do, w.shard.Query); delivered != nil {
 				w.do(Delivered(delivered))
 				moved = true
+			} else if w.advanceCancel(front) {
+				moved = true
 			}
 		}
 	}
 	require.Empty(w.t, w.fronts())
 	require.Equal(w.t, w.model.sent, w.model.received)
+}
+
+// advanceCancel makes a host's next move for the one claim that may wait: that of a subject which
+// is cancelling an open commitment under the same key. It says whether there is such a commitment.
+func (w *World) advanceCancel(front *pb.Parcels) bool {
+	subject, image := front.From, w.image(front.From)
+	i := slices.IndexFunc(image.Commitments, func(c *tesselv1.Commitment) bool {
+		return c.CancelRequested && c.Promise.Key != "" && c.Promise.Key == front.GetKey() && w.model.subjects[subject].find(c.Id).state == open
+	})
+	if i < 0 {
+		return false
+	}
+	c, entry := image.Commitments[i], w.nextEntry(image)
+	var report *pb.Command
+	switch items := image.Inbox.Items; {
+	case entry.Begin != nil:
+	case len(items) > 0:
+		w.take(subject, image, entry, items[0])
+	case c.Release == nil:
+		entry.Commitments = []*Change{Settle(c.Id, cancelled, tesselv1.Basis_UNSTARTED)}
+	default:
+		report = Report(subject, c.Id, c.Release, inDoubt)
+	}
+	require.Equal(w.t, pb.Verdict_ACCEPTED, w.do(cmp.Or(report, Step(subject, image.Hash, entry))).GetVerdict())
+	return true
 }
 
 func (w *World) image(subject string) *pb.Image { return w.shard.Query(Load(subject)).GetImage() }
