@@ -233,6 +233,29 @@ func TestARefusedRepeatIsCheckedAtOnce(t *testing.T) {
 	})
 }
 
+func TestARepeatMayBeRefusedWhileItsSubjectLoadsAgain(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		a := s.start("a", declaring(tesselv1.Repeat_DEDUPLICATED))
+		id := a.oweWith(tesselv1.Repeat_DEDUPLICATED)
+		synctest.Wait()
+		s.crane.ends(kind.Failed)
+		s.crane.busy.shut()
+		for s.crane.called(id) < 2 {
+			pass(10 * time.Millisecond)
+		}
+		a.queries.shut()
+		a.begin(script{Note: "poison"}.to(box))
+		synctest.Wait()
+		s.crane.busy.open()
+		synctest.Wait()
+		s.crane.finds(kind.Done)
+		a.queries.open()
+		pass(time.Minute)
+		require.Equal(t, fulfilled, s.commitment(box, id).State)
+	})
+}
+
 func TestRepeatsAndTheirChecksAreEachAtMostThirtySecondsApart(t *testing.T) {
 	for name, ending := range map[string]kind.Ending{"unknown": kind.Unknown, "refused": kind.Failed} {
 		t.Run(name, func(t *testing.T) {

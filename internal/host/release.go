@@ -261,8 +261,11 @@ func (a *incarnation) drop(at *attempt) {
 	}
 }
 
-// current reports whether the view shows an attempt's release as still open.
+// current reports whether the view shows an attempt's release as still open. A call can end while there is no view.
 func (a *incarnation) current(at *attempt) bool {
+	if a.view == nil {
+		return false
+	}
 	c := a.view.Commitment(at.commitment.Id)
 	return decide.Released(c) && shard.SameRelease(c.Release, at.commitment.Release)
 }
