@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -48,9 +49,17 @@ func (p *process) start() {
 		closeProxy()
 		p.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 		if !stopped.Load() || cmd.ProcessState.ExitCode() > 0 {
-			note(p.recorder, &p.Exits, fmt.Sprintf("%s at %v: %v", p.name, p.now(), err))
+			note(p.recorder, &p.Exits, fmt.Sprintf("%s at %v: %v%s", p.name, p.now(), err, p.crashReport()))
 		}
 	}()
+}
+
+var crashed = regexp.MustCompile(`\n(panic|fatal error): (.*\n){1,24}`)
+
+// crashReport quotes the log, which a run does not keep unless it is asked to.
+func (p *process) crashReport() []byte {
+	log, _ := os.ReadFile(p.dir + ".log")
+	return crashed.Find(log)
 }
 
 // openProxy listens only while the server runs, since its peers take a refused connection as proof that it has ended.
