@@ -62,6 +62,8 @@ const (
 	hurriedGiveUpAfter = time.Second
 	watchEvery         = 500 * time.Millisecond
 	checkTimeout       = time.Minute
+	// findingWait is how long a subject waits for a check that may explain a late refusal.
+	findingWait = 5 * time.Second
 	// outboxWait is how long a refusal for a full outbox holds back steps that send.
 	outboxWait = time.Second
 	// unperformedEvery is how often a commitment that has no performer is listed anew.

@@ -155,6 +155,29 @@ func (a *incarnation) checked(c *tesselv1.Commitment, asked bool, evidence *tess
 	}
 }
 
+// withFinding sees to a late report that a call was refused, which a check may have caused by closing its chosen key.
+// It puts that check's finding in the report's place, and returns nil while the item must wait for one.
+func (a *incarnation) withFinding(item *tesselv1.InboxItem, c *tesselv1.Commitment) *tesselv1.InboxItem {
+	if item.GetReport().GetSettled().GetState() != tesselv1.CommitmentState_CANCELLED || !decide.InDoubt(c) || c.Promise.Key == "" || c.Reopened {
+		return item
+	}
+	for _, found := range a.findings {
+		if found.commitment == c.Id && found.key == c.IdempotencyKey && found.evidence.State == tesselv1.CommitmentState_CANCELLED {
+			item = item.CloneVT()
+			item.GetReport().Outcome = &tesselv1.Report_Settled{Settled: found.evidence}
+			return item
+		}
+	}
+	if a.held != item.Sequence {
+		a.held, a.heldUntil = item.Sequence, a.uptime()+findingWait
+	}
+	if a.checking[c.Id] && a.before(a.heldUntil) {
+		a.setAlarm(a.heldUntil)
+		return nil
+	}
+	return item
+}
+
 func (a *incarnation) stepFinding() bool {
 	found := a.findings[0]
 	c, known := a.commitment(found.commitment)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -241,7 +242,12 @@ func (s *standby) apply(t *table, id string, view *decide.View, entry *tesselv1.
 		return false
 	}
 	doubled := s.tail.add(entry, bytes)
-	return t.measure(id, view, &s.tail, doubled)
+	usable := t.measure(id, view, &s.tail, doubled)
+	if s.tail.changed && !s.unweighed {
+		s.unweighed = true
+		t.standbys.weighLater(strings.Clone(id))
+	}
+	return usable
 }
 
 func (t *table) followSnapshot(save *pb.SaveSnapshot) {

@@ -157,6 +157,7 @@ func New(config Config) *Host {
 	}
 	h.sweptAt.Store(int64(h.clock.Uptime()))
 	h.goroutines.Go(h.sweep)
+	h.goroutines.Go(h.weighChanged)
 	h.goroutines.Go(h.watchHandlers)
 	if config.Replicas != nil {
 		h.startFollowing(config.Replicas)

@@ -33,8 +33,9 @@ type member struct {
 	// hung names the subject once the turn has lasted too long, and givenUp says that the subject has gone on without it.
 	hung    string
 	givenUp bool
-	// seeksMove means that the subject's inbox is being read for it.
-	seeksMove bool
+	// seeksMove means that the subject's inbox is being read for it. In the turn soughtIn, it had no move up to soughtTo.
+	seeksMove          bool
+	soughtIn, soughtTo uint64
 }
 
 func newMember() *member {
@@ -86,7 +87,11 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 				t.giveUp(m, patience)
 			} else if m.seenFor >= watchEvery && a.mail.woken && !m.seeksMove {
 				m.seeksMove = true
-				t.reads.submit(jobFunc(func() { t.seekMove(m, a.id) }))
+				if m.soughtIn != m.turns {
+					m.soughtTo = 0
+				}
+				turn, after := m.turns, m.soughtTo
+				t.reads.submit(jobFunc(func() { t.seekMove(m, a.id, turn, after) }))
 			}
 		}
 		if m.hung != "" && (m.serving != nil || m.givenUp) {
@@ -172,19 +177,23 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal) {
 	a.discard()
 }
 
-// seekMove reads the front of an inbox for a turn that cannot, and hurries that if an operator's move waits.
-// An item before the move is then parked until another host has the subject, so the move must be sure to lead to one.
-func (t *table) seekMove(m *member, id string) {
-	answer, _ := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id}}})
-	for i, item := range answer.GetInbox().GetItems() {
-		to := item.GetMove().GetHandOver().GetTo()
-		if elsewhere := to != t.host.self.Name && (to != "" || t.host.provisional != nil); item.GetMove() != nil && (i == 0 || elsewhere) {
+// seekMove reads an inbox on from a sequence for a turn that cannot, and hurries that if an operator's move waits.
+// An item that is parked for that is tried again as the move ends, wherever that leads.
+func (t *table) seekMove(m *member, id string, turn, after uint64) {
+	for more := true; more; {
+		answer, _ := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id, After: after}}})
+		items := answer.GetInbox().GetItems()
+		if slices.ContainsFunc(items, func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }) {
 			t.hurry(id)
+			break
+		}
+		if more = answer.GetInbox().GetMore() && len(items) > 0; len(items) > 0 {
+			after = items[len(items)-1].Sequence
 		}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	m.seeksMove = false
+	m.seeksMove, m.soughtIn, m.soughtTo = false, turn, after
 }
 
 // hurry says that a hand-over waits for a subject's present turn.

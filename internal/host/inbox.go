@@ -21,6 +21,9 @@ type inbox struct {
 	wakes, wakesRead   uint32
 	moreItems, reading bool
 	asked              *question
+	// Until heldUntil, the item at the sequence held waits for a check.
+	held      uint64
+	heldUntil time.Duration
 	// parked holds the senders that have had an item parked since the items were read. The step that parks one takes
 	// the sender's later ones out of the shard's inbox too, so no more is read until it is saved, at parkedAt.
 	parked   map[shard.Sender]bool
@@ -126,6 +129,9 @@ func (a *incarnation) stepInbox() bool {
 		if needed, known = a.commitment(id); !known {
 			return false
 		}
+	}
+	if item = a.withFinding(item, needed); item == nil {
+		return false
 	}
 	a.items.Pop()
 	if item.GetRunEnded() != nil {

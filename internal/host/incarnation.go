@@ -23,7 +23,7 @@ type incarnation struct {
 	number                   uint32
 	idleSince                time.Duration
 	scheduled, stirred, gone bool
-	idle, listed             bool
+	idle, listed, unweighed  bool
 
 	// The rest belongs to the turn.
 

@@ -3,6 +3,7 @@ package host_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,7 +40,6 @@ func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAMoveToAnyServerWaitsLittleBehindAHungTimer(t *testing.T) {
-	knownbug.Expect(t, "the move waits for the handler")
 	run(t, func(t *testing.T, s *site) {
 		s.start("a").save(box, script{Timers: []*tesselv1.Timer{timer("hangs", 0, sticks)}})
 		pass(time.Second)
@@ -48,5 +48,22 @@ func TestAMoveToAnyServerWaitsLittleBehindAHungTimer(t *testing.T) {
 		d := s.describe(box)
 		pass(stuckFor)
 		require.True(t, d.Holder == nil || d.Epoch > 1, "the move waits for the handler")
+	})
+}
+
+func TestAMoveBehindALongInboxWaitsLittleForAHungHandler(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{})
+		a.begin(sticks.to(box))
+		pass(time.Second)
+		for i := range 8 {
+			s.post(queued(fmt.Sprint(i), script{Refuse: "no", Note: strings.Repeat("x", 200_000)}, time.Hour))
+		}
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "b"}}}})
+		pass(3 * time.Second)
+		holder := s.describe(box).Holder
+		pass(stuckFor)
+		require.Nil(t, holder)
 	})
 }

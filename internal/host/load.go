@@ -151,6 +151,9 @@ func (a *incarnation) install(l *load, held bool) {
 	a.view, a.tail, a.run, a.saved = l.view, l.tail, l.run, l.image.Position
 	a.stale, a.loadedAt, a.choresDue, a.shardClock = false, a.uptime(), true, l.clock
 	a.quietUntil = a.quietFor(l.image.QuietMs)
+	if l.image.QuietMs > uint64(quietPoll.Milliseconds()) {
+		a.table.moveClock()
+	}
 	a.inboxRead = 0
 	a.notePin(l.image.Authority.GetPinnedTo() != "")
 	a.stock(l.image.Inbox, l.readAt, l.wakes)
@@ -163,6 +166,15 @@ func (a *incarnation) install(l *load, held bool) {
 		}
 	} else {
 		a.suspect(l.image)
+	}
+}
+
+// moveClock has the shard save a command that changes nothing. An image counts a quiet time from the
+// shard's last batch, so on an idle shard each load would find as much of it left. A tractor counts its own.
+func (t *table) moveClock() {
+	now, last := int64(t.host.clock.Uptime()), t.clockMovedAt.Load()
+	if t.host.provisional == nil && now-last >= int64(time.Second) && t.clockMovedAt.CompareAndSwap(last, now) {
+		t.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: t.run.Load()}}}, func(*pb.Result) {})
 	}
 }
 

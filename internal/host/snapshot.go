@@ -24,7 +24,7 @@ const (
 )
 
 // A state is measured at first, and again once it may have grown by much: when its tail has measureBytes and half its size,
-// or its events have taken measureTime and about as long as encoding it takes. Small events can build a large state, but not quickly.
+// or its events have taken measureTime and about as long as encoding it takes. What they build more quickly is found later (weigh.go).
 const (
 	measureBytes = 2 << 10
 	measureTime  = 100 * time.Microsecond
@@ -45,6 +45,8 @@ type tail struct {
 	// stateBytes is the state's encoded size when it was last measured.
 	stateBytes int
 	measured   bool
+	// changed says that events were applied since then.
+	changed bool
 	// snapshotBytes is the last snapshot's size.
 	snapshotBytes int
 	// passedOver says that a newer snapshot was of no use. Until it is replaced, a load needs entries that need not be at hand.
@@ -61,6 +63,7 @@ func (t *tail) add(entry *tesselv1.Entry, bytes int) (doubled bool) {
 	if t.last = entry.Time.GetSeconds(); t.entries == 0 {
 		t.first = t.last
 	}
+	t.changed = t.changed || len(entry.Events) > 0
 	t.entries, t.bytes = t.entries+1, t.bytes+bytes
 	return bits.Len(uint(t.bytes)) > bits.Len(uint(t.bytes-bytes))
 }
@@ -78,7 +81,7 @@ func (t *tail) worthMeasuring(view *decide.View, grown bool) bool {
 
 // note takes the size of a state from the result of encoding it.
 func (t *tail) note(snapshot *tesselv1.Snapshot, err error) {
-	t.measured = true
+	t.measured, t.changed = true, false
 	if size, tooLarge := errors.AsType[decide.StateTooLargeError](err); tooLarge {
 		t.stateBytes = int(size)
 	} else if err == nil {
@@ -88,9 +91,10 @@ func (t *tail) note(snapshot *tesselv1.Snapshot, err error) {
 
 // measure does so if that is worth it, and reports whether the view may still be used.
 func (t *table) measure(id string, view *decide.View, into *tail, grown bool) (usable bool) {
-	if !into.worthMeasuring(view, grown) {
-		return true
-	}
+	return !into.worthMeasuring(view, grown) || t.measureNow(id, view, into)
+}
+
+func (t *table) measureNow(id string, view *decide.View, into *tail) (usable bool) {
 	snapshot, err := t.encodeState(id, view)
 	into.note(snapshot, err)
 	return !errors.Is(err, errGivenUp)

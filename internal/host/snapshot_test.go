@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // swelling is a kind whose state has its padding only from its third event on.
@@ -60,7 +59,6 @@ func TestALargeStateFromSmallEventsCountsAgainstTheCache(t *testing.T) {
 }
 
 func TestALargeStateThatALaterEventBuildsQuicklyCountsAgainstTheCache(t *testing.T) {
-	knownbug.Expect(t, "they weigh nothing")
 	run(t, func(t *testing.T, s *site) {
 		const padding = 100_000
 		a := s.start("a", func(c *host.Config) {
@@ -143,5 +141,19 @@ func TestSnapshotsThatReplaceUselessOnesGoAFewAtATime(t *testing.T) {
 			a.note(fmt.Sprint(other, i), 1)
 		}
 		require.EqualValues(t, 2*subjects, a.Stats().Snapshots, "the others follow their next steps")
+	})
+}
+
+func TestALargeStandbyThatALaterEventBuildsQuicklyCountsAgainstTheCache(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const padding = 100_000
+		late := func(c *host.Config) { c.Kinds[0].Kind = swelling{scripted{padding: padding}} }
+		a := s.start("a", late)
+		b := s.standBy("b", scripted{}, new(replicas), late, func(c *host.Config) { c.Memory.Bytes = 11 * padding })
+		for i := range 20 {
+			a.note(fmt.Sprint(other, i), 3)
+		}
+		pass(6 * time.Second)
+		require.LessOrEqual(t, int(b.Stats().Standbys), 5)
 	})
 }

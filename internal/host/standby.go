@@ -20,6 +20,8 @@ type standby struct {
 	// steppedAt is about when the subject last took a step.
 	steppedAt time.Duration
 	bytes     int64
+	// unweighed says that its table lists it as such.
+	unweighed bool
 }
 
 // standbyBytes is as incarnationBytes.
@@ -32,6 +34,8 @@ type standbys struct {
 
 	mu  sync.Mutex
 	all hashmap.Map[*standby]
+	// unweighed has the subjects of those that have changed since they were measured.
+	unweighed []string
 }
 
 // claim returns a subject's standby, or nil. It says whether there is one, since another may have claimed it.

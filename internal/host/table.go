@@ -28,11 +28,14 @@ type table struct {
 	receipts     receipts
 	// snapshotting is this shard's part of the host's.
 	snapshotting atomic.Int64
+	// clockMovedAt is an uptime.
+	clockMovedAt atomic.Int64
 	// standbysSweptTo belongs to the sweep.
 	standbysSweptTo hashmap.Print
 
 	mu          sync.Mutex
 	subjects    roll
+	unweighed   []string
 	arrivals    []arrival
 	crew        crew
 	outgoing    outgoing

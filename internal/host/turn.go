@@ -94,6 +94,7 @@ func (t *table) endTurn(a *incarnation, how ending) {
 		return
 	}
 	a.scheduled = false
+	t.weighLater(a)
 	if how == endEmpty || how == endBare {
 		t.spareWork.give(a.work)
 		a.work = nil

@@ -2,11 +2,13 @@ package exactjson_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,5 +255,26 @@ func TestWhatLiesInASlicesRoomIsThereAgain(t *testing.T) {
 			live.Slices[i], again.Slices[i] = append(live.Slices[i], -step), append(again.Slices[i], -step)
 			require.Equal(t, live, again, "seed %d", seed)
 		}
+	}
+}
+
+// code is written as it is when it is a map's key, and still read by its own method.
+type code string
+
+func (c code) MarshalText() ([]byte, error) { return []byte("#" + c), nil }
+
+func (c *code) UnmarshalText(text []byte) error {
+	if string(text) == "bad" {
+		return errors.New("no such code")
+	}
+	*c = code(strings.TrimPrefix(string(text), "#"))
+	return nil
+}
+
+func TestAStringKeyWithItsOwnTextComesBackOrIsNotStored(t *testing.T) {
+	roundTrip(t, map[code][]int{"#a": make([]int, 1, 4), "b": nil, "#": {}})
+	for _, value := range []map[code]int{{"a": 1, "#a": 2}, {"##a": 1, "#a": 2}, {"bad": 1}} {
+		_, err := exactjson.Marshal(&value)
+		require.Error(t, err, "%v", value)
 	}
 }

@@ -150,6 +150,38 @@ func (f *finder) walkMap(m reflect.Value, at *trail) {
 		}
 		texts[text] = true
 	}
+	if readsOwnKeys(m.Type().Key()) {
+		f.checkKeysStayApart(m, at)
+	}
+}
+
+// readsOwnKeys reports whether JSON writes a key as the string that it is, and yet has the type's method read it.
+func readsOwnKeys(t reflect.Type) bool {
+	return t.Kind() == reflect.String && reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+}
+
+func reread(key reflect.Value) (reflect.Value, error) {
+	text, err := keyText(key)
+	if err != nil {
+		return key, err
+	}
+	return parseKey(key.Type(), text)
+}
+
+// checkKeysStayApart fails if a key would take another's place, before it is mended or after.
+func (f *finder) checkKeysStayApart(m reflect.Value, at *trail) {
+	taken := map[string]bool{}
+	for key := range m.Seq() {
+		again, err := reread(key)
+		if err != nil {
+			f.fail(at, fmt.Errorf("its key %q cannot be read back: %w", key.String(), err))
+			return
+		}
+		if taken[again.String()] || !again.Equal(key) && m.MapIndex(again).IsValid() {
+			f.fail(at, fmt.Errorf("its key %q is read back as another, %q", key.String(), again.String()))
+		}
+		taken[again.String()] = true
+	}
 }
 
 // keyLoss also fails unless the mended key would be equal to this one.
@@ -162,6 +194,11 @@ func (f *finder) keyLoss(key reflect.Value, at *trail) *patch {
 			f.fail(at, errKeyNotInUTC(key))
 		}
 		return nil
+	}
+	if readsOwnKeys(key.Type()) {
+		if again, err := reread(key); err != nil || !again.Equal(key) {
+			return &patch{Bytes: []byte(key.String())}
+		}
 	}
 	if key.Type() != timeType && (key.Kind() != reflect.String || utf8.ValidString(key.String())) {
 		return nil
