@@ -4,9 +4,10 @@
 
 **Cause.** An operator's move is an item in the inbox, which a turn that is stuck cannot read. Only a drain hurried the turn.
 
-**Fix.** If a subject is woken while one call holds its turn, the watch reads the first page of its inbox, and hurries the turn if a move is there.
-An item that is ahead of the move is then parked until another host has the subject. So a move that may lead back to the same host hurries only if it is first.
+**Fix.** If a subject is woken while one call holds its turn, the watch reads its inbox, and hurries the turn if a move is there.
 
-**Cost.** A read every half second for each such turn. A move beyond the first page, or one to any server from behind a hung item, still waits the 30 s.
+The first fix read one page, and spared an item ahead of a move that might lead back to the same host, for fear that it would stay parked. But any hand-over makes a subject's retries due.
 
-**Test.** `host.TestAnOperatorsMoveWaitsLittleForAHungHandler`.
+**Cost.** One reading of the inbox for each such turn, and a look at its end every half second.
+
+**Test.** `host.TestAnOperatorsMoveWaitsLittleForAHungHandler`, `host.TestAMoveToAnyServerWaitsLittleBehindAHungTimer`, `host.TestAMoveBehindALongInboxWaitsLittleForAHungHandler`.

@@ -149,11 +149,13 @@ func TestALargeStandbyThatALaterEventBuildsQuicklyCountsAgainstTheCache(t *testi
 		const padding = 100_000
 		late := func(c *host.Config) { c.Kinds[0].Kind = swelling{scripted{padding: padding}} }
 		a := s.start("a", late)
-		b := s.standBy("b", scripted{}, new(replicas), late, func(c *host.Config) { c.Memory.Bytes = 11 * padding })
+		b := s.start("b", late, func(c *host.Config) { c.Replicas, c.Memory.Bytes = &replicas{site: s}, 11*padding })
+		s.setFollowing(b)
+		s.chosen.Store(a)
 		for i := range 20 {
 			a.note(fmt.Sprint(other, i), 3)
 		}
 		pass(6 * time.Second)
-		require.LessOrEqual(t, int(b.Stats().Standbys), 5)
+		require.EqualValues(t, 5, b.Stats().Standbys)
 	})
 }
