@@ -202,6 +202,7 @@ func (t *table) hurry(id string) {
 	defer t.mu.Unlock()
 	if a := t.subjects.find(id); a != nil && a.scheduled {
 		a.mail.hurried = true
+		a.cutShort.Store(true)
 	}
 }
 

@@ -99,3 +99,17 @@ func TestASubjectThatGetsOnWithItsInboxBetweenKillsIsNotSetAside(t *testing.T) {
 		require.Len(t, s.notes(box), requests)
 	})
 }
+
+func TestAHandOverDoesNotWaitForABacklogOfSlowHandlers(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		for i := range 100 {
+			s.post(queued(fmt.Sprint(i), script{Sleep: 800 * time.Millisecond}, time.Hour))
+		}
+		a := s.start("a")
+		pass(3 * time.Second)
+		s.chosen.Store(nil)
+		began := time.Now()
+		require.NoError(t, a.HandOver(t.Context(), box, "", "stop"))
+		require.Less(t, time.Since(began), time.Second)
+	})
+}

@@ -19,6 +19,9 @@ type incarnation struct {
 	// heldBy is the run that holds it, as far as the host knows, or 0.
 	heldBy atomic.Uint64
 
+	// cutShort ends the present turn after its step, since a hand-over waits for the next.
+	cutShort atomic.Bool
+
 	// Guarded by table.mu.
 	number                   uint32
 	idleSince                time.Duration
@@ -103,7 +106,7 @@ func (a *incarnation) advance() bool {
 			a.readInbox()
 			return false
 		}
-		if a.view == nil || a.run != a.table.run.Load() {
+		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() {
 			break
 		}
 	}

@@ -37,6 +37,9 @@ func (a *incarnation) tell(note func()) {
 func (t *table) runTurn(a *incarnation, kit *kit) {
 	m := a.mail
 	a.mail, a.stirred = mail{}, false
+	if m.hurried {
+		a.cutShort.Store(false)
+	}
 	t.lendDuties(a)
 	if t.closed {
 		t.remove(a)
