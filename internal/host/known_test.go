@@ -25,17 +25,28 @@ func (p halfDead) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
 	return p.crane.Do(ctx, c)
 }
 
+// oweAmongDead opens a sound commitment between so many for the dead crane, and returns its state five minutes later.
+func (s *site) oweAmongDead(before, after int) tesselv1.CommitmentState {
+	a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = halfDead{s.crane} })
+	var id string
+	for i := range before + after {
+		a.save(fmt.Sprint(other, i), script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("{}")}}})
+		if pass(time.Millisecond); i == before-1 {
+			id = a.owe()
+		}
+	}
+	pass(5 * time.Minute)
+	return s.commitment(box, id).State
+}
+
+func TestANewCommitmentDoesNotWaitBehindADeadCranesBacklog(t *testing.T) {
+	run(t, func(t *testing.T, s *site) { require.Equal(t, fulfilled, s.oweAmongDead(50, 0)) })
+}
+
 func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
 	knownbug.Expect(t, "it waits behind the dead crane")
 	run(t, func(t *testing.T, s *site) {
-		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = halfDead{s.crane} })
-		for i := range 50 {
-			a.save(fmt.Sprint(other, i), script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("{}")}}})
-			pass(time.Millisecond)
-		}
-		id := a.owe()
-		pass(5 * time.Minute)
-		require.Equal(t, fulfilled, s.commitment(box, id).State, "it waits behind the dead crane")
+		require.Equal(t, fulfilled, s.oweAmongDead(50, 50), "it waits behind the dead crane")
 	})
 }
 

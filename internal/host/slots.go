@@ -112,7 +112,12 @@ func (s *slots) give(n int) {
 		l = &s.untried
 	}
 	if s.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
-		next = l.waiters.Pop()
+		// Probes come from both ends in turn, so that a backlog for one dead crane does not take them all.
+		if s.breaker.open && s.breaker.failedProbes%2 == 1 && l == &s.untried {
+			next = l.waiters.PopNewest()
+		} else {
+			next = l.waiters.Pop()
+		}
 	}
 	s.mu.Unlock()
 	if next != nil {
