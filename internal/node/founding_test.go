@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"fmt"
+	"maps"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -165,5 +168,52 @@ func TestAnEmptyServerThatJoinedASurvivorGoesOverToTheRestoredSite(t *testing.T)
 		s.Kill("s3")
 		save(t, s.Client(), "restored", precious)
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "backed up"))
+	})
+}
+
+// forgetFourth saves a step with four servers, and then turns all off and gives the founders disks from before the fourth joined.
+func forgetFourth(t *testing.T, s *nodetest.Site) {
+	t.Helper()
+	s.Kill(founders...)
+	old := map[string]*vfs.MemFS{}
+	for _, name := range founders {
+		old[name] = s.Copy(name)
+	}
+	s.Start("s1", "s2", "s3", "s4")
+	time.Sleep(30 * time.Second)
+	s.AwaitHealth()
+	save(t, s.Client(), "saved", precious)
+	s.Kill(s.Servers()...)
+	maps.Copy(s.Disks, old)
+}
+
+func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		clocks := wallClocks{}
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }
+		forgetFourth(t, s)
+		for _, name := range founders {
+			clocks[name].Jump(-time.Hour)
+		}
+		save(t, s.Found().Client(), "forked", precious)
+		s.Start("s4")
+		requireFailure(t, s, "s1", "two histories")
+	})
+}
+
+func TestFoundersSaveNoStepBeforeTheirMapCanShowAFork(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		forgetFourth(t, s)
+		slowControl := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "control-state") {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slowControl) }
+		s.Start(founders...)
+		save(t, s.Client(), "forked", precious)
+		s.Start("s4")
+		requireFailure(t, s, "s1", "two histories")
 	})
 }

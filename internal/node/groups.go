@@ -84,7 +84,7 @@ func (g *groups) open() error {
 	engine, err := multiraft.Open(multiraft.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
-		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) },
+		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
 	})
 	if err != nil {
 		return err
@@ -111,6 +111,17 @@ func (g *groups) servers() (ids []multiraft.NodeID) {
 		}
 	}
 	return ids
+}
+
+// hidesFork holds for a shard until a process that still runs has planned a map. Only such a map shows that old disks went on.
+func (g *groups) hidesFork(group multiraft.GroupID) bool {
+	lineage := g.node.maps.Map().Lineage
+	for _, member := range g.node.roster.View().Heard {
+		if lineage.PlannedBy(member.Link.Boot()) {
+			return false
+		}
+	}
+	return !g.isControl(uint32(group))
 }
 
 func (g *groups) close() error {

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
@@ -15,30 +14,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
-
-func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
-	knownbug.Expect(t, "s1 goes on")
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
-		clocks, old := wallClocks{}, map[string]*vfs.MemFS{}
-		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }
-		s.Kill(founders...)
-		for _, name := range founders {
-			old[name] = s.Copy(name)
-		}
-		s.Start("s1", "s2", "s3", "s4")
-		time.Sleep(30 * time.Second)
-		s.AwaitHealth()
-		save(t, s.Client(), "saved", precious)
-		s.Kill(s.Servers()...)
-		for _, name := range founders {
-			s.Disks[name] = old[name]
-			clocks[name].Jump(-time.Hour)
-		}
-		save(t, s.Found().Client(), "forked", precious)
-		s.Start("s4")
-		requireFailure(t, s, "s1", "two histories")
-	})
-}
 
 func TestATimerWhoseHandlerHungOnceIsTriedAgain(t *testing.T) {
 	knownbug.Expect(t, "it waits for an operator")

@@ -89,13 +89,15 @@ func (r *Replica) run(ctx context.Context) {
 // disks were old copies, that shows the fork to any server that had joined since (pb.Lineage.Forgot).
 func (r *Replica) stamp(ctx context.Context) bool {
 	current, leads := r.current()
-	if !leads || current.Lineage.GetPlannedUnixMs() >= r.Roster.View().Heard[r.Roster.Name()].StartedUnixMs {
+	if !leads || r.Maps.Unused() || current.Lineage.PlannedBy(r.boot()) {
 		return leads
 	}
 	next := current.CloneVT()
 	next.Version++
 	return r.propose(ctx, next)
 }
+
+func (r *Replica) boot() uint64 { return r.Roster.View().Link(r.Roster.Name()).Boot() }
 
 // current returns the map to plan from. The first map is not in the log, and
 // nor are those that a forced recovery lost.

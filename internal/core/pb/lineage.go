@@ -1,5 +1,10 @@
 package pb
 
+import "slices"
+
+// mostPlanners bounds a lineage, which is part of every presence.
+const mostPlanners = 64
+
 // LineageNow returns a map's lineage, or the one that stands for it in a map from before version 4.
 func (m *SiteMap) LineageNow() *Lineage {
 	if m.Lineage != nil {
@@ -13,9 +18,15 @@ func (m *SiteMap) Begin(unixMs int64) {
 	m.Lineage = &Lineage{FoundedUnixMs: unixMs, PlannedUnixMs: unixMs, JoinedUnixMs: make([]int64, len(m.Servers))}
 }
 
-// Stamp marks a map that was planned from a copy of the one before, in a term of the control group.
-func (m *SiteMap) Stamp(unixMs int64, term uint64) {
+// Stamp marks a map that was planned from a copy of the one before, by a process in a term of the control group.
+func (m *SiteMap) Stamp(unixMs int64, boot, term uint64) {
 	l := m.LineageNow()
+	if !l.PlannedBy(boot) {
+		l.Planners = append(l.Planners, uint32(boot))
+	}
+	if len(l.Planners) > mostPlanners {
+		l.Planners, l.EarlierPlanners = l.Planners[1:], l.EarlierPlanners+1
+	}
 	l.Leaps = max(l.Leaps, Leaps(term))
 	l.PlannedUnixMs = max(unixMs, l.PlannedUnixMs+1)
 	for len(l.JoinedUnixMs) < len(m.Servers) {
@@ -24,13 +35,27 @@ func (m *SiteMap) Stamp(unixMs int64, term uint64) {
 	m.Lineage = l
 }
 
+// PlannedBy reports whether a process has planned one of this history's maps.
+func (l *Lineage) PlannedBy(boot uint64) bool { return slices.Contains(l.GetPlanners(), uint32(boot)) }
+
+// leftBefore reports whether this history has a planner that a later one lacks. That takes no clock.
+// A forced recovery may lose a map, so histories with one between them are not compared.
+func (l *Lineage) leftBefore(later *Lineage) bool {
+	if len(l.GetPlanners()) == 0 || l.Leaps != later.GetLeaps() {
+		return false
+	}
+	last := len(l.Planners) - 1
+	i := int(l.EarlierPlanners) + last - int(later.GetEarlierPlanners())
+	return i >= len(later.GetPlanners()) || i >= 0 && later.Planners[i] != l.Planners[last]
+}
+
 // Forgot reports whether this history of a site went on without a server that had joined in the other.
-// Within one history the times only rise, so a wrong clock can hide that but never feign it.
+// The times show that even if the planners are too far apart to compare. They only rise, so no wrong clock can feign it.
 func (l *Lineage) Forgot(other *Lineage) bool {
 	own := l.GetJoinedUnixMs()
 	for i, joined := range other.GetJoinedUnixMs() {
 		if i == len(own) {
-			return l.GetPlannedUnixMs() > 0 && joined <= l.PlannedUnixMs
+			return l.leftBefore(other) || l.GetPlannedUnixMs() > 0 && joined <= l.PlannedUnixMs
 		}
 		if joined != own[i] {
 			return joined < own[i]

@@ -139,9 +139,12 @@ type Lineage struct {
 	// For each of the map's servers, the planned_unix_ms of the map that added it. 0 for founders, and before version 4.
 	JoinedUnixMs []int64 `protobuf:"varint,3,rep,packed,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
 	// Rises with each forced recovery of the control group, by which an operator chooses a history.
-	Leaps         uint64 `protobuf:"varint,4,opt,name=leaps,proto3" json:"leaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaps uint64 `protobuf:"varint,4,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	// The low halves of the boot ids of the last processes that planned maps, the newest last, and how many came before them.
+	Planners        []uint32 `protobuf:"fixed32,5,rep,packed,name=planners,proto3" json:"planners,omitempty"`
+	EarlierPlanners uint64   `protobuf:"varint,6,opt,name=earlier_planners,json=earlierPlanners,proto3" json:"earlier_planners,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -198,6 +201,20 @@ func (x *Lineage) GetJoinedUnixMs() []int64 {
 func (x *Lineage) GetLeaps() uint64 {
 	if x != nil {
 		return x.Leaps
+	}
+	return 0
+}
+
+func (x *Lineage) GetPlanners() []uint32 {
+	if x != nil {
+		return x.Planners
+	}
+	return nil
+}
+
+func (x *Lineage) GetEarlierPlanners() uint64 {
+	if x != nil {
+		return x.EarlierPlanners
 	}
 	return 0
 }
@@ -746,12 +763,14 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12%\n" +
 	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\x122\n" +
-	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\x95\x01\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\xdc\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +
 	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\x12\x14\n" +
-	"\x05leaps\x18\x04 \x01(\x04R\x05leaps\"\xcd\x01\n" +
+	"\x05leaps\x18\x04 \x01(\x04R\x05leaps\x12\x1a\n" +
+	"\bplanners\x18\x05 \x03(\aR\bplanners\x12)\n" +
+	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\xcd\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -66,10 +66,16 @@ func (m *Lineage) CloneVT() *Lineage {
 	r.FoundedUnixMs = m.FoundedUnixMs
 	r.PlannedUnixMs = m.PlannedUnixMs
 	r.Leaps = m.Leaps
+	r.EarlierPlanners = m.EarlierPlanners
 	if rhs := m.JoinedUnixMs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.JoinedUnixMs = tmpContainer
+	}
+	if rhs := m.Planners; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Planners = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -392,6 +398,20 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierPlanners != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierPlanners))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Planners) > 0 {
+		for iNdEx := len(m.Planners) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Planners[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Planners)*4))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Leaps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leaps))
@@ -1024,6 +1044,12 @@ func (m *Lineage) SizeVT() (n int) {
 	if m.Leaps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leaps))
 	}
+	if len(m.Planners) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Planners)*4)) + len(m.Planners)*4
+	}
+	if m.EarlierPlanners != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierPlanners))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1631,6 +1657,77 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Leaps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Planners = append(m.Planners, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Planners) == 0 {
+					m.Planners = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Planners = append(m.Planners, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Planners", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierPlanners", wireType)
+			}
+			m.EarlierPlanners = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierPlanners |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3518,6 +3615,77 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Leaps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Planners = append(m.Planners, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Planners) == 0 {
+					m.Planners = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Planners = append(m.Planners, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Planners", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierPlanners", wireType)
+			}
+			m.EarlierPlanners = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierPlanners |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

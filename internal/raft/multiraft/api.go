@@ -138,6 +138,8 @@ type Config struct {
 	Restored bool
 	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.
 	Servers func() []NodeID
+	// HidesFork, if set, says that a server which is not among Servers could not yet tell that the group went on without it. It must be cheap.
+	HidesFork func(GroupID) bool
 	// Met, if set, says that this disk has been told what a server knows of replaced copies of others. It must be cheap.
 	Met func(NodeID) bool
 }

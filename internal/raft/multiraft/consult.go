@@ -22,6 +22,8 @@ const (
 	witnessPatience = time.Second
 	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
 	listenTime = 200 * time.Millisecond
+	// forkPatience bounds the wait for Config.HidesFork, so that no group needs another to go on.
+	forkPatience = 3 * time.Second
 )
 
 // consultation is one round of asking. Until it ends the floor stays at held or above.
@@ -67,7 +69,11 @@ func (g *Group) awaited() []NodeID {
 
 // listening reports whether the site may yet turn out to have more servers to ask.
 func (g *Group) listening() bool {
-	return g.engine.now < listenTime && !g.engine.config.Unused && g.view.mayMoveUnwitnessed() && g.restartedTogether(g.restart.answers)
+	config, now := &g.engine.config, g.engine.now
+	if config.Unused || !g.view.mayMoveUnwitnessed() || !g.restartedTogether(g.restart.answers) {
+		return false
+	}
+	return now < listenTime || now-g.restart.consultation.began < forkPatience && config.HidesFork != nil && config.HidesFork(g.log.id)
 }
 
 // overdue leaves out those that have hardly had the time to answer.
