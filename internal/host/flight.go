@@ -227,7 +227,7 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		return
 	}
 	why := cmp.Or(result.Refusal, refusal.New(refusal.Internal, "the shard answered %s", result.Verdict))
-	if result.Verdict == pb.Verdict_REFUSED {
+	if result.Verdict == pb.Verdict_REFUSED && !mayBeSaved(result) {
 		if a.refusals == nil {
 			a.refusals = map[any]refusals{}
 		}
@@ -239,6 +239,11 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)
 	}
 	a.fail(why)
+}
+
+// mayBeSaved holds for a repeated step that its shard could not compare with the journal.
+func mayBeSaved(result *pb.Result) bool {
+	return result.Verdict == pb.Verdict_REFUSED && refusal.Is(result.Refusal, refusal.Unknown)
 }
 
 // heedFence reports whether a result says that run has lost the subject, and acts on it.

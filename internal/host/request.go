@@ -159,7 +159,7 @@ func (a *incarnation) requestRejected(r *request, result *pb.Result) {
 		a.finish(r, nil)
 	case result.Verdict == pb.Verdict_DUPLICATE && result.Receipt != nil:
 		a.finish(r, result.Receipt)
-	case result.Verdict == pb.Verdict_DUPLICATE && result.Refusal != nil:
+	case result.Verdict == pb.Verdict_DUPLICATE && result.Refusal != nil, mayBeSaved(result):
 		a.finish(r, refusal.Receipt(result.Refusal))
 	case a.refusals[r].count > 1:
 		a.refuse(r, a.refusals[r].why)

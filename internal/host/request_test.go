@@ -328,3 +328,23 @@ func TestAnOversizedTimerThatItsStepReplacesNeverReachesTheShard(t *testing.T) {
 		requireCode(t, refusal.TooLarge, a.send(twice.to(box)))
 	})
 }
+
+func TestAStepThatItsShardCannotJudgeIsNeitherRefusedNorRunAgain(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.refuse.Store(new(func(c *pb.Command) *pb.Result {
+			if len(entryOf(c).Events) == 0 {
+				return nil
+			}
+			a.refuse.Store(nil)
+			s.apply(c)
+			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unknown, "it may repeat an old entry")}
+		}))
+		request := script{Note: "x"}.to(box)
+		request.RequestId = ""
+		requireCode(t, refusal.Unknown, a.send(request))
+		require.Equal(t, tesselv1.Status_SAVED, a.send(script{Note: "y"}.to(box)).Status)
+		require.Equal(t, []string{"x", "y"}, s.notes(box))
+		require.Len(t, s.journal(box), 2)
+	})
+}

@@ -110,7 +110,6 @@ func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result)
 }
 
 // unsupplied answers a command that still lacks entries, since all that its sender sends to the shard waits behind one with no answer.
-// Only a step gets none, as it may be saved.
 func unsupplied(command []byte, result *pb.Result) *pb.Result {
 	var c pb.Command
 	switch {
@@ -122,7 +121,7 @@ func unsupplied(command []byte, result *pb.Result) *pb.Result {
 		// Nothing is listed as rejected, so a tractor keeps its steps and sends them again.
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "it must be compared with old entries, which cannot be read now")}
 	}
-	return nil
+	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unknown, "it may repeat an old entry, which cannot be read now")}
 }
 
 // SavesAreSlow says that callers wait longer than they have of late.
