@@ -190,7 +190,9 @@ type HistoryReport struct {
 	Unavailable uint32 `protobuf:"varint,3,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	Obstacle    string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// A segment whose entries are not those that this server saved.
-	Disputed      string `protobuf:"bytes,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed string `protobuf:"bytes,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// The file names of the parts that it has of segments which could not be fetched.
+	Remnants      []string `protobuf:"bytes,6,rep,name=remnants,proto3" json:"remnants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *HistoryReport) GetDisputed() string {
 		return x.Disputed
 	}
 	return ""
+}
+
+func (x *HistoryReport) GetRemnants() []string {
+	if x != nil {
+		return x.Remnants
+	}
+	return nil
 }
 
 type ShardHistory struct {
@@ -356,13 +365,14 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\fR\x06hashes\x12\x14\n" +
-	"\x05entry\x18\x05 \x01(\fR\x05entry\"\xaf\x02\n" +
+	"\x05entry\x18\x05 \x01(\fR\x05entry\"\xcb\x02\n" +
 	"\rHistoryReport\x12A\n" +
 	"\x06shards\x18\x01 \x03(\v2).tessel.cluster.HistoryReport.ShardsEntryR\x06shards\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x03R\x0ebytesPerSecond\x12 \n" +
 	"\vunavailable\x18\x03 \x01(\rR\vunavailable\x12\x1a\n" +
 	"\bobstacle\x18\x04 \x01(\tR\bobstacle\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\tR\bdisputed\x1aW\n" +
+	"\bdisputed\x18\x05 \x01(\tR\bdisputed\x12\x1a\n" +
+	"\bremnants\x18\x06 \x03(\tR\bremnants\x1aW\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\x9c\x01\n" +

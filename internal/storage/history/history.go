@@ -83,6 +83,7 @@ func Start(cfg Config) *Keeper {
 		t.bound(min(leastRepairRate, most), most)
 	}
 	cfg.Store.SetSources(func(info segment.Info) []segment.Source { return k.sources(info, nil) })
+	cfg.Store.SetRemnants(k.remnantsElsewhere)
 	k.tasks.Go(k.seal)
 	k.tasks.Go(k.watch)
 	k.tasks.Go(k.scrub)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
@@ -48,6 +49,14 @@ func (k *Keeper) sources(info segment.Info, repair *throttle) (sources []segment
 	if info.Shard >= shards(m) {
 		return nil
 	}
+	for name, r := range k.remnants {
+		if r.Info == info {
+			sources = append(sources, holder{&k.peers, name, repair})
+		}
+	}
+	if sources != nil {
+		return sources
+	}
 	names := slices.DeleteFunc(m.Names(m.Groups[info.Shard].HistoryHolders()), func(name string) bool {
 		_, heard := view.Heard[name]
 		return !heard || name == k.Roster.Name()
@@ -70,6 +79,27 @@ func (k *Keeper) sources(info segment.Info, repair *throttle) (sources []segment
 		return append(sources, k.Archive)
 	}
 	return sources
+}
+
+// remnants yields those that other servers say they have.
+func (k *Keeper) remnants(yield func(server string, _ segment.Remnant) bool) {
+	for name, member := range k.Roster.View().Heard {
+		if name == k.Roster.Name() || member.Class != tesselv1.HostClass_SERVER {
+			continue
+		}
+		for _, file := range member.GetHistory().GetRemnants() {
+			if r, ok := segment.ParseRemnant(file); ok && !yield(name, r) {
+				return
+			}
+		}
+	}
+}
+
+func (k *Keeper) remnantsElsewhere() (all []segment.Remnant) {
+	for _, r := range k.remnants {
+		all = append(all, r)
+	}
+	return all
 }
 
 // holder is another server as a source.

@@ -154,6 +154,9 @@ func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 			report.Disputed = name
 		}
 	}
+	for _, r := range k.folder.Remnants() {
+		report.Remnants = append(report.Remnants, r.Name())
+	}
 	k.repair.report(report)
 	return report
 }

@@ -27,7 +27,7 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 	refused := in.receive(mark, &frameReader{from: from})
 	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
-		refused = in.secureTape()
+		refused = in.secureTape(mark)
 	}
 	if refused == nil && failed == nil {
 		in.next.mark, in.next.tape.end, in.next.slips.end = mark, in.tape.End(), in.slips.End()
@@ -172,7 +172,7 @@ func (in *intake) noteSegment(key, value []byte) {
 }
 
 // secureTape fetches those segments before the copy takes the tape's place, since a saved step may have only one other copy.
-func (in *intake) secureTape() error {
+func (in *intake) secureTape(mark Mark) error {
 	for _, s := range in.replacing {
 		info := infoOf(in.id, s)
 		if in.store.Segments().Has(info) {
@@ -182,7 +182,7 @@ func (in *intake) secureTape() error {
 		if err == nil {
 			err = in.store.Segments().Keep(file)
 		} else {
-			err = in.remake(info, err)
+			err = in.remake(info, mark, err)
 		}
 		if err != nil {
 			return err
@@ -193,7 +193,7 @@ func (in *intake) secureTape() error {
 
 // remake keeps what this replica has of a segment that could not be fetched, which may be the last copy.
 // That must not keep the replica out for good, so a part will do.
-func (in *intake) remake(logged segment.Info, unfetched error) error {
+func (in *intake) remake(logged segment.Info, copied Mark, unfetched error) error {
 	if err := in.Flush(); err != nil {
 		return err
 	}
@@ -207,7 +207,12 @@ func (in *intake) remake(logged segment.Info, unfetched error) error {
 		return in.store.Segments().Keep(file)
 	}
 	in.store.config.Log.Warn("a segment cannot be fetched, so this server keeps what it had of it as a remnant", "remnant", file.Name(), "error", unfetched)
-	return in.store.Segments().KeepRemnant(file)
+	// What a replica applied is in every later copy, unless a forced recovery came between. The same range with another hash is a dispute.
+	var of segment.Hash
+	if pb.Leaps(in.Mark().Term) == pb.Leaps(copied.Term) && file.Through-file.After < logged.Through-logged.After {
+		of = logged.Hash
+	}
+	return in.store.Segments().KeepRemnant(file, of)
 }
 
 // install puts the copy in the shard's place, with one change of the database.

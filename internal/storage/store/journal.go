@@ -142,11 +142,11 @@ func (j *journal) segments(through uint64) error {
 		late = more && j.paged && time.Since(began) > pageTime
 		return more && !late
 	}
-	if _, err := j.store.sealed.Links(j.ctx, j.history, j.subject, j.at, through, pass); err != nil {
-		return &shard.SealedError{Through: through, Cause: err}
-	}
-	if late {
+	switch _, err := j.store.sealed.Links(j.ctx, j.history, j.subject, j.at, through, pass); {
+	case late, err != nil && j.paged && !began.IsZero():
 		return shard.ErrPageEnds
+	case err != nil:
+		return &shard.SealedError{Through: through, Cause: err}
 	}
 	return nil
 }

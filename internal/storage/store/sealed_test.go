@@ -301,12 +301,12 @@ func TestACopyKeepsWhatAReplicaHadOfASegmentThatIsLost(t *testing.T) {
 		names, err := disk.List(dir + "/segments")
 		require.NoError(t, err)
 		for _, name := range names {
-			if info, ok := segment.ParseName(strings.TrimSuffix(name, ".remnant")); ok && name != info.Name() {
+			if part, ok := segment.ParseRemnant(name); ok {
 				file, err := disk.Open(dir + "/segments/" + name)
 				require.NoError(t, err)
 				data, err := io.ReadAll(file)
-				require.NoError(t, errors.Join(err, file.Close(), info.Check(data)))
-				files = append(files, segment.File{Info: info, Data: data})
+				require.NoError(t, errors.Join(err, file.Close(), part.Check(data)))
+				files = append(files, segment.File{Info: part.Info, Data: data})
 			}
 		}
 		return files

@@ -26,6 +26,9 @@ func (s *Store) Segments() *segment.Folder { return s.sealed.Folder }
 // SetSources says where else a segment may be, in the order to try.
 func (s *Store) SetSources(others func(segment.Info) []segment.Source) { s.sealed.SetSources(others) }
 
+// SetRemnants says how to list the remnants that other servers have.
+func (s *Store) SetRemnants(elsewhere func() []segment.Remnant) { s.sealed.SetRemnants(elsewhere) }
+
 // Fetch returns a segment, checked, from this server or from its sources.
 func (s *Store) Fetch(ctx context.Context, info segment.Info) (segment.File, error) {
 	return s.sealed.File(ctx, info)

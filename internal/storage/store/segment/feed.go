@@ -88,10 +88,11 @@ func (r *Reader) Feed(ctx context.Context, list List, after, through uint64, vis
 		if len(holding) == 0 {
 			return false, fmt.Errorf("entry %d: %w: no segment lists it", after+1, ErrUnavailable)
 		}
-		w, entryBytes := r.windows.find(holding[0], after)
+		segment := r.forFeed(list, holding[0], after)
+		w, entryBytes := r.windows.find(segment, after)
 		if w == nil {
 			var err error
-			if w, err = r.readWindow(ctx, holding[0], after, r.windows.room(), entryBytes); err != nil {
+			if w, err = r.readWindow(ctx, segment, after, r.windows.room(), entryBytes); err != nil {
 				return false, err
 			}
 			r.windows.keep(w)

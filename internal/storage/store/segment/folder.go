@@ -21,7 +21,6 @@ import (
 const (
 	draftSuffix   = ".draft"
 	damagedSuffix = ".damaged"
-	remnantSuffix = ".remnant"
 	// syncBytes is how much of a file is sent to the disk at a time, and so may be ahead of a flush of the Raft log.
 	syncBytes = 256 << 10
 )
@@ -40,8 +39,8 @@ type Folder struct {
 	sound   map[uint32]map[Info]struct{}
 	damaged map[Info]struct{}
 	bytes   int64
-	// remnants are parts of segments that could not be fetched. Nothing reads them, and only the whole replaces them.
-	remnants []Info
+	// remnants says of each whether it may be read.
+	remnants map[Remnant]bool
 
 	drafts, losses atomic.Uint64
 	handles        handles
@@ -56,15 +55,16 @@ func OpenFolder(files vfs.FS, dir string, log *slog.Logger) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{fs: files, dir: dir, log: log, sound: map[uint32]map[Info]struct{}{}, damaged: map[Info]struct{}{}}
+	f := &Folder{fs: files, dir: dir, log: log, sound: map[uint32]map[Info]struct{}{}, damaged: map[Info]struct{}{}, remnants: map[Remnant]bool{}}
 	for _, name := range names {
-		switch segment, ok := ParseName(strings.TrimSuffix(strings.TrimSuffix(name, damagedSuffix), remnantSuffix)); {
+		if r, ok := ParseRemnant(name); ok {
+			f.remnants[r] = r.Of != Hash{}
+		}
+		switch segment, ok := ParseName(strings.TrimSuffix(name, damagedSuffix)); {
 		case strings.HasSuffix(name, draftSuffix):
 			err = errors.Join(err, files.Remove(files.PathJoin(dir, name)))
 		case ok && strings.HasSuffix(name, damagedSuffix):
 			f.damaged[segment] = struct{}{}
-		case ok && strings.HasSuffix(name, remnantSuffix):
-			f.remnants = append(f.remnants, segment)
 		case ok:
 			f.add(segment)
 		}
@@ -175,34 +175,6 @@ func (f *Folder) Keep(file File) error {
 	return errors.Join(f.removeDamaged(segment), f.removeRemnants(segment))
 }
 
-// KeepRemnant keeps a segment of this server's own making, until a logged one has all its entries.
-func (f *Folder) KeepRemnant(file File) error {
-	if err := f.put(f.path(file.Info)+remnantSuffix, file.Data); err != nil {
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.remnants = append(f.remnants, file.Info)
-	return nil
-}
-
-func (f *Folder) removeRemnants(of Info) (err error) {
-	var covered []Info
-	f.mu.Lock()
-	f.remnants = slices.DeleteFunc(f.remnants, func(part Info) bool {
-		within := of.Level == 0 && part.Shard == of.Shard && part.After >= of.After && part.Through <= of.Through
-		if within {
-			covered = append(covered, part)
-		}
-		return within
-	})
-	f.mu.Unlock()
-	for _, part := range covered {
-		err = errors.Join(err, f.remove(f.path(part)+remnantSuffix))
-	}
-	return err
-}
-
 // put writes a file durably, whole or not at all.
 func (f *Folder) put(path string, data []byte) error {
 	draft := f.fs.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
@@ -277,16 +249,20 @@ func (f *Folder) Verified(ctx context.Context, segment Info) (data []byte, _ err
 // open lends out the copy's file. If it is gone, or use finds it damaged, it no longer counts.
 func (f *Folder) open(segment Info, use func(Source) error) error {
 	if !f.Has(segment) {
-		return ErrNotHere
+		return f.openRemnant(segment, use)
 	}
 	file, err := f.handles.get(segment, func(segment Info) (vfs.File, error) { return f.fs.Open(f.path(segment)) })
 	if err == nil {
 		err = errors.Join(use(openFile{file}), file.Close())
 	}
-	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, env.ErrUnreadable) {
+	if isDamage(err) {
 		f.condemn(segment, err)
 	}
 	return err
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, env.ErrUnreadable)
 }
 
 func (f *Folder) condemn(segment Info, why error) {

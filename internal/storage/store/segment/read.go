@@ -28,8 +28,9 @@ const (
 type Reader struct {
 	Folder *Folder
 	// Users counts each loan, for whoever closes the folder. Only Feed needs it.
-	Users  *sync.WaitGroup
-	others atomic.Pointer[func(Info) []Source]
+	Users             *sync.WaitGroup
+	others            atomic.Pointer[func(Info) []Source]
+	remnantsElsewhere atomic.Pointer[func() []Remnant]
 
 	mu      sync.Mutex
 	footers map[Hash][]fence
@@ -154,6 +155,9 @@ func (r *Reader) Links(ctx context.Context, list List, subject string, after, th
 	j := &journal{Reader: r, codec: codecs.Get().(*codec), ctx: ctx, list: list, subject: subject, after: after, through: through, visit: visit}
 	defer codecs.Put(j.codec)
 	err := j.search(list.roots())
+	for !j.done() && j.readRemnants() && !j.done() {
+		err = j.search(list.roots())
+	}
 	if j.done() {
 		return !j.stopped, nil
 	}
