@@ -370,3 +370,34 @@ func TestAStoreThatIsSetAsideKeepsItsSegments(t *testing.T) {
 		load.Verify()
 	})
 }
+
+func TestALeaderReadsWhatAFollowerKeptOfALostSegment(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.Shards, cfg.LogBudget, cfg.SegmentBytes = 1, 16<<10, 4<<10 }
+		c := s.Found().Client()
+		save(t, c, "kept", precious)
+		time.Sleep(time.Minute)
+		follower := "s3"
+		require.NotEqual(t, follower, s.AwaitHealth().Shards[0].Leader)
+		require.NoError(t, s.Running[follower].Close())
+		s.Kill(follower)
+		for i := range 300 {
+			_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: noisy(i % 8), Command: "append.proto", Data: pb.Encode(
+				&tesselv1.Append{Events: []*tesselv1.Event{{Type: "noise", Data: make([]byte, 8<<10)}}})})
+			require.NoError(t, err)
+			time.Sleep(200 * time.Millisecond)
+		}
+		for _, server := range s.Servers() {
+			for _, info := range segmentsOn(t, s, server) {
+				if info.Level == 0 && info.After == 0 {
+					require.NoError(t, s.Disks[server].Remove(path.Join("/data/segments", info.Name())))
+				}
+			}
+		}
+		s.Start(follower)
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, count(nodetest.Events(t, c, precious), "kept"))
+	})
+}

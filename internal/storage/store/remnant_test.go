@@ -8,19 +8,41 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
-func TestWhatAReplicaKeptOfALostSegmentCanBeRead(t *testing.T) {
-	knownbug.Expect(t, "the remnant is not read")
+// withRemnant returns a replica that had three entries of a lost segment, and has taken a copy from some terms later.
+func withRemnant(t *testing.T, terms uint64) *rig {
 	r, follower, w := open(t, vfs.NewMem()), open(t, vfs.NewMem()), newWriter(job)
 	r.record(w, 3, 100)
 	follower.replay(r.log)
 	r.record(w, 2, 100)
 	r.sealAll()
+	later := r.Mark()
+	later.Index, later.Term = later.Index+1, later.Term+terms
+	_, err := r.Apply(nil, later)
+	require.NoError(t, err)
 	mark, content := r.export()
 	require.NoError(t, follower.Import(mark, bytes.NewReader(content)))
-	answer := follower.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, Limit: 3}))
-	require.Len(t, answer.GetJournal().GetEntries(), 3, "the remnant is not read: %v", answer.GetRefusal())
+	return follower
+}
+
+func TestWhatAReplicaKeptOfALostSegmentCanBeRead(t *testing.T) {
+	r := withRemnant(t, 1)
+	answer := r.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job}))
+	require.Len(t, answer.GetJournal().GetEntries(), 3, answer.GetRefusal())
+	require.NotNil(t, r.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, After: 3})).GetRefusal())
+
+	fed := 0
+	_, err := r.Feed(0, func([]byte, shard.Link) bool {
+		fed++
+		return fed < 3
+	})
+	require.NoError(t, err)
+	require.Equal(t, 3, fed)
+}
+
+func TestARemnantFromBeforeAForcedRecoveryIsNotRead(t *testing.T) {
+	require.NotNil(t, withRemnant(t, 1e9).Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, Limit: 3})).GetRefusal())
 }
