@@ -54,21 +54,23 @@ func (g *Group) preference() []NodeID {
 }
 
 // rank counts the voters that should campaign before this one.
-func (g *Group) rank() time.Duration {
+func (g *Group) rank(passedOver ...NodeID) time.Duration {
 	var rank time.Duration
 	for _, id := range g.preference() {
 		if id == g.self {
 			break
 		}
-		if id != g.election.lost && !g.engine.suspect(id) {
+		if id != g.election.lost && !g.engine.suspect(id) && !slices.Contains(passedOver, id) {
 			rank++
 		}
 	}
 	return rank
 }
 
+// planFirstElection leaves no turn to a voter that has restarted with a shorter log, since that may not campaign.
 func (g *Group) planFirstElection() {
-	g.election.campaignAt = g.engine.now + g.rank()*startTurn
+	behind := g.those(g.members.voters, g.restart.answers, func(r *report) bool { return r.recovering && r.end.before(g.log.end()) })
+	g.election.campaignAt = g.engine.now + g.rank(behind...)*startTurn
 }
 
 // planElection follows a change of leader or term.

@@ -38,6 +38,8 @@ type restart struct {
 	began, askAt time.Duration
 	sealing
 	consultation consultation
+	// listened says that it was listening at the last poll.
+	listened bool
 
 	// gainedAt is when the log last grew, to gained, or had a reason not to.
 	gained   point
@@ -69,6 +71,10 @@ func (g *Group) beginRestart() {
 
 func (g *Group) pollRestart() {
 	r := &g.restart
+	if r.listened && !g.listening() {
+		r.askAt = 0
+	}
+	r.listened = g.node == nil && g.listening()
 	if !r.recovering || g.engine.now < r.askAt {
 		return
 	}
@@ -263,6 +269,7 @@ func (g *Group) joinIfAnswered() {
 func (g *Group) checkFloor() {
 	r := &g.restart
 	if r.recovering && g.node != nil && !g.isShort(g.flushed) {
+		g.planFirstElection()
 		*r = restart{}
 		if g.log.emptied {
 			g.log.emptied = false
@@ -270,7 +277,6 @@ func (g *Group) checkFloor() {
 			g.refilledAt = g.log.written
 			g.afterFlush(nil)
 		}
-		g.planFirstElection()
 		g.published.stale = true
 	}
 }
