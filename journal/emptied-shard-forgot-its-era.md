@@ -6,3 +6,5 @@
 - **Fix.** Each batch carries the era of the site's map. A shard with no such row takes it from there, before the batch's commands.
 - **Cost.** 16 bytes in each batch of a restored site.
 - **Test.** `backup.TestAnEmptiedShardOfARestoredSiteSendsAndTakesMessages`.
+- **Across an upgrade.** A shard that version 3 had emptied takes its era at its first batch of version 4. A model's run on real processes showed messages lost before that upgrade, and none after it.
+  A site that the first release had restored, emptied after its upgrade, lost none either.

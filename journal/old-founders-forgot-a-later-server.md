@@ -14,5 +14,20 @@ proves a fork. The two sides then ignore each other. The side that forgot writes
 
 **Rejected.** Random terms would show a fork in each group, but only after the map had moved replicas and erased one side. Random ids in the map would need a bounded list of them.
 
-**What is left.** A fork is missed if the founders' clocks are behind the time of the joining, or if the later server is heard between a shard's first step and the control group's first map, which is about one election.
-Three old disks that knew every server ask them all, as before.
+## Clocks that were behind, and the first election
+
+Both were found by a reading of the code, and shown by tests of whole sites.
+
+- Founders whose clocks were behind the joining planned no map, and one that they did plan passed for an ancestor of the later server's. A map now lists the last 64 processes that planned one, and each
+  leader of the control group plans once. A map that lacks a server, and whose last planner is not at its place in that server's list, is a fork.
+- A shard could save before that map. A server that was heard in between saw no fork. Shards whose replicas restart together now go on listening, and so would ask it, until a running process has planned a map.
+  They wait 3 s at most, so that a stuck control group stops no shard.
+
+That wait made a test of twins fail: the control group's second voter left 300 ms to a first one that was behind, and could not campaign. Such a voter now gets no turn. Polling sooner, my first guess, was not enough.
+
+**Cost.** Up to 256 bytes in a presence, and one election of the control group before the shards' after a power cut.
+
+**Tests.** `node.TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot`, `node.TestFoundersSaveNoStepBeforeTheirMapCanShowAFork`.
+
+**What is left.** The times still decide if the two sides are over 64 planners or a forced recovery apart. The window before the first map remains if the control group takes over 3 s, and on sites with witnesses,
+where five disks must all be old. Three old disks that knew every server ask them all, as before.

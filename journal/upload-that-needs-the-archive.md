@@ -8,6 +8,7 @@
 
 **Cost.** One more flush on a tractor after each burst of steps.
 
-**Left.** A host's repeated step that asks for a lease still gets no result, since it may be saved. Its entry must have been passed by a snapshot and dropped between two sends, and only that host's commands wait.
+**A host's repeated step** got no result either, since it may be saved, and that host's other commands waited. It is now refused as `unknown`. The host tells its caller so and loads the subject again.
+Any other refusal would not do: a test showed the host running a request with no id a second time. That takes a snapshot, a seal and a drop between two sends, and was not shown on real processes.
 
-**Tests.** `edge.TestAnUploadThatNeedsTheArchiveHoldsUpOnlyItsTractor`, `edge.TestATractorThatHasSyncedStartsWithNoArchive`.
+**Tests.** `replica.TestARepeatedStepWhoseEntryCannotBeReadGetsAResult`, `host.TestAStepThatItsShardCannotJudgeIsNeitherRefusedNorRunAgain`, `edge.TestAnUploadThatNeedsTheArchiveHoldsUpOnlyItsTractor`, `edge.TestATractorThatHasSyncedStartsWithNoArchive`.
