@@ -190,6 +190,9 @@ func (f *Folder) put(path string, data []byte) error {
 
 func (f *Folder) write(path string, data []byte) error {
 	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if errors.Is(err, fs.ErrNotExist) && f.remake(err) == nil {
+		file, err = f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		return err
 	}
@@ -205,6 +208,19 @@ func (f *Folder) write(path string, data []byte) error {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
+}
+
+// remake makes the folder again after someone has removed it, unless the one above is gone too.
+func (f *Folder) remake(why error) error {
+	if _, err := f.fs.Stat(f.fs.PathDir(f.dir)); err != nil {
+		return err
+	}
+	for _, segment := range f.Matching(func(Info) bool { return true }) {
+		if _, err := f.fs.Stat(f.path(segment)); errors.Is(err, fs.ErrNotExist) {
+			f.condemn(segment, why)
+		}
+	}
+	return env.MakeDir(f.fs, f.dir, 0o755)
 }
 
 func (f *Folder) remove(path string) error {
