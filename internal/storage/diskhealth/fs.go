@@ -100,7 +100,9 @@ func (d *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 
 // OpenReadWrite implements vfs.FS.
 func (d *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return d.open(func() (vfs.File, error) { return marking(d.FS.OpenReadWrite(name, category, opts...)) })
+	return d.open(func() (vfs.File, error) {
+		return marking(func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, opts...) })
+	})
 }
 
 // ReuseForWrite implements vfs.FS.
