@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -30,4 +32,44 @@ func TestAFailedStoreKeepsTheTablesThatItsManifestMayName(t *testing.T) {
 	require.ErrorIs(t, <-r.fatals, syscall.EMFILE)
 	_ = r.store.Close()
 	require.EqualValues(t, 3, open(t, memory).position())
+}
+
+// Pebble would try again for ever, and only the end of the process would free the store.
+func TestAStoreClosesWhicheverWriteFindsNoRoom(t *testing.T) {
+	t.Parallel()
+	for last, failed := int64(0), true; failed; last++ {
+		memory, writes := vfs.NewCrashableMem(), new(atomic.Int64)
+		disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			ofFile := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpCreate
+			if ofFile && strings.HasPrefix(op.Path, dir+"/") && writes.Add(1) > last {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		source := open(t, vfs.NewMem())
+		source.record(newWriter(job), 3, 10)
+		mark, content := source.export()
+
+		durable := uint64(0)
+		store, err := openWithin(Config{FS: disk, Dir: dir, Site: "site"}, roomy)
+		if err == nil {
+			var s *Shard
+			if s, err = store.Shard(shardID); err == nil {
+				_, err = s.Apply(source.log[:1], markAt(1))
+				err = errors.Join(err, s.Flush(), s.Import(mark, bytes.NewReader(content)))
+				durable = s.Durable()
+			}
+			err = errors.Join(err, store.Drop(shardID+1), store.Close())
+		}
+		for again := 0; again < 2 && !errors.Is(err, ErrStuck); again++ {
+			if store, err = openWithin(Config{FS: disk, Dir: dir, Site: "site"}, roomy); err == nil {
+				err = store.Close()
+			}
+		}
+		require.NotErrorIs(t, err, ErrStuck, "after %d writes", last)
+		require.False(t, Damaged(err), "after %d writes: %v", last, err)
+		require.GreaterOrEqual(t, open(t, memory.CrashClone(vfs.CrashCloneCfg{})).Durable(), durable, "after %d writes", last)
+		require.GreaterOrEqual(t, open(t, memory).Durable(), durable, "after %d writes", last)
+		failed = writes.Load() > last
+	}
 }

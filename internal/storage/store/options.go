@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -64,25 +64,14 @@ func (s *Store) options() *pebble.Options {
 	return options
 }
 
-// openDatabase gives up on a Pebble that could not write its manifest, which would try for ever.
+// openDatabase fails if one of Pebble's writes did, of which Pebble knows nothing.
 func (s *Store) openDatabase(options *pebble.Options) (*pebble.DB, error) {
-	var db *pebble.DB
-	opened := make(chan error, 1)
-	go func() {
-		var err error
-		db, err = pebble.Open(s.config.Dir, options)
-		opened <- err
-	}()
-	for {
-		select {
-		case err := <-opened:
-			return db, err
-		case <-time.After(stuckWait):
-			if err := s.failure(); err != nil {
-				return nil, fmt.Errorf("%w: %w", ErrStuck, err)
-			}
-		}
+	db, err := pebble.Open(s.config.Dir, options)
+	failure := s.failure()
+	if err == nil && failure != nil {
+		_ = db.Close() // The failure says more.
 	}
+	return db, cmp.Or(failure, err)
 }
 
 // pebbleLog keeps Pebble from printing, and from ending the process.

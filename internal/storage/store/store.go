@@ -32,7 +32,7 @@ import (
 // ErrClosed is the error of a store that was closed, or of a shard that was dropped.
 var ErrClosed = errors.New("store: closed")
 
-// ErrStuck says that Open or Close gave up. Only the end of the process frees the store.
+// ErrStuck says that Close gave up. Only the end of the process frees the store.
 var ErrStuck = errors.New("store: left open, since a write is stuck")
 
 const (
