@@ -21,7 +21,7 @@ const (
 	// witnessPatience is how long a witness is waited for though it is silent.
 	witnessPatience = time.Second
 	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
-	listenTime = 200 * time.Millisecond
+	listenTime = 220 * time.Millisecond
 	// forkPatience bounds the wait for Config.HidesFork, so that no group needs another to go on.
 	forkPatience = 3 * time.Second
 )
