@@ -5,7 +5,7 @@ import "time"
 // A follower that is far behind would be sent all that it lacks at once, ahead of callers' steps.
 // So while its group saves without it, it gains on the others at a steady rate.
 const (
-	// catchUpRate is in bytes a second, and is shared out among a server's groups.
+	// catchUpRate is in bytes a second, and is shared out among a server's groups that have such a follower.
 	catchUpRate = 16 << 20
 	// farBehind is also the most that is sent in one go.
 	farBehind = 128 << 10
@@ -38,7 +38,7 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 	}
 	c, saved, now := &g.leading.catchUp, g.log.totalAt(g.applied.index), g.engine.now
 	if saved != c.saved {
-		earned := int64(saved-c.saved) + int64(min(now-c.savedAt, catchUpPause).Seconds()*catchUpRate)/int64(len(g.engine.groups))
+		earned := int64(saved-c.saved) + int64(min(now-c.savedAt, catchUpPause).Seconds()*catchUpRate)/g.engine.groupsCatchingUp()
 		// What was saved before it asked for the first time is no part of the allowance.
 		if now-c.savedAt >= catchUpPause {
 			earned, c.bytes = farBehind, 0
@@ -46,4 +46,17 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 		c.bytes, c.saved, c.savedAt = min(c.bytes, farBehind)+earned*max(behind, 1), saved, now
 	}
 	return c.bytes, keepingUp > 0 && now-c.savedAt < catchUpPause
+}
+
+// groupsCatchingUp is at least one. It is counted once for each poll.
+func (e *Engine) groupsCatchingUp() int64 {
+	if e.catchingUp == 0 || e.catchingUpAt != e.now {
+		e.catchingUp, e.catchingUpAt = 0, e.now
+		for _, g := range e.ordered {
+			if g.leads() && g.leading.catchUp.saved > 0 && e.now-g.leading.catchUp.savedAt < catchUpPause {
+				e.catchingUp++
+			}
+		}
+	}
+	return max(e.catchingUp, 1)
 }

@@ -9,8 +9,9 @@ import (
 
 func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
 	const size, missed = 32 << 10, 256
+	groups := 1
 	catchUp := func(meanwhile func(*cluster)) (took time.Duration) {
-		simulate(t, options{}, func(cl *cluster) {
+		simulate(t, options{groups: groups}, func(cl *cluster) {
 			cl.isolate(c)
 			cl.write(0, missed, size)
 			lacked := cl.status(a).Commit
@@ -36,6 +37,8 @@ func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
 		cl.node(a).propose(0, cl.nextValue(100))
 		time.Sleep(hop)
 	}), paced/3, "when the group cannot save without it")
+	groups = 4
+	require.InEpsilon(t, paced, catchUp(func(cl *cluster) { cl.write(0, 1, 100) }), 0.25, "beside groups that need no share")
 }
 
 func TestALeaderWhoseApplierIsStuckStillHandsOver(t *testing.T) {

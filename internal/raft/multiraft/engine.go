@@ -54,6 +54,9 @@ type Engine struct {
 	store  *store
 	outbox outbox
 	groups map[GroupID]*Group
+	// catchingUp is as in groupsCatchingUp, at catchingUpAt.
+	catchingUp   int64
+	catchingUpAt time.Duration
 	// ordered holds the groups that are running.
 	ordered []*Group
 	// active holds those that the next pass looks at, and flushing those that wait for the next flush to end.
