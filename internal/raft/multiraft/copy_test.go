@@ -255,7 +255,7 @@ func TestARefusedCopyIsToldWhy(t *testing.T) {
 	simulate(t, options{}, func(cl *cluster) {
 		offer := func(group GroupID, term uint64) error {
 			s := &chunkStream{raw: bufferStream{new(bytes.Buffer)}}
-			require.NoError(t, s.send(appendNumbers(nil, copyVersion, uint64(group), term, 0)))
+			require.NoError(t, s.send(appendNumbers(nil, copyVersion, uint64(group), term, 0, 0)))
 			return cl.node(c).engine.serveCopy(a, s)
 		}
 		require.ErrorContains(t, offer(1, 2), "no replica")
@@ -287,4 +287,52 @@ func TestCutOrAlteredStreamNeverReadsAsWhole(t *testing.T) {
 		_, err = read(altered)
 		require.Error(t, err)
 	}
+}
+
+func TestACopyThatIsArrivingOutlastsElections(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: 2 * maxChunk}, func(cl *cluster) {
+		cl.crash(c)
+		cl.write(0, 24, maxChunk/2)
+		cl.outgrow()
+		cl.start(c)
+		for round := 0; cl.node(c).machine(0).importCount() == 0; round++ {
+			require.Less(t, round, 10, "the copy starts over at each election")
+			time.Sleep(2 * time.Second)
+			cl.handOver([]NodeID{b, a}[round%2])
+		}
+		cl.converge()
+		require.Equal(t, 1, cl.node(c).machine(0).importCount())
+	})
+}
+
+func TestANewLeaderKeepsItsLogForAFormerLeadersCopy(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: 2 * maxChunk}, func(cl *cluster) {
+		cl.crash(c)
+		cl.write(0, 24, maxChunk/2)
+		cl.outgrow()
+		cl.start(c)
+		time.Sleep(2 * time.Second)
+		cl.node(b).on("export", func() error {
+			t.Error("the new leader makes a copy of its own")
+			return nil
+		})
+		cl.handOver(b)
+		cl.outgrow()
+		cl.converge()
+		require.Equal(t, 1, cl.node(c).machine(0).importCount())
+	})
+}
+
+func TestACopyFromAFormerLeaderEndsWithItsSender(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: 2 * maxChunk}, func(cl *cluster) {
+		cl.crash(c)
+		cl.write(0, 24, maxChunk/2)
+		cl.outgrow()
+		cl.start(c)
+		time.Sleep(2 * time.Second)
+		cl.handOver(b)
+		cl.isolate(a)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, cl.node(c).machine(0).importCount())
+	})
 }

@@ -79,9 +79,8 @@ type Group struct {
 	survey   *survey
 	// flushing and importing say that the machine is busy with those calls, or about to be.
 	flushing, importing bool
-	// source is the stream of the latest import, and sourceTerm the term that its sender led.
-	source     *chunkStream
-	sourceTerm uint64
+	// source is that of the latest import.
+	source *source
 }
 
 // peer is what a replica knows of another, beyond Raft's own record.
@@ -256,6 +255,7 @@ func (g *Group) poll(tick bool) {
 	g.applier.poll()
 	g.sendNotices()
 	g.pollRestart()
+	g.dropStaleCopy()
 	if g.node != nil {
 		g.pollElection(tick)
 		g.pollHandover(tick)

@@ -139,14 +139,19 @@ func (s *chunkStream) sendAll(r io.Reader) error {
 // chunkReader reads what sendAll sent.
 type chunkReader struct {
 	stream *chunkStream
-	rest   []byte
-	err    error
+	// came, if set, is called for each chunk.
+	came func()
+	rest []byte
+	err  error
 }
 
 func (r *chunkReader) Read(into []byte) (int, error) {
 	if len(r.rest) == 0 && r.err == nil {
 		if r.rest, r.err = r.stream.receive(); r.err == nil && len(r.rest) == 0 {
 			r.err = io.EOF
+		}
+		if r.came != nil {
+			r.came()
 		}
 	}
 	if r.err != nil {

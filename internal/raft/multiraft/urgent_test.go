@@ -75,6 +75,7 @@ func TestACopyForAGroupThatSavesKeepsToTheRateUnderANewLeader(t *testing.T) {
 	simulate(t, options{budget: smallBudget, copyRate: slowCopyRate}, func(cl *cluster) {
 		cl.crash(c)
 		cl.fillBulky()
+		cl.node(a).slow("exporting", 2*time.Second) // So none of the first copy arrives, and it is given up.
 		cl.start(c)
 		time.Sleep(time.Second)
 		began := time.Now()
