@@ -24,6 +24,7 @@ Both were found by a reading of the code, and shown by tests of whole sites.
   They wait 3 s at most, so that a stuck control group stops no shard.
 
 That wait made a test of twins fail: the control group's second voter left 300 ms to a first one that was behind, and could not campaign. Such a voter now gets no turn. Polling sooner, my first guess, was not enough.
+It also showed that 200 ms of listening covered a second dial only by the luck of the poll, so that is now 220 ms.
 
 **Cost.** Up to 256 bytes in a presence, and one election of the control group before the shards' after a power cut.
 
