@@ -137,13 +137,13 @@ func (g *Group) export(s *chunkStream) error {
 // ServeStream takes a stream that a peer's Transport dialled. It returns when
 // the stream is done with, and closes it.
 func (e *Engine) ServeStream(from NodeID, stream io.ReadWriteCloser) {
-	err := e.withStream(e.ctx, from, stream, func(s *chunkStream) error { return e.serveCopy(from, s) })
+	err := e.withStream(e.ctx, from, stream, e.serveCopy)
 	if err != nil && e.ctx.Err() == nil {
 		e.config.Log.Warn("could not take a copy", "from", from, "error", err)
 	}
 }
 
-func (e *Engine) serveCopy(from NodeID, s *chunkStream) error {
+func (e *Engine) serveCopy(s *chunkStream) error {
 	frame, err := s.receive()
 	if err != nil {
 		return err

@@ -256,7 +256,7 @@ func TestARefusedCopyIsToldWhy(t *testing.T) {
 		offer := func(group GroupID, term uint64) error {
 			s := &chunkStream{raw: bufferStream{new(bytes.Buffer)}}
 			require.NoError(t, s.send(appendNumbers(nil, copyVersion, uint64(group), term, 0, 0)))
-			return cl.node(c).engine.serveCopy(a, s)
+			return cl.node(c).engine.serveCopy(s)
 		}
 		require.ErrorContains(t, offer(1, 2), "no replica")
 		require.ErrorContains(t, offer(0, 1), "in term 2")
