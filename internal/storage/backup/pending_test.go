@@ -71,3 +71,18 @@ func TestACheckDoesNotFulfilAClaimWhoseRivalUsedTheKey(t *testing.T) {
 		require.Equal(t, inDoubt, y.commitments()["first"][0].State)
 	})
 }
+
+func TestAnEchoEndsThoughEachTimerHasANewName(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().send(named("a"), order{Rounds: true, After: 10 * time.Second, Job: "round"})
+		y.awaitState("round", fulfilled)
+		file := y.Backup()
+		y.Kill(y.Servers()...)
+		time.Sleep(15 * time.Second)
+
+		y.Restore(file)
+		time.Sleep(50 * time.Second)
+		require.Equal(t, 1, y.crane.started()["round"])
+		y.await("rounds lift again", func() bool { return y.crane.started()["round"] > 1 })
+	})
+}

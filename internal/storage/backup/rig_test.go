@@ -37,6 +37,10 @@ type order struct {
 	After time.Duration
 	// Timetable has it wait for the next of these times instead.
 	Timetable []time.Time
+	// Rounds has it do Job after each wait, for ever, by timers that are named for their times.
+	Rounds bool
+	// IfLate is the wait that a late timer begins instead.
+	IfLate *order
 	// Job is owed to the crane. Then follows if it is fulfilled, and Else if it is cancelled.
 	Job, Key   string
 	Then, Else *order
@@ -60,6 +64,11 @@ func defineClerk(name string) *clerk {
 			noted.Record(d, o.Note)
 		}
 		switch {
+		case o.IfLate != nil && d.Late():
+			c.obey.Schedule(d, "next", d.Now().Add(o.IfLate.After), *o.IfLate.Then)
+		case o.Rounds:
+			c.lift.Owe(d, order{Job: o.Job})
+			c.obey.Schedule(d, d.Now().Add(o.After).Format("150405"), d.Now().Add(o.After), *o)
 		case o.To != "":
 			c.obey.Tell(d, o.To, *o.Then)
 		case o.After > 0:
