@@ -24,11 +24,18 @@ func (d *Draft) rehearse() {
 	in := d.in
 	in.Now, in.NewID = shard.EarliestTime(&d.step.Entry).In(d.now.Location()), func() string { return "0" }
 	d.rehearseAs(&in)
+	if in.Late { // The earlier site may have been late too, or on time.
+		in.Late = false
+		d.rehearseAs(&in)
+	}
 }
 
 // rehearseAs keeps the shortest wait that it finds for each timer.
 func (d *Draft) rehearseAs(in *kind.Input) {
 	then, _ := d.outputFor(in) // If it fails, it has set none.
+	if in.Late != d.in.Late && d.didMore(&then) {
+		then.Timers = nil // Whatever their names, the late step's timers may be for the work that it missed.
+	}
 	for _, timer := range d.out.Timers {
 		if !isSet(timer) {
 			continue

@@ -86,3 +86,18 @@ func TestAnEchoEndsThoughEachTimerHasANewName(t *testing.T) {
 		y.await("rounds lift again", func() bool { return y.crane.started()["round"] > 1 })
 	})
 }
+
+func TestAnEchoThatIsLateStartsNothingTwice(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		nextSlot := &order{After: 100 * time.Second, Then: &order{Job: "job"}}
+		y.found().send(named("a"), order{After: 10 * time.Second, Then: &order{Job: "job", IfLate: nextSlot}})
+		file := y.Backup()
+		y.awaitStart("job")
+		time.Sleep(5 * time.Second)
+
+		y.Restore(file)
+		time.Sleep(2 * time.Minute)
+		y.requireNoRepeat()
+		require.True(t, y.awaitState("job", inDoubt).Reopened)
+	})
+}
