@@ -303,7 +303,8 @@ type Commitment struct {
 	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// If not 0, the action may have run between a backup and its restore, so only a harmless one is started. See Entry.
-	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
@@ -473,6 +474,13 @@ func (x *Commitment) GetWait() *Wait {
 func (x *Commitment) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *Commitment) GetEchoUntilUnixMs() int64 {
+	if x != nil {
+		return x.EchoUntilUnixMs
 	}
 	return 0
 }
@@ -1147,7 +1155,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x06\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\a\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1172,7 +1180,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
-	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1a\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1a\n" +
 	"\breopened\x18) \x01(\bR\breopened\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +

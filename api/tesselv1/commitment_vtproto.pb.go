@@ -47,6 +47,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Repeats = m.Repeats
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
+	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.Reopened = m.Reopened
 	r.PendingRuling = m.PendingRuling.CloneVT()
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
@@ -325,6 +326,13 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Reopened {
 		i--
@@ -1201,6 +1209,9 @@ func (m *Commitment) SizeVT() (n int) {
 	}
 	if m.Reopened {
 		n += 3
+	}
+	if m.EchoUntilUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2122,6 +2133,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reopened = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4165,6 +4195,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reopened = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

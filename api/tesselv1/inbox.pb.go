@@ -43,7 +43,8 @@ type InboxItem struct {
 	//	*InboxItem_HandlerRetry
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
-	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// Set if a tractor ran the request, at this position, while this copy waited. The copy then leaves without running.
 	AnsweredAt uint64 `protobuf:"varint,12,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
 	// Set if this is a parked item, back for another try: its id.
@@ -202,6 +203,13 @@ func (x *InboxItem) GetHandlerRetry() *HandlerRetry {
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *InboxItem) GetEchoUntilUnixMs() int64 {
+	if x != nil {
+		return x.EchoUntilUnixMs
 	}
 	return 0
 }
@@ -538,9 +546,10 @@ type SetTimer struct {
 	// The position of the entry that set it.
 	SetAt uint64 `protobuf:"varint,2,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
 	// As in Entry, for the step that handles it.
-	EchoMs        uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetTimer) Reset() {
@@ -590,6 +599,13 @@ func (x *SetTimer) GetSetAt() uint64 {
 func (x *SetTimer) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *SetTimer) GetEchoUntilUnixMs() int64 {
+	if x != nil {
+		return x.EchoUntilUnixMs
 	}
 	return 0
 }
@@ -1077,7 +1093,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe1\x05\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8f\x06\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1092,7 +1108,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEnded\x12)\n" +
 	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12>\n" +
 	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x12\x17\n" +
-	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12\x1f\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
 	"answeredAt\x12\x1b\n" +
 	"\tparked_id\x182 \x01(\x04R\bparkedId\x12,\n" +
@@ -1117,11 +1134,12 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"b\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\x90\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
-	"\aecho_ms\x18( \x01(\x04R\x06echoMs\"7\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\"7\n" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +

@@ -30,6 +30,7 @@ func (m *InboxItem) CloneVT() *InboxItem {
 	r := new(InboxItem)
 	r.Sequence = m.Sequence
 	r.EchoMs = m.EchoMs
+	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.AnsweredAt = m.AnsweredAt
 	r.ParkedId = m.ParkedId
 	r.Discard = m.Discard.CloneVT()
@@ -225,6 +226,7 @@ func (m *SetTimer) CloneVT() *SetTimer {
 	r.Timer = m.Timer.CloneVT()
 	r.SetAt = m.SetAt
 	r.EchoMs = m.EchoMs
+	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -435,6 +437,13 @@ func (m *InboxItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.EchoUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Refusable {
 		i--
@@ -953,6 +962,13 @@ func (m *SetTimer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.EchoMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMs))
 		i--
@@ -1443,6 +1459,9 @@ func (m *InboxItem) SizeVT() (n int) {
 	if m.Refusable {
 		n += 3
 	}
+	if m.EchoUntilUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1692,6 +1711,9 @@ func (m *SetTimer) SizeVT() (n int) {
 	}
 	if m.EchoMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
+	}
+	if m.EchoUntilUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2478,6 +2500,25 @@ func (m *InboxItem) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refusable = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3125,6 +3166,25 @@ func (m *SetTimer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4773,6 +4833,25 @@ func (m *InboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refusable = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5430,6 +5509,25 @@ func (m *SetTimer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

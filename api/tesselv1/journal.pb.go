@@ -102,6 +102,8 @@ type Entry struct {
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// When that site had stopped at the latest. So it took the step no sooner than echo_ms before this. Echoes of version 3 or earlier lack it.
+	EchoUntilUnixMs int64 `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// Set if the inbox item was not used up, but parked for another try. The step then has no request and no cause.
 	Parked *Parking `protobuf:"bytes,50,opt,name=parked,proto3" json:"parked,omitempty"`
 	// One of its events may be the journal's first of that type and version. From then on only a host that reads them is given the subject.
@@ -234,6 +236,13 @@ func (x *Entry) GetCause() *Cause {
 func (x *Entry) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *Entry) GetEchoUntilUnixMs() int64 {
+	if x != nil {
+		return x.EchoUntilUnixMs
 	}
 	return 0
 }
@@ -1080,7 +1089,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xe4\x04\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\x92\x05\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1096,7 +1105,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
 	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
 	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12\x17\n" +
-	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12*\n" +
+	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
 	"\bnew_form\x18M \x01(\bR\anewForm\"\\\n" +
 	"\fJournalEntry\x12&\n" +

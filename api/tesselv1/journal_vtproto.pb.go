@@ -38,6 +38,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.HandOver = m.HandOver.CloneVT()
 	r.Cause = m.Cause.CloneVT()
 	r.EchoMs = m.EchoMs
+	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.Parked = m.Parked.CloneVT()
 	r.NewForm = m.NewForm
 	if rhs := m.Events; rhs != nil {
@@ -377,6 +378,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.NewForm {
 		i--
@@ -1328,6 +1336,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.NewForm {
 		n += 3
 	}
+	if m.EchoUntilUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2105,6 +2116,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewForm = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4511,6 +4541,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NewForm = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

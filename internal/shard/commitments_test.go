@@ -228,7 +228,7 @@ func TestAHandOverReleasesNothing(t *testing.T) {
 }
 
 func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
-	at := &entry{Position: 7, Epoch: 2, Run: runA, EchoMs: 1}
+	at := &entry{Position: 7, Epoch: 2, Run: runA, EchoMs: 1, EchoUntilUnixMs: 2}
 	c := shard.Fold(nil, job, keyed("c", "k"), at)
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)

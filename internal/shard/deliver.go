@@ -85,10 +85,11 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 	before, in := h.LastSequence, intake{m: m, h: h}
 	for _, parcel := range front.Parcels {
 		if to.lacks(parcel) {
-			item := &tesselv1.InboxItem{EchoMs: m.echoOfParcel(parcel), Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
+			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
+			item.EchoMs, item.EchoUntilUnixMs = m.echoOfParcel(parcel).Fields()
 			if full = in.check(item); full != nil {
 				break
 			}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -11,6 +12,42 @@ import (
 // messages, timers and what handlers make of settlements. An echo starts only harmless actions.
 // Each carries for how long the earlier site may have run on after it, so a chain of timers ends.
 
+// Echo is the time in which an earlier site may have taken a step, and run on. The zero value is that of new work.
+type Echo struct {
+	MS uint64
+	// UntilUnixMS is when that time ends, or 0 if it comes from a version that did not say.
+	UntilUnixMS int64
+}
+
+type echoing interface {
+	GetEchoMs() uint64
+	GetEchoUntilUnixMs() int64
+}
+
+// EchoIn returns the echo of an entry, item, timer, commitment or parcel.
+func EchoIn(e echoing) Echo { return Echo{e.GetEchoMs(), e.GetEchoUntilUnixMs()} }
+
+// Join spans two echoes, since either site may have done the work.
+func (e Echo) Join(other Echo) Echo {
+	if e.MS == 0 || other.MS == 0 {
+		return cmp.Or(e.after(0), other.after(0))
+	}
+	until := max(e.UntilUnixMS, other.UntilUnixMS)
+	length := func(e Echo) uint64 { return e.MS + uint64(until-cmp.Or(e.UntilUnixMS, until)) }
+	return Echo{max(length(e), length(other)), until}
+}
+
+// after is what is left of an echo after a wait.
+func (e Echo) after(waitMS int64) Echo {
+	if e.MS -= min(e.MS, uint64(max(waitMS, 0))); e.MS == 0 {
+		return Echo{}
+	}
+	return e
+}
+
+// Fields returns the values for echo_ms and echo_until_unix_ms.
+func (e Echo) Fields() (ms uint64, untilUnixMS int64) { return e.MS, e.UntilUnixMS }
+
 // SetBy returns a timer as an entry sets it. The earlier site cannot have fired one that waits for longer than it ran on.
 func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	set := &tesselv1.SetTimer{Timer: timer, SetAt: entry.Position}
@@ -19,7 +56,7 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 		if timer.EarlierWaitMs > 0 {
 			wait = min(wait, int64(timer.EarlierWaitMs))
 		}
-		set.EchoMs = echoAfter(entry.EchoMs, wait)
+		set.EchoMs, set.EchoUntilUnixMs = EchoIn(entry).after(wait).Fields()
 	}
 	return set
 }
@@ -27,9 +64,12 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 // RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
 const RestoreSlack = time.Minute
 
-// EarliestTime is when the earlier site can first have taken the step of which an entry is the echo. A restored site's epochs
-// count on from the time of its restore. In a site that was never restored, the entry's own time has to stand for that.
+// EarliestTime is when the earlier site can first have taken the step of which an entry is the echo.
 func EarliestTime(entry *tesselv1.Entry) time.Time {
+	if entry.EchoUntilUnixMs != 0 {
+		return time.UnixMilli(entry.EchoUntilUnixMs - int64(entry.EchoMs))
+	}
+	// A restored site's epochs count on from the time of its restore. In any other, the entry's own time has to stand for that.
 	const mostPlainEpochs = 1 << 32
 	restored := entry.Time.AsTime()
 	if entry.Epoch > mostPlainEpochs {
@@ -38,17 +78,13 @@ func EarliestTime(entry *tesselv1.Entry) time.Time {
 	return restored.Add(RestoreSlack - time.Duration(entry.EchoMs)*time.Millisecond)
 }
 
-func echoAfter(echoMS uint64, waitMS int64) uint64 {
-	return echoMS - min(echoMS, uint64(max(waitMS, 0)))
-}
-
 // EchoOf is the echo of a step that tells a subject of a commitment as a change leaves it. An operator who rules that
 // the work was not done vouches that nothing followed from it, but the ruling behind a handler's retry may be from before the backup.
-func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) uint64 {
+func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) Echo {
 	if !change.GetHandlerRetried() && c.State == tesselv1.CommitmentState_CANCELLED && c.Settlement.GetBasis() == tesselv1.Basis_RULING {
-		return 0
+		return Echo{}
 	}
-	return c.EchoMs
+	return EchoIn(c)
 }
 
 // Concerns reports whether a report is on a commitment's present release, or says how an
@@ -99,7 +135,7 @@ func (d *draft) checkEcho() *tesselv1.Refusal {
 	}
 	for _, change := range d.entry.Commitments {
 		if change.GetSettle() != nil || change.GetOverdue() || change.GetHandlerRetried() {
-			least = max(least, EchoOf(d.commitments.find(change.Id).after.Commitment, change))
+			least = max(least, EchoOf(d.commitments.find(change.Id).after.Commitment, change).MS)
 		}
 	}
 	if d.entry.EchoMs < least {

@@ -24,15 +24,16 @@ func Fold(c *tesselv1.Commitment, owner string, change *tesselv1.CommitmentChang
 func fold(c *tesselv1.Commitment, release *tesselv1.Release, owner string, change *tesselv1.CommitmentChange, entry *tesselv1.Entry) {
 	if promise := change.GetOpen(); promise != nil {
 		*c = tesselv1.Commitment{
-			Subject:        owner,
-			Id:             change.Id,
-			State:          tesselv1.CommitmentState_OPEN,
-			Promise:        promise,
-			IdempotencyKey: subject.IdempotencyKey(owner, change.Id, promise.Key),
-			OpenedAt:       entry.Position,
-			AwaitingKey:    promise.Key != "",
-			EchoMs:         entry.EchoMs,
-			Reopened:       entry.EchoMs > 0,
+			Subject:         owner,
+			Id:              change.Id,
+			State:           tesselv1.CommitmentState_OPEN,
+			Promise:         promise,
+			IdempotencyKey:  subject.IdempotencyKey(owner, change.Id, promise.Key),
+			OpenedAt:        entry.Position,
+			AwaitingKey:     promise.Key != "",
+			EchoMs:          entry.EchoMs,
+			EchoUntilUnixMs: entry.EchoUntilUnixMs,
+			Reopened:        entry.EchoMs > 0,
 		}
 		return
 	}
@@ -97,6 +98,7 @@ func copyCommitment(to, c *tesselv1.Commitment) {
 		FreshKeys:       c.FreshKeys,
 		Repeats:         c.Repeats,
 		EchoMs:          c.EchoMs,
+		EchoUntilUnixMs: c.EchoUntilUnixMs,
 		Reopened:        c.Reopened,
 		NotBefore:       c.NotBefore,
 	}

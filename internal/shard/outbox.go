@@ -90,7 +90,7 @@ func (d *draft) send(kind byte, to string, index int, parcel *pb.Parcel) {
 
 func (d *draft) draftMessages() {
 	for i, message := range d.entry.Messages {
-		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs})
+		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs, EchoUntilUnixMs: d.entry.EchoUntilUnixMs})
 	}
 }
 

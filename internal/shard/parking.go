@@ -222,11 +222,11 @@ func (v *view) heldByFirstRelease(h *head) bool {
 }
 
 // echoParked marks all parked items, as they may have been decided after a backup. A timer's echo is in its own row.
-func (m *Machine) echoParked(echoMS uint64) {
+func (m *Machine) echoParked(again reecho) {
 	for _, subject := range m.subjectsIn(parkedTable.key()) {
 		for key, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(subject)) {
 			if row.Item.GetTimer() == nil {
-				row.Item.EchoMs = max(row.Item.EchoMs, echoMS)
+				row.Item.EchoMs, row.Item.EchoUntilUnixMs = again.of(row.Item)
 				m.write(rowKey(key), row)
 			}
 		}

@@ -133,10 +133,29 @@ const firstEra = 1
 // era is as in tesselv1.Routes.
 func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + firstEra }
 
-// echoOfParcel makes an echo of a message that the site may have handled before its restore.
-func (m *Machine) echoOfParcel(parcel *pb.Parcel) uint64 {
-	if parcel.FirstSentIn == 0 || parcel.FirstSentIn == m.era() {
-		return parcel.EchoMs
+// echoOfParcel makes an echo of a message that the site may have handled before one of its restores. It may also have handled
+// the message of which a parcel is the echo, and then have run on for longer than the sender's earlier site did.
+func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
+	resent := parcel.FirstSentIn != 0 && parcel.FirstSentIn != m.era()
+	if m.format < 4 {
+		if resent {
+			return Echo{MS: max(parcel.EchoMs, echoOfRestore(m.restored).MS, 1)}
+		}
+		return Echo{MS: parcel.EchoMs}
 	}
-	return max(parcel.EchoMs, uint64(m.restored.GetUntilUnixMs()-m.restored.GetTakenUnixMs()), 1)
+	echo := EchoIn(parcel)
+	if !resent && echo.MS == 0 {
+		return Echo{}
+	}
+	if resent {
+		echo = echo.Join(cmp.Or(echoOfRestore(m.restored), Echo{MS: 1}))
+	}
+	for _, r := range m.restores() {
+		if resent && parcel.FirstSentIn < r.EpochFloor+firstEra {
+			echo = echo.Join(echoOfRestore(r))
+		} else if r.TakenUnixMs < echo.UntilUnixMS && echo.UntilUnixMS < r.UntilUnixMs {
+			echo = echo.Join(Echo{1, r.UntilUnixMs})
+		}
+	}
+	return echo
 }

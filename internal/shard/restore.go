@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -35,24 +36,62 @@ func (m *Machine) recallRestoration(batch *pb.Batch) {
 	}
 }
 
+// mostEarlierRestores bounds the list of them. Those that are merged make echoes longer, never shorter.
+const mostEarlierRestores = 16
+
+// echoOfRestore is the echo of what was pending in a restore's backup.
+func echoOfRestore(r *pb.Restoration) Echo {
+	return Echo{uint64(r.GetUntilUnixMs() - r.GetTakenUnixMs()), r.GetUntilUnixMs()}
+}
+
+// restores lists those that the shard has been through, oldest first.
+func (m *Machine) restores() []*pb.Restoration {
+	if m.restored == nil {
+		return nil
+	}
+	last := &pb.Restoration{EpochFloor: m.restored.EpochFloor, TakenUnixMs: m.restored.TakenUnixMs, UntilUnixMs: m.restored.UntilUnixMs}
+	return append(slices.Clone(m.restored.Earlier), last)
+}
+
+// reecho gives the fields of pending work's echo after a restore.
+type reecho struct {
+	echo Echo
+	// earlierUntilUnixMS ends the echoes of the restore before, if they do not say.
+	earlierUntilUnixMS int64
+}
+
+func (r reecho) of(work echoing) (ms uint64, untilUnixMS int64) {
+	had := EchoIn(work)
+	had.UntilUnixMS = cmp.Or(had.UntilUnixMS, r.earlierUntilUnixMS)
+	return had.Join(r.echo).Fields()
+}
+
 // restore ends every run, and marks all pending work as an echo.
 func (m *Machine) restore(r *pb.Restoration) {
+	again := reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}
+	r = r.CloneVT()
+	if r.Earlier = m.restores(); len(r.Earlier) > mostEarlierRestores {
+		merged := r.Earlier[1].CloneVT()
+		merged.TakenUnixMs = min(merged.TakenUnixMs, r.Earlier[0].TakenUnixMs)
+		r.Earlier = slices.Replace(r.Earlier, 0, 2, merged)
+	}
 	m.setRestoration(r)
 	m.setArchived(r.Archived)
-	echoMS := uint64(r.UntilUnixMs - r.TakenUnixMs)
 	for _, subject := range m.subjectsIn(pendingTable.key()) {
-		m.echoPending(m.head(subject), echoMS)
+		m.echoPending(m.head(subject), again)
 		m.heads.endCommand()
 	}
-	m.echoRetries(echoMS)
-	m.echoParked(echoMS)
+	m.echoRetries(again)
+	m.echoParked(again)
 	for _, subject := range m.subjectsIn(queueTable.key()) {
-		m.echoOutbox(m.head(subject), echoMS)
+		m.echoOutbox(m.head(subject), again)
 		m.heads.endCommand()
 	}
 	for _, subject := range m.subjectsIn(timerTable.key()) {
 		for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(subject)) {
-			set.EchoMs = max(set.EchoMs, echoAfter(echoMS, set.Timer.Due.AsTime().UnixMilli()-r.TakenUnixMs))
+			fromDue := again
+			fromDue.echo = again.echo.after(set.Timer.Due.AsTime().UnixMilli() - r.TakenUnixMs)
+			set.EchoMs, set.EchoUntilUnixMs = fromDue.of(set)
 			m.write(rowKey(key), set)
 		}
 	}
@@ -91,12 +130,11 @@ func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) map[string]P {
 	return rows
 }
 
-// echoPending keeps a longer echo from an earlier restore, since either earlier site may have done the work.
-func (m *Machine) echoPending(h *head, echoMS uint64) {
+func (m *Machine) echoPending(h *head, again reecho) {
 	for key, item := range rowsUnder[tesselv1.InboxItem](m.view, inboxTable.of(h.subject)) {
 		// A timer's echo is in its own row, and a move runs no handler.
 		if item.GetTimer() == nil && item.GetMove() == nil {
-			item.EchoMs = max(item.EchoMs, echoMS)
+			item.EchoMs, item.EchoUntilUnixMs = again.of(item)
 			m.write(rowKey(key), item)
 		}
 	}
@@ -106,18 +144,18 @@ func (m *Machine) echoPending(h *head, echoMS uint64) {
 		return true
 	})
 	for _, row := range rows {
-		row.Commitment.EchoMs = max(row.Commitment.EchoMs, echoMS)
+		row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
 		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
 	}
 }
 
 // echoOutbox takes messages for other sites to have set out. Those know whether they have had them, or else that they have been restored too.
-func (m *Machine) echoOutbox(h *head, echoMS uint64) {
+func (m *Machine) echoOutbox(h *head, again reecho) {
 	for key, parcel := range rowsUnder[pb.Parcel](m.view, parcelTable.of(h.subject).tag(toSubject)) {
 		h.OutboxBytes -= int64(parcel.SizeVT())
 		switch q := queueAt([]byte(key)); {
 		case !q.abroad():
-			parcel.EchoMs = max(parcel.EchoMs, echoMS)
+			parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
 		case m.format >= 4:
 			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, m.site(SiteOf(q.to)).GetEra(), firstEra)
 		}

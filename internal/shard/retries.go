@@ -183,7 +183,7 @@ func retryKey(row *pb.CommitmentRow) rowKey {
 }
 
 // echoRetries marks the settled commitments whose handlers are yet to succeed, as they may have after a backup.
-func (m *Machine) echoRetries(echoMS uint64) {
+func (m *Machine) echoRetries(again reecho) {
 	keys := map[string]bool{}
 	m.scanUnder(retryTable.key().tag(retryAlarm), func(rest, _ []byte) bool {
 		subject, id := cutText(rest)
@@ -205,7 +205,7 @@ func (m *Machine) echoRetries(echoMS uint64) {
 	})
 	for key := range keys {
 		if row := read[pb.CommitmentRow](m.view, rowKey(key)); !isUnsettled(row) {
-			row.Commitment.EchoMs = max(row.Commitment.EchoMs, echoMS)
+			row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
 			m.write(rowKey(key), row)
 		}
 	}

@@ -258,7 +258,9 @@ type Restoration struct {
 	TakenUnixMs int64 `protobuf:"varint,2,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`
 	UntilUnixMs int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
 	// How many of the shard's first segments are in the restored site's archive.
-	Archived      uint64 `protobuf:"varint,170,opt,name=archived,proto3" json:"archived,omitempty"`
+	Archived uint64 `protobuf:"varint,170,opt,name=archived,proto3" json:"archived,omitempty"`
+	// In a shard's row: the restores that its backup descends from, oldest first. The first also stands for any before it.
+	Earlier       []*Restoration `protobuf:"bytes,240,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *Restoration) GetArchived() uint64 {
 		return x.Archived
 	}
 	return 0
+}
+
+func (x *Restoration) GetEarlier() []*Restoration {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // Command changes a shard. Senders repeat whatever goes unanswered, so each may be applied
@@ -1969,7 +1978,8 @@ type Parcel struct {
 	// The epoch floor of the sender's shard. A restore raises it, and so tells a position from its earlier use.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// As in tessel.v1.Entry, for the step that handles the message.
-	EchoMs uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs          uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// To another site: that site's era when the parcel first set out. It may have been taken then, and forgotten.
 	FirstSentIn uint64 `protobuf:"varint,170,opt,name=first_sent_in,json=firstSentIn,proto3" json:"first_sent_in,omitempty"`
 	// Rises when the sender's shard is forced to go on without saved steps, and so uses their positions again.
@@ -2066,6 +2076,13 @@ func (x *Parcel) GetEra() uint64 {
 func (x *Parcel) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *Parcel) GetEchoUntilUnixMs() int64 {
+	if x != nil {
+		return x.EchoUntilUnixMs
 	}
 	return 0
 }
@@ -2567,13 +2584,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +
-	"\f_most_alarms\"\x93\x01\n" +
+	"\f_most_alarms\"\xcb\x01\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
 	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\x12\x1b\n" +
-	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\"\x91\a\n" +
+	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\x126\n" +
+	"\aearlier\x18\xf0\x01 \x03(\v2\x1b.tessel.cluster.RestorationR\aearlier\"\x91\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -2702,7 +2720,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"from_floor\x18\x02 \x01(\x04R\tfromFloor\x12\x1d\n" +
 	"\n" +
-	"oldest_era\x18\x03 \x01(\x04R\toldestEra\"\x90\x02\n" +
+	"oldest_era\x18\x03 \x01(\x04R\toldestEra\"\xbe\x02\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -2710,7 +2728,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\tH\x00R\x05claim\x12\x1a\n" +
 	"\aunclaim\x18\x05 \x01(\tH\x00R\aunclaim\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x17\n" +
-	"\aecho_ms\x18) \x01(\x04R\x06echoMs\x12#\n" +
+	"\aecho_ms\x18) \x01(\x04R\x06echoMs\x12,\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12#\n" +
 	"\rfirst_sent_in\x18\xaa\x01 \x01(\x04R\vfirstSentIn\x12\x15\n" +
 	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leapsB\t\n" +
 	"\acontent\"\xd1\x01\n" +
@@ -2823,53 +2842,54 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
 	25, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
 	26, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
-	4,  // 4: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	6,  // 5: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	7,  // 6: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	11, // 7: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	12, // 8: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	14, // 9: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	15, // 10: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	21, // 11: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	27, // 12: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	5,  // 13: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	28, // 14: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	9,  // 15: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	29, // 16: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	13, // 17: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	23, // 18: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	10, // 19: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	30, // 20: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	31, // 21: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	32, // 22: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	31, // 23: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	33, // 24: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	10, // 25: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	8,  // 26: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	30, // 27: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	10, // 28: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	34, // 29: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	8,  // 30: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	20, // 31: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	18, // 32: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	17, // 33: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	16, // 34: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	20, // 35: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	35, // 36: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	36, // 37: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 38: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	30, // 39: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	37, // 40: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	21, // 41: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	16, // 42: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	38, // 43: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	26, // 44: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	19, // 45: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	2,  // 4: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
+	4,  // 5: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
+	6,  // 6: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	7,  // 7: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	11, // 8: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	12, // 9: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	14, // 10: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	15, // 11: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	21, // 12: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	27, // 13: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	5,  // 14: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	28, // 15: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	9,  // 16: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	29, // 17: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	13, // 18: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	23, // 19: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	10, // 20: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	30, // 21: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	31, // 22: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	32, // 23: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	31, // 24: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	33, // 25: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	10, // 26: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	8,  // 27: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	30, // 28: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	10, // 29: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	34, // 30: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	8,  // 31: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	20, // 32: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	18, // 33: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	17, // 34: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	16, // 35: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	20, // 36: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	35, // 37: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	36, // 38: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 39: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	30, // 40: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	37, // 41: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	21, // 42: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	16, // 43: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	38, // 44: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	26, // 45: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	19, // 46: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

@@ -63,8 +63,11 @@ func (d *Draft) HandBack(id string) {
 	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_HandBack{HandBack: true}})
 }
 
-// echo marks the step as one that may have been taken before a restore, unless ms is 0.
-func (d *Draft) echo(ms uint64) { d.step.Entry.EchoMs = max(d.step.Entry.EchoMs, ms) }
+// echo marks the step as one that may have been taken before a restore, unless the echo is zero.
+func (d *Draft) echo(e shard.Echo) {
+	entry := &d.step.Entry
+	entry.EchoMs, entry.EchoUntilUnixMs = shard.EchoIn(entry).Join(e).Fields()
+}
 
 // release releases c if it can start at once, or puts it in doubt if it may have run before a restore, and is not harmless. c may be nil.
 func (d *Draft) release(c *tesselv1.Commitment) {

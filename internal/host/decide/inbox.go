@@ -23,7 +23,7 @@ const (
 // Take decides an inbox item. needed is the commitment that the item needs, as it stands, and may be nil.
 func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	d.step.Entry.Takes = item.Sequence
-	d.echo(item.EchoMs)
+	d.echo(shard.EchoIn(item))
 	answeredAt, discard := item.AnsweredAt, item.Discard
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
@@ -88,7 +88,7 @@ func (d *Draft) fired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal) {
 		return
 	}
 	d.view.dropTimer(fired.Name)
-	d.echo(set.EchoMs)
+	d.echo(shard.EchoIn(set))
 	timer := set.Timer
 	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
 	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)

@@ -1,7 +1,9 @@
 package decide
 
 import (
+	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,16 +35,13 @@ func (d *Draft) rehearse() {
 // rehearseAs keeps the shortest wait that it finds for each timer.
 func (d *Draft) rehearseAs(in *kind.Input) {
 	then, _ := d.outputFor(in) // If it fails, it has set none.
-	if in.Late != d.in.Late && d.didMore(&then) {
-		then.Timers = nil // Whatever their names, the late step's timers may be for the work that it missed.
-	}
+	atOnce := doesMore(&then, &d.out)
 	for _, timer := range d.out.Timers {
 		if !isSet(timer) {
 			continue
 		}
-		// Where it set no such timer, it may have done the work at once.
 		wait := leastEarlierWait
-		if earlier := d.counterpart(timer, &then); earlier != nil {
+		if earlier := d.soonestFor(timer, then.Timers); earlier != nil && !atOnce {
 			wait = max(wait, earlier.Due.AsTime().Sub(in.Now))
 		}
 		if ms := uint64(wait.Milliseconds()); wait < timer.Due.AsTime().Sub(d.now) {
@@ -51,30 +50,36 @@ func (d *Draft) rehearseAs(in *kind.Input) {
 	}
 }
 
-// counterpart finds the timer that a rehearsal set in place of this one, if any. A name may be made from the time or an id,
-// so failing that it is the soonest with the same command and a name that only the rehearsal used.
-func (d *Draft) counterpart(timer *tesselv1.Timer, then *kind.Output) (soonest *tesselv1.Timer) {
-	if same := setUnder(timer.Name, then); same != nil || d.didMore(then) {
-		return same
-	}
-	for _, t := range then.Timers {
-		if isSet(t) && t.Command == timer.Command && setUnder(t.Name, &d.out) == nil && (soonest == nil || t.Due.AsTime().Before(soonest.Due.AsTime())) {
+// soonestFor returns the first to fire of a rehearsal's timers that may do this one's work, or nil.
+// Names and data may be made from the time, so that is any which the step has not set as well.
+func (d *Draft) soonestFor(timer *tesselv1.Timer, rehearsed []*tesselv1.Timer) (soonest *tesselv1.Timer) {
+	for _, t := range rehearsed {
+		isAnother := slices.ContainsFunc(d.out.Timers, func(other *tesselv1.Timer) bool {
+			return other != timer && isSet(other) && other.Name == t.Name && other.Command == t.Command && bytes.Equal(other.Data, t.Data)
+		})
+		if isSet(t) && !isAnother && (soonest == nil || t.Due.AsTime().Before(soonest.Due.AsTime())) {
 			soonest = t
 		}
 	}
 	return soonest
 }
 
-// didMore reports whether a rehearsal did work at once that the step may have left to a timer.
-func (d *Draft) didMore(then *kind.Output) bool {
-	return len(then.Opens) > len(d.out.Opens) || len(then.Messages) > len(d.out.Messages)
-}
-
-func setUnder(name string, out *kind.Output) *tesselv1.Timer {
-	if i := slices.IndexFunc(out.Timers, func(t *tesselv1.Timer) bool { return isSet(t) && t.Name == name }); i >= 0 {
-		return out.Timers[i]
+// doesMore reports whether a rehearsal owed or told anything that the step did not, and so may have left to a timer.
+// Payloads may hold the time, so they are not compared.
+func doesMore(then, now *kind.Output) bool {
+	type deed struct{ to, what string }
+	deeds := map[deed]int{}
+	count := func(out *kind.Output, by int) {
+		for _, open := range out.Opens {
+			deeds[deed{what: open.Promise.Action}] += by
+		}
+		for _, message := range out.Messages {
+			deeds[deed{message.To, message.Command}] += by
+		}
 	}
-	return nil
+	count(then, 1)
+	count(now, -1)
+	return slices.ContainsFunc(slices.Collect(maps.Values(deeds)), func(more int) bool { return more > 0 })
 }
 
 func (d *Draft) outputFor(in *kind.Input) (_ kind.Output, err error) {

@@ -101,3 +101,26 @@ func TestAnEchoThatIsLateStartsNothingTwice(t *testing.T) {
 		require.True(t, y.awaitState("job", inDoubt).Reopened)
 	})
 }
+
+func TestAnEchoGoesOnIfItsTimerHadAnotherUseAtTheEarlierSite(t *testing.T) {
+	job := &order{Job: "job"}
+	for name, early := range map[string]*order{
+		"the work was done at once":       job,
+		"the work had a timer of its own": {After: time.Second, Timer: "soon", Then: job},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, func(t *testing.T, y *yard) {
+				y.found().send(named("a"), order{After: 10 * time.Second, Then: &order{To: named("b"), Then: &order{
+					Cutoff: time.Now().Add(13 * time.Second), Early: &order{Also: early, After: time.Hour, Then: &order{Note: "idle"}},
+					After: 100 * time.Second, Then: job,
+				}}})
+				file := y.Backup()
+				y.awaitStart("job")
+				time.Sleep(5 * time.Second)
+
+				y.Restore(file)
+				y.requireReopenedAfter(2 * time.Minute)
+			})
+		})
+	}
+}

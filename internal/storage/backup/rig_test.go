@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -39,6 +40,11 @@ type order struct {
 	Timetable []time.Time
 	// Rounds has it do Job after each wait, for ever, by timers that are named for their times.
 	Rounds bool
+	// Early is followed instead before the time Cutoff, and Also is followed as well.
+	Cutoff      time.Time
+	Early, Also *order
+	// Timer names the timer of After.
+	Timer string
 	// IfLate is the wait that a late timer begins instead.
 	IfLate *order
 	// Job is owed to the crane. Then follows if it is fulfilled, and Else if it is cancelled.
@@ -56,13 +62,19 @@ type clerk struct {
 func defineClerk(name string) *clerk {
 	c := &clerk{Kind: tessel.Define[[]string](name)}
 	noted := tessel.Event(c.Kind, "noted", func(notes *[]string, note string) { *notes = append(*notes, note) })
-	follow := func(d *tessel.Decision, o *order) {
+	var follow func(*tessel.Decision, *order)
+	follow = func(d *tessel.Decision, o *order) {
 		if o == nil {
 			return
 		}
 		if o.Note != "" {
 			noted.Record(d, o.Note)
 		}
+		if d.Now().Before(o.Cutoff) {
+			follow(d, o.Early)
+			return
+		}
+		follow(d, o.Also)
 		switch {
 		case o.IfLate != nil && d.Late():
 			c.obey.Schedule(d, "next", d.Now().Add(o.IfLate.After), *o.IfLate.Then)
@@ -72,7 +84,7 @@ func defineClerk(name string) *clerk {
 		case o.To != "":
 			c.obey.Tell(d, o.To, *o.Then)
 		case o.After > 0:
-			c.obey.Schedule(d, "next", d.Now().Add(o.After), *o.Then)
+			c.obey.Schedule(d, cmp.Or(o.Timer, "next"), d.Now().Add(o.After), *o.Then)
 		case len(o.Timetable) > 0:
 			c.obey.Schedule(d, "next", o.Timetable[slices.IndexFunc(o.Timetable, d.Now().Before)], *o.Then)
 		case o.Key != "":
