@@ -68,9 +68,11 @@ func (r reecho) of(work echoing) (ms uint64, untilUnixMS int64) {
 
 // restore ends every run, and marks all pending work as an echo.
 func (m *Machine) restore(r *pb.Restoration) {
-	again := reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}
-	r = r.CloneVT()
-	if r.Earlier = m.restores(); len(r.Earlier) > mostEarlierRestores {
+	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}}
+	if r = r.CloneVT(); m.format >= 4 {
+		again, r.Earlier = reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}, m.restores()
+	}
+	if len(r.Earlier) > mostEarlierRestores {
 		merged := r.Earlier[1].CloneVT()
 		merged.TakenUnixMs = min(merged.TakenUnixMs, r.Earlier[0].TakenUnixMs)
 		r.Earlier = slices.Replace(r.Earlier, 0, 2, merged)
