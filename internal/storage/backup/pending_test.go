@@ -109,7 +109,7 @@ func TestAnEchoGoesOnIfItsTimerHadAnotherUseAtTheEarlierSite(t *testing.T) {
 		"the work had a timer of its own": {After: time.Second, Timer: "soon", Then: job},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inYard(t, func(t *testing.T, y *yard) {
+			inYard(t, func(_ *testing.T, y *yard) {
 				y.found().send(named("a"), order{After: 10 * time.Second, Then: &order{To: named("b"), Then: &order{
 					Cutoff: time.Now().Add(13 * time.Second), Early: &order{Also: early, After: time.Hour, Then: &order{Note: "idle"}},
 					After: 100 * time.Second, Then: job,

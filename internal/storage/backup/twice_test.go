@@ -22,7 +22,7 @@ func (y *yard) requireReopenedAfter(wait time.Duration) {
 }
 
 func TestAnEchoKeepsItsTimeThroughASecondRestore(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
+	inYard(t, func(_ *testing.T, y *yard) {
 		y.hosted = false
 		y.found().send(named("a"), *departing(20*time.Second, 5*time.Minute), tessel.Queue(time.Hour))
 		file := y.Backup()
@@ -41,7 +41,7 @@ func TestAnEchoKeepsItsTimeThroughASecondRestore(t *testing.T) {
 }
 
 func TestAnEchoKeepsItsTimeAtASiteThatIsRestoredLater(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
+	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.send(named("a"), order{After: 10 * time.Second, Then: &order{To: "quay/clerk/a", Then: departing(13*time.Second, 5*time.Minute)}})
 		first, second := y.Backup(), quay.Backup()
@@ -56,7 +56,7 @@ func TestAnEchoKeepsItsTimeAtASiteThatIsRestoredLater(t *testing.T) {
 }
 
 func TestAMessageThatIsSentAgainEchoesFromTheBackupThatForgotIt(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
+	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		file := y.Backup()
 		quay.send("quay/clerk/a", order{To: named("a"), Then: &order{After: 100 * time.Second, Then: &order{Job: "job"}}})
@@ -72,7 +72,7 @@ func TestAMessageThatIsSentAgainEchoesFromTheBackupThatForgotIt(t *testing.T) {
 }
 
 func TestAnEchoLastsForAsLongAsItsReceiversEarlierSiteRan(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
+	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.hosted = false
 		y.restart()
