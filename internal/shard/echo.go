@@ -70,7 +70,6 @@ func EarliestTime(entry *tesselv1.Entry) time.Time {
 		return time.UnixMilli(entry.EchoUntilUnixMs - int64(entry.EchoMs))
 	}
 	// A restored site's epochs count on from the time of its restore. In any other, the entry's own time has to stand for that.
-	const mostPlainEpochs = 1 << 32
 	restored := entry.Time.AsTime()
 	if entry.Epoch > mostPlainEpochs {
 		restored = time.UnixMilli(int64(entry.Epoch))

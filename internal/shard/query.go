@@ -142,10 +142,7 @@ func (v *view) entries(h *head, after uint64, room page, raw bool) (entries []*t
 }
 
 func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
-	journal, after := &tesselv1.JournalPage{Head: h.position}, q.After
-	if len(h.Eras) > 0 {
-		journal.RestoredAfter = new(h.Eras[0].After)
-	}
+	journal, after := &tesselv1.JournalPage{Head: h.position, RestoredAfter: v.restoredAfter(h, q)}, q.After
 	switch {
 	case q.FromHead:
 		after, journal.StartHash = h.position, slices.Clone(h.hash[:])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -195,6 +196,37 @@ func (m *Machine) noteEra(h *head, entry *tesselv1.Entry) {
 		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.Leaps})
 		h.Leaps = 0
 	}
+}
+
+// mostPlainEpochs is above any epoch of a site that was never restored, and below any that follows a restore.
+const mostPlainEpochs = 1 << 32
+
+// restoredAfter returns the last position from before the journal's first restore, or nil. Releases before
+// format 4 recorded none, so for a cursor that only this can vouch for it is found from the entries' epochs.
+func (v *view) restoredAfter(h *head, q *tesselv1.ReadJournalRequest) (after *uint64) {
+	if len(h.Eras) > 0 {
+		after = new(h.Eras[0].After)
+	}
+	bare := q.After > 0 && q.After <= h.position && len(q.AfterHash) == 0 && !q.FromHead && !q.AnyHistory
+	if !bare || h.Epoch <= mostPlainEpochs || after != nil && q.After > *after {
+		return after
+	}
+	followsRestore := func(position uint64) bool {
+		link, _ := v.linkAt(h, position, true)
+		return decode[tesselv1.Entry](link.Entry).Epoch > mostPlainEpochs
+	}
+	if !followsRestore(q.After) {
+		return after
+	}
+	return new(uint64(sort.Search(int(q.After), func(i int) bool { return followsRestore(uint64(i) + 1) })))
+}
+
+// erasOf takes all of a journal to be new since a restore that a release before format 4 made.
+func erasOf(row *pb.SubjectRow, floor uint64) []*pb.EraStart {
+	if len(row.Eras) == 0 && row.Epoch > floor {
+		return []*pb.EraStart{{Floor: floor}}
+	}
+	return row.Eras
 }
 
 func (m *Machine) predatesRestore(entry *tesselv1.Entry) bool {

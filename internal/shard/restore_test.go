@@ -160,3 +160,24 @@ func TestACensusChecksEveryChain(t *testing.T) {
 	require.Equal(t, []uint64{2, 3, 1, 1}, []uint64{sum.Subjects, sum.Entries, sum.Unsettled, sum.HighestEpoch})
 	require.ErrorContains(t, shard.Census(forged{r.tables}, sum, goOn), "entry 2 of")
 }
+
+func TestAReaderIsToldOfARestoreThatAnEarlierReleaseMade(t *testing.T) {
+	const era = 1_700_000_000_000
+	r := newRig(t)
+	inFormat3 := func(batch *pb.Batch) {
+		batch.Format = 3
+		r.apply(batch)
+	}
+	write := func(command *pb.Command) { inFormat3(st.Batch(r.clock, r.wall, command)) }
+	write(r.begin(job, runA))
+	write(r.step(job, &entry{}))
+	inFormat3(&pb.Batch{Restore: &pb.Restoration{EpochFloor: era, UntilUnixMs: ranOnMS}})
+	write(r.beginAt(job, era+1))
+	write(r.step(job, &entry{}))
+	r.ok(r.step(job, &entry{}))
+	for after := uint64(3); after <= 5; after++ {
+		page := r.Query(&pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: job, After: after}}}).GetJournal()
+		require.Equal(t, uint64(5), page.GetHead())
+		require.Equal(t, new(uint64(2)), page.RestoredAfter)
+	}
+}

@@ -42,7 +42,7 @@ func (v *view) envelope(q queue, unkept *pb.UnkeptRow) *pb.Parcels {
 	e := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, ToEra: v.site(SiteOf(q.to)).GetEra()}
 	e.Gap = unkept != nil && unkept.Era != e.ToEra
 	if e.FromFloor = v.restoration().GetEpochFloor(); e.FromFloor > 0 {
-		e.FromEras = v.subjectRow(q.from).Eras
+		e.FromEras = erasOf(v.subjectRow(q.from), e.FromFloor)
 	}
 	return e
 }
