@@ -6,6 +6,6 @@
 
 **Fix.** An object that is damaged and has no copy gets an empty one beside it, which goes once it is sound. A new leader's listing finds that, and so does a restore.
 
-**Left.** A restore still misses damage that nobody had found: reading every segment would make its time grow with the history. A segment with no copy still stops file and single backups, whose format has no way to say that one is left out.
+**Left.** A restore still misses damage that nobody had found: reading every segment would make its time grow with the history.
 
-**Tests.** `archiver.TestADamagedObjectIsStillReportedAfterARestartAndByARestore`. `archiver.TestARestoreNamesADamagedSegmentThatNoServerHadRead` and `archiver.TestASiteThatHasLostASegmentCanStillBeBackedUp` show what is left.
+**Tests.** `archiver.TestADamagedObjectIsStillReportedAfterARestartAndByARestore`. `archiver.TestARestoreNamesADamagedSegmentThatNoServerHadRead` shows what is left.

@@ -403,7 +403,9 @@ type BackupRequest struct {
 	// From a piece of a stream that broke off. Any server of the site goes on after that piece.
 	Resume []byte `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Write the backup to the site's archive. The pieces then hold no data.
-	ToArchive     bool `protobuf:"varint,3,opt,name=to_archive,json=toArchive,proto3" json:"to_archive,omitempty"`
+	ToArchive bool `protobuf:"varint,3,opt,name=to_archive,json=toArchive,proto3" json:"to_archive,omitempty"`
+	// Leave out segments that have no copy left, and name them. Otherwise such a one stops the backup.
+	AllowMissing  bool `protobuf:"varint,240,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *BackupRequest) GetToArchive() bool {
 	return false
 }
 
+func (x *BackupRequest) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
+	}
+	return false
+}
+
 type BackupPiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -468,9 +477,12 @@ type BackupPiece struct {
 	Name  string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Taken *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=taken,proto3" json:"taken,omitempty"`
 	// No stream can go on from the end of this piece, but one can from a later piece.
-	Continued     bool `protobuf:"varint,5,opt,name=continued,proto3" json:"continued,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Continued bool `protobuf:"varint,5,opt,name=continued,proto3" json:"continued,omitempty"`
+	// With name: how many segments the backup lacks, and the first few objects' names. A file says so itself.
+	MissingSegments uint64   `protobuf:"varint,240,opt,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
+	MissingObjects  []string `protobuf:"bytes,241,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupPiece) Reset() {
@@ -536,6 +548,20 @@ func (x *BackupPiece) GetContinued() bool {
 		return x.Continued
 	}
 	return false
+}
+
+func (x *BackupPiece) GetMissingSegments() uint64 {
+	if x != nil {
+		return x.MissingSegments
+	}
+	return 0
+}
+
+func (x *BackupPiece) GetMissingObjects() []string {
+	if x != nil {
+		return x.MissingObjects
+	}
+	return nil
 }
 
 type MoveSubjectRequest struct {
@@ -1577,18 +1603,21 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\twitnessed\x18\x05 \x01(\x04R\twitnessed\x12\x1c\n" +
 	"\tsurvivors\x18\x06 \x03(\tR\tsurvivors\x12\x16\n" +
 	"\x06forced\x18\a \x01(\bR\x06forced\x12\x1a\n" +
-	"\bobstacle\x18\b \x01(\tR\bobstacle\"l\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\"\x92\x01\n" +
 	"\rBackupRequest\x12$\n" +
 	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1d\n" +
 	"\n" +
-	"to_archive\x18\x03 \x01(\bR\ttoArchive\"\x9d\x01\n" +
+	"to_archive\x18\x03 \x01(\bR\ttoArchive\x12$\n" +
+	"\rallow_missing\x18\xf0\x01 \x01(\bR\fallowMissing\"\xf3\x01\n" +
 	"\vBackupPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x120\n" +
 	"\x05taken\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x1c\n" +
-	"\tcontinued\x18\x05 \x01(\bR\tcontinued\"\x88\x01\n" +
+	"\tcontinued\x18\x05 \x01(\bR\tcontinued\x12*\n" +
+	"\x10missing_segments\x18\xf0\x01 \x01(\x04R\x0fmissingSegments\x12(\n" +
+	"\x0fmissing_objects\x18\xf1\x01 \x03(\tR\x0emissingObjects\"\x88\x01\n" +
 	"\x12MoveSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\"\n" +

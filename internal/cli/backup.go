@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -55,8 +56,16 @@ func takeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return emit(r, summary, render.Backup)
+		return emitBackup(r, summary)
 	})
+}
+
+// emitBackup fails for a backup with gaps, unless it has just been restored.
+func emitBackup(r *remote, summary *pb.BackupSummary) error {
+	if err := emit(r, summary, render.Backup); err != nil || summary.MissingSegments == 0 || summary.EpochFloor > 0 {
+		return err
+	}
+	return fmt.Errorf("the backup can be restored, but lacks %d segments that had no copy left", summary.MissingSegments)
 }
 
 // openCatalog finds a site's backups in the archive at an address.
@@ -89,7 +98,7 @@ func readCommand(cmd *cobra.Command, catalog openCatalog, use func(context.Conte
 			if err := use(ctx, reader); err != nil {
 				return err
 			}
-			return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, reader.Summary, render.Backup)
+			return emitBackup(&remote{json: *asJSON, out: cmd.OutOrStdout()}, reader.Summary)
 		}
 		if archive.IsAddress(args[0]) {
 			backups, err := catalog(ctx, args[0])

@@ -78,7 +78,18 @@ func (g *groups) archive() archive.Store {
 
 func (g *groups) readSegment(ctx context.Context, info segment.Info) ([]byte, error) {
 	file, err := g.state.Fetch(ctx, info)
+	// The archive is asked last, since a server drops its copy only once that has one.
+	if err != nil && g.history.NoServerHas(ctx, info) && (g.archiver == nil || archive.IsBad(g.archiver.Check(ctx, info))) {
+		err = fmt.Errorf("%w: %w", segment.ErrLost, err)
+	}
 	return file.Data, err
+}
+
+func (g *groups) uploaded(shard uint32) uint64 {
+	if g.archiver == nil {
+		return 0
+	}
+	return g.archiver.Uploaded(shard)
 }
 
 // keepArchive sets the archive's work going, if there is one.

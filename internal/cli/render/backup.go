@@ -24,6 +24,8 @@ func Backup(b *pb.BackupSummary) string {
 		chains := "with their history in the archive"
 		if b.Verified {
 			chains = "with every hash chain whole"
+		} else if b.MissingSegments > 0 {
+			chains = "with gaps in their history"
 		}
 		s.add("journals", fmt.Sprintf("%d entries of %d subjects, %s", b.Entries, b.Subjects, chains))
 		s.add("unsettled", fmt.Sprintf("%d commitments", b.Unsettled))
@@ -34,10 +36,12 @@ func Backup(b *pb.BackupSummary) string {
 			lost = append(lost, fmt.Sprintf("that is at least %d entries, since the site is known to have run until %s", b.LostEntries, moment(b.KnownUntil)))
 		}
 		s.add("lost", lost...)
-		if b.MissingSegments > 0 {
-			missing := fmt.Sprintf("%d segments of the history are not whole in the archive; their entries cannot be read until they are put back", b.MissingSegments)
-			s.add("missing", append([]string{missing}, list(b.MissingObjects, uint32(b.MissingSegments), Text)...)...)
-		}
+	}
+	if b.MissingSegments > 0 {
+		missing := fmt.Sprintf("%d segments of the history are lost or damaged; their entries cannot be read until they are put back", b.MissingSegments)
+		s.add("missing", append([]string{missing}, list(b.MissingObjects, uint32(b.MissingSegments), Text)...)...)
+	}
+	if b.EpochFloor > 0 {
 		s.add("epochs", fmt.Sprintf("go on above %d", b.EpochFloor))
 		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt")
 	}

@@ -623,10 +623,12 @@ func (x *ShardReport) GetArchived() uint64 {
 
 // SegmentPart is a part of the file of a sealed segment.
 type SegmentPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// It has no copy left, so no more of it follows.
+	Lost          bool `protobuf:"varint,240,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +682,13 @@ func (x *SegmentPart) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *SegmentPart) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // BackupProgress is all that a server needs to go on with a backup that another began.
@@ -975,7 +984,7 @@ type BackupSummary struct {
 	// The site is known to have run until this later time, and to have saved this many entries that the backup lacks.
 	KnownUntil  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=known_until,json=knownUntil,proto3" json:"known_until,omitempty"`
 	LostEntries uint64                 `protobuf:"varint,14,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
-	// After a restore that leaves the history in the archive: how many of its segments are not there, or have the wrong size, and the first few objects' names.
+	// How many segments the backup lacks, and the first few names.
 	MissingSegments uint64   `protobuf:"varint,15,opt,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	MissingObjects  []string `protobuf:"bytes,16,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1375,11 +1384,12 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
-	"\barchived\x18\x04 \x01(\x04R\barchived\"M\n" +
+	"\barchived\x18\x04 \x01(\x04R\barchived\"b\n" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd8\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x13\n" +
+	"\x04lost\x18\xf0\x01 \x01(\bR\x04lost\"\xd8\x03\n" +
 	"\x0eBackupProgress\x12\x17\n" +
 	"\asite_id\x18\x01 \x01(\x06R\x06siteId\x12\"\n" +
 	"\rbegan_unix_ms\x18\x02 \x01(\x03R\vbeganUnixMs\x12\x1a\n" +

@@ -61,7 +61,9 @@ type Archiver struct {
 	// surveys has nil for a shard with no replica here.
 	surveys []atomic.Pointer[survey]
 	// own has what this server has itself read back from the archive, which a shard's log may not count yet.
-	own      []atomic.Pointer[prefix]
+	own []atomic.Pointer[prefix]
+	// passed has the same, but goes on past segments that are lost. No log counts those, so nothing is given up for them.
+	passed   []atomic.Pointer[prefix]
 	underWay *semaphore.Weighted
 
 	mu sync.Mutex
@@ -92,7 +94,7 @@ type failure struct {
 func New(cfg Config) *Archiver {
 	a := &Archiver{
 		Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), own: make([]atomic.Pointer[prefix], cfg.Shards),
-		underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{},
+		passed: make([]atomic.Pointer[prefix], cfg.Shards), underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{},
 	}
 	a.marked = &marked{Store: cfg.Store, owner: a}
 	a.Store = a.marked

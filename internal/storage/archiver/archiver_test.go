@@ -343,8 +343,15 @@ func TestABackupToTheArchiveAddsTheSegmentsThatItLost(t *testing.T) {
 		s.requireArchived(kept)
 
 		require.NoError(t, s.archive.Delete(t.Context(), folder+"/"+archivetest.Names(t, s.archive, folder)[0]))
-		_, err = backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
-		require.ErrorContains(t, err, "missing", "no copy of the oldest segment is left")
+		taken, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, taken.MissingSegments, "no copy of the oldest segment is left")
+
+		pieces, err := s.client.Admin().Backup(t.Context(), &tesselv1.BackupRequest{ToArchive: true})
+		for err == nil {
+			_, err = pieces.Recv()
+		}
+		require.ErrorContains(t, err, "missing", "a caller that cannot be told is refused")
 	})
 }
 

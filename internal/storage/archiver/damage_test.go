@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -37,6 +39,9 @@ func TestADamagedObjectIsStillReportedAfterARestartAndByARestore(t *testing.T) {
 		_, err = s.read()
 		require.Error(t, err)
 		time.Sleep(10 * time.Second)
+		taken, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		require.Equal(t, []string{name}, taken.MissingObjects)
 		s.restart()
 		time.Sleep(8 * time.Second)
 		require.NotZero(t, s.Await("a status", func(*tesselv1.SiteStatus) bool { return true }).Archive.BadObjects)
@@ -75,11 +80,73 @@ func TestARestoreNamesADamagedSegmentThatNoServerHadRead(t *testing.T) {
 	})
 }
 
+// restoreWithout replaces the site from a backup that lacks one segment, and requires that the rest is there.
+func (s *site) restoreWithout(name string, from *backup.Reader) {
+	s.T.Helper()
+	s.Kill(s.Servers()...)
+	clear(s.Disks)
+	require.NoError(s.T, s.TryRestoreFrom("s1", from))
+	require.Equal(s.T, []string{name}, from.Summary.MissingObjects)
+	s.Start("s1", "s2", "s3")
+	time.Sleep(30 * time.Second)
+	s.client = s.Client()
+	s.write(subjects)
+	for i := range subjects {
+		page, err := s.client.API().ReadJournal(s.T.Context(), &tesselv1.ReadJournalRequest{Subject: subject(i), After: 10, AnyHistory: true})
+		require.NoError(s.T, err)
+		require.NotEmpty(s.T, page.Entries)
+		require.Greater(s.T, page.Head, uint64(s.events/subjects-1))
+	}
+}
+
 func TestASiteThatHasLostASegmentCanStillBeBackedUp(t *testing.T) {
-	knownbug.Expect(t, "one lost segment stopped the backup")
+	onSite(t, limit, func(t *testing.T, s *site) {
+		name := s.dropOldest()
+		require.NoError(t, s.archive.Delete(t.Context(), name))
+		taken, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+		require.NoError(t, err, "one lost segment stopped the backup")
+		require.Equal(t, []string{name}, taken.MissingObjects)
+
+		from, err := backup.Open(t.Context(), bytes.NewReader(s.Backup()))
+		require.NoError(t, err)
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Archive, cfg.LocalHistoryBytes = nil, 0 }
+		s.restoreWithout(name, from)
+	})
+}
+
+func TestABackupLeavesOutNoSegmentThatAnAbsentServerMayHave(t *testing.T) {
 	onSite(t, limit, func(t *testing.T, s *site) {
 		require.NoError(t, s.archive.Delete(t.Context(), s.dropOldest()))
+		s.Kill("s3")
 		_, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
-		require.NoError(t, err, "one lost segment stopped the backup")
+		require.ErrorContains(t, err, "no server could supply it")
+	})
+}
+
+func TestTheContinuousBackupGoesOnPastASegmentThatWasLostBeforeItsUpload(t *testing.T) {
+	onSite(t, 0, func(t *testing.T, s *site) {
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Archive = nil }
+		s.restart()
+		s.write(100)
+		time.Sleep(time.Minute)
+		kept, _ := s.local("s1")
+		servers := s.Servers()
+		s.Kill(servers...)
+		for _, server := range servers {
+			require.NoError(t, s.Disks[server].Remove("/data/segments/"+kept[0].Name()))
+		}
+		s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.ContinuousBackup = true }
+		s.Start(servers...)
+		s.write(10)
+		written := time.Now()
+		s.Await("a backup", func(status *tesselv1.SiteStatus) bool { return status.Archive.GetBackedUp().AsTime().After(written) })
+		s.awaitProblem("no copy is left")
+
+		from, err := backup.Catalog{Store: s.archive, Cluster: "test", Site: s.Name}.Open(t.Context(), "")
+		require.NoError(t, err)
+		defer from.Close()
+		s.restoreWithout(folder+"/"+kept[0].Name(), from)
 	})
 }

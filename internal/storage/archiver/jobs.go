@@ -62,8 +62,26 @@ func (a *Archiver) upload(ctx context.Context) error {
 			// A shard that cannot save is no fault of the archive's, and the status says so already.
 			_ = a.Record(ctx, shard, uint64(count))
 		}
+		if errors.Is(err, segment.ErrLost) {
+			return cmp.Or(a.uploadPast(ctx, shard, s.all, count), err)
+		}
 		return err
 	})
+}
+
+// uploadPast goes on behind a lost segment, so that backups can.
+func (a *Archiver) uploadPast(ctx context.Context, shard uint32, all []segment.Info, lost int) error {
+	first := max(lost, a.passed[shard].Load().within(all))
+	done, err := a.leading(ctx, all[first:], func(ctx context.Context, info segment.Info) error {
+		if err := a.put(ctx, info); !errors.Is(err, segment.ErrLost) {
+			return err
+		}
+		return nil
+	})
+	if len(done) > 0 {
+		a.passed[shard].Store(&prefix{first + len(done), done[len(done)-1]})
+	}
+	return err
 }
 
 // leading works on a turn's segments at once, so that a slow archive is not waited for once for each.

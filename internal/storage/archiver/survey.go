@@ -30,11 +30,23 @@ type prefix struct {
 
 // archived counts the first of a shard's segments that are known to be in the archive.
 func (a *Archiver) archived(shard uint32, state *store.Shard, all []segment.Info) int {
-	count := int(min(state.Archived(), uint64(len(all))))
-	if own := a.own[shard].Load(); own != nil && own.count <= len(all) && all[own.count-1] == own.last {
-		return max(count, own.count)
+	return max(int(min(state.Archived(), uint64(len(all)))), a.own[shard].Load().within(all))
+}
+
+// within is the prefix's length, or 0 if it is nil or of another history.
+func (p *prefix) within(all []segment.Info) int {
+	if p != nil && p.count <= len(all) && all[p.count-1] == p.last {
+		return p.count
 	}
-	return count
+	return 0
+}
+
+// Uploaded counts the first of a shard's segments that this server has found to be either in the archive or lost. It is 0 unless one is lost.
+func (a *Archiver) Uploaded(shard uint32) uint64 {
+	if s := a.surveys[shard].Load(); s != nil {
+		return uint64(a.passed[shard].Load().within(s.all))
+	}
+	return 0
 }
 
 func (a *Archiver) surveyAll() {

@@ -14,13 +14,14 @@ import (
 )
 
 // Download asks a server for a backup, and checks that what it writes is whole. patience bounds the wait for the first server.
+// The summary names any segments that were lost before.
 func Download(ctx context.Context, admin tesselv1.AdminClient, patience time.Duration, mibPerSecond uint32, to io.Writer) (*pb.BackupSummary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	r, w := io.Pipe()
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		w.CloseWithError(follow(ctx, admin, patience, &tesselv1.BackupRequest{MibPerSecond: mibPerSecond}, func(piece *tesselv1.BackupPiece) error {
+		w.CloseWithError(follow(ctx, admin, patience, &tesselv1.BackupRequest{MibPerSecond: mibPerSecond, AllowMissing: true}, func(piece *tesselv1.BackupPiece) error {
 			_, err := w.Write(piece.Data)
 			return err
 		}))
@@ -37,10 +38,11 @@ func Download(ctx context.Context, admin tesselv1.AdminClient, patience time.Dur
 	return taken.Summary, taken.Skim()
 }
 
-// TakeToArchive has a site back itself up to its archive.
+// TakeToArchive has a site back itself up to its archive. The summary is as for Download.
 func TakeToArchive(ctx context.Context, admin tesselv1.AdminClient, patience time.Duration, mibPerSecond uint32) (*pb.BackupSummary, error) {
 	summary := new(pb.BackupSummary)
-	return summary, follow(ctx, admin, patience, &tesselv1.BackupRequest{MibPerSecond: mibPerSecond, ToArchive: true}, func(piece *tesselv1.BackupPiece) error {
+	return summary, follow(ctx, admin, patience, &tesselv1.BackupRequest{MibPerSecond: mibPerSecond, AllowMissing: true, ToArchive: true}, func(piece *tesselv1.BackupPiece) error {
+		summary.MissingSegments, summary.MissingObjects = piece.MissingSegments, piece.MissingObjects
 		if summary.Name, summary.Taken = piece.Name, piece.Taken; len(piece.Data) > 0 {
 			return errors.New("the server is too old to back up to an archive")
 		}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/storage/archiver"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 )
@@ -46,8 +47,12 @@ func (r *Reader) noteMissing(ctx context.Context, restored *store.Store) error {
 		return err
 	}
 	for _, names := range missing {
-		r.Summary.MissingSegments += uint64(len(names))
-		r.Summary.MissingObjects = append(r.Summary.MissingObjects, names[:min(len(names), mostMissingNamed-len(r.Summary.MissingObjects))]...)
+		addMissing(r.Summary, names...)
 	}
 	return nil
+}
+
+func addMissing(to *pb.BackupSummary, names ...string) {
+	to.MissingSegments += uint64(len(names))
+	to.MissingObjects = append(to.MissingObjects, names[:min(len(names), mostMissingNamed-len(to.MissingObjects))]...)
 }

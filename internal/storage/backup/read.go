@@ -100,7 +100,7 @@ func (r *Reader) untilCut(use func(*pb.BackupRecord) error) (*pb.Cut, error) {
 	}
 }
 
-// nextSegment reads one from a file, unchecked.
+// nextSegment reads one from a file, unchecked. One that the file lacks has no data, and goes in the summary.
 func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 	for data == nil || int64(len(data)) < info.Bytes {
 		record, err := r.next()
@@ -109,7 +109,13 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 		}
 		part := record.GetSegment()
 		named, ok := segment.ParseName(part.GetName())
-		if !ok || data != nil && named != info || part.Offset != int64(len(data)) || len(part.Data) == 0 {
+		switch {
+		case !ok || data != nil && named != info:
+			return info, nil, errOutOfOrder
+		case part.Lost:
+			addMissing(r.Summary, archiver.Segments{Site: r.Summary.Site}.Name(named))
+			return named, nil, nil
+		case part.Offset != int64(len(data)) || len(part.Data) == 0:
 			return info, nil, errOutOfOrder
 		}
 		info, data = named, append(data, part.Data...)
@@ -139,7 +145,7 @@ func (r *Reader) eachSegment(ctx context.Context, listed []segment.Info, inFile 
 		case err != nil, i >= uint64(len(listed)):
 		case info != listed[i]:
 			err = errOutOfOrder
-		default:
+		case data != nil:
 			if err = info.Check(data); err == nil {
 				err = use(info, data)
 			}
@@ -213,13 +219,17 @@ func (r *Reader) Verify(ctx context.Context, scratch *store.Store) error {
 // unpack fills an empty store, and calls done for each shard in turn. With an archive, the segments go there unless they come
 // from it. Their hashes then vouch for them, and the chains are not read, so that the time does not grow with the history.
 func (r *Reader) unpack(ctx context.Context, into *store.Store, to archive.Store, done func(id uint32) error) error {
-	r.Summary.Verified = to == nil || len(r.copies) > 0
+	verifies := to == nil || len(r.copies) > 0
+	defer func() { r.Summary.Verified = verifies && r.Summary.MissingSegments == 0 }()
 	finish := func(id uint32, fill func(*store.Shard) error) error {
+		missing := r.Summary.MissingSegments
 		state, err := into.Shard(id)
 		if err == nil {
 			err = fill(state)
 		}
 		if err == nil {
+			// A shard with a gap has only its segments' hashes to vouch for it.
+			r.Summary.Verified = verifies && r.Summary.MissingSegments == missing
 			err = state.Inspect(func(tables shard.Reader) error { return shard.Census(tables, r.Summary, ctx.Err) })
 		}
 		if err != nil {

@@ -29,6 +29,7 @@ const followerTime = 2 * time.Second
 // source is one server's end of a stream from one that takes a backup. Each order and report is a section.
 type source struct {
 	replicas   *replica.Set
+	uploaded   func(shard uint32) uint64
 	in         *frameReader
 	out        *frameWriter
 	compressor *zstd.Encoder
@@ -47,7 +48,7 @@ func (s *Service) Serve(conn io.ReadWriteCloser) {
 func (s *Service) serve(ctx context.Context, conn io.ReadWriteCloser) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	src := &source{replicas: s.Replicas, in: newFrameReader(conn), out: newFrameWriter(conn), compressor: newCompressor()}
+	src := &source{replicas: s.Replicas, uploaded: s.Uploaded, in: newFrameReader(conn), out: newFrameWriter(conn), compressor: newCompressor()}
 	defer func() {
 		cancel()
 		_ = src.resume(ctx) // Nobody asks whether the holds lasted.
@@ -85,7 +86,7 @@ func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupR
 	case pb.BackupOrder_HOLD:
 		return report, src.hold(replicas, min(time.Duration(order.HoldMs)*time.Millisecond, holdTimes.Last))
 	case pb.BackupOrder_PIN, pb.BackupOrder_REPORT:
-		return describe(ctx, replicas)
+		return src.describe(ctx, order.Shards, replicas)
 	case pb.BackupOrder_RESUME:
 		return report, src.resume(ctx)
 	case pb.BackupOrder_SEND_STATE:
@@ -126,7 +127,7 @@ func (src *source) resume(ctx context.Context) error {
 }
 
 // describe reports on shards that hold all that was saved before the call.
-func describe(ctx context.Context, replicas []*replica.Replica) (*pb.BackupReport, error) {
+func (src *source) describe(ctx context.Context, shards []uint32, replicas []*replica.Replica) (*pb.BackupReport, error) {
 	report := &pb.BackupReport{Shards: make([]*pb.ShardReport, len(replicas))}
 	var reads errgroup.Group
 	for i, r := range replicas {
@@ -136,7 +137,9 @@ func describe(ctx context.Context, replicas []*replica.Replica) (*pb.BackupRepor
 			}
 			state := r.State()
 			index := state.Mark().Index
-			report.Shards[i] = &pb.ShardReport{Index: index, Entries: state.Count(), Segments: uint64(len(state.Segments())), Archived: state.Archived()}
+			report.Shards[i] = &pb.ShardReport{
+				Index: index, Entries: state.Count(), Segments: uint64(len(state.Segments())), Archived: max(state.Archived(), src.uploaded(shards[i])),
+			}
 			return nil
 		})
 	}

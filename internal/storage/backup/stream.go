@@ -39,6 +39,8 @@ type stream struct {
 	deliver func(context.Context) error
 	// atCut says that the last record is a cut.
 	atCut bool
+	// allowMissing says that the reader can be told of lost segments.
+	allowMissing bool
 	// uploads are the parts on their way to an archive, oldest first.
 	uploads []*upload
 	// pace holds back copies and segments. Logs cannot wait.
@@ -203,12 +205,21 @@ func (st *stream) eachSegment(ctx context.Context, shard uint32, skip uint64, vi
 	return nil
 }
 
+// leavesOut reports whether a backup goes on without a segment that could not be read.
+func (st *stream) leavesOut(why error) bool {
+	return st.allowMissing && errors.Is(why, segment.ErrLost)
+}
+
 func (st *stream) copySegment(ctx context.Context, info segment.Info) error {
+	p := st.progress
 	data, err := st.ReadSegment(ctx, info)
+	if st.leavesOut(err) {
+		p.Segments, p.Offset = p.Segments+1, 0
+		return st.write(ctx, &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: &pb.SegmentPart{Name: info.Name(), Lost: true}}})
+	}
 	if err != nil {
 		return err
 	}
-	p := st.progress
 	if p.Offset >= info.Bytes {
 		return errBadResume
 	}

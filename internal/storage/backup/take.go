@@ -42,12 +42,14 @@ type Config struct {
 	Replicas      *replica.Set
 	// Dial opens a stream that another server passes to Serve.
 	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
-	// ReadSegment returns a sound copy from wherever there is one.
+	// ReadSegment returns a sound copy from wherever there is one, or says that the segment is lost.
 	ReadSegment func(context.Context, segment.Info) ([]byte, error)
 	// Archive is nil if the site has none.
 	Archive archive.Store
-	Clock   env.Clock
-	Log     *slog.Logger
+	// Uploaded counts the first of a shard's segments that are in the archive or lost, if a lost one keeps its log from counting them.
+	Uploaded func(shard uint32) uint64
+	Clock    env.Clock
+	Log      *slog.Logger
 }
 
 // Service takes backups, and gives this server's shards to those that others take.
@@ -80,6 +82,7 @@ func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send fu
 	if err != nil {
 		return err
 	}
+	st.allowMissing = req.AllowMissing
 	if s.taking.Swap(true) {
 		return refusal.New(refusal.Overloaded, "this server is taking a backup already")
 	}
@@ -174,10 +177,16 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 			return ctx.Err()
 		}
 	}
+	lacks := new(pb.BackupSummary)
 	for shard := range uint32(st.Shards) {
-		if err := st.insist(ctx, func(ctx context.Context) error { return st.replaceLost(ctx, shard, tell) }); err != nil {
+		var missing []string
+		if err := st.insist(ctx, func(ctx context.Context) (err error) {
+			missing, err = st.replaceLost(ctx, shard, tell)
+			return err
+		}); err != nil {
 			return err
 		}
+		addMissing(lacks, missing...)
 	}
 	var name string
 	if err := st.insist(ctx, func(ctx context.Context) (err error) {
@@ -189,38 +198,41 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 	if err := shelf.prune(ctx, st.progress, st.Clock.Now()); err != nil {
 		st.Log.Warn("could not delete what earlier backups left in the archive", "error", err)
 	}
-	return send(&tesselv1.BackupPiece{Name: name, Taken: st.progress.Cut.Taken})
+	return send(&tesselv1.BackupPiece{Name: name, Taken: st.progress.Cut.Taken, MissingSegments: lacks.MissingSegments, MissingObjects: lacks.MissingObjects})
 }
 
 var errLostSegment = errors.New("the archive has lost a segment, and no server could supply it")
 
-// replaceLost uploads the segments of a shard's cut that its log counts as archived, and the archive's listing lacks.
-func (st *stream) replaceLost(ctx context.Context, shard uint32, tell func() error) error {
+// replaceLost uploads the segments of a shard's cut that the archive's listing shows to be bad, and names those that have no copy.
+func (st *stream) replaceLost(ctx context.Context, shard uint32, tell func() error) (missing []string, _ error) {
 	if st.progress.Cut.Shards[shard].Segments == 0 {
-		return nil
+		return nil, nil
 	}
 	archived := archiver.Segments{Store: st.Archive, Site: st.Site}
 	sizes, err := archived.Sizes(ctx, shard)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := st.eachSegment(ctx, shard, 0, func(ctx context.Context, info segment.Info) error {
-		if sizes[info.Name()] == info.Bytes {
+		if archived.Listed(sizes, info) == nil {
 			return nil
 		}
-		data, err := st.ReadSegment(ctx, info)
-		if err != nil {
+		switch data, err := st.ReadSegment(ctx, info); {
+		case st.leavesOut(err):
+			missing = append(missing, archived.Name(info))
+		case err != nil:
 			return fmt.Errorf("%w: %w", errLostSegment, err)
+		default:
+			if err := archived.Put(ctx, info, data); err != nil {
+				return err
+			}
+			st.wroteAt = st.Clock.Uptime()
 		}
-		if err := archived.Put(ctx, info, data); err != nil {
-			return err
-		}
-		st.wroteAt = st.Clock.Uptime()
 		return tell()
 	}); err != nil {
-		return err
+		return nil, err
 	}
-	return tell()
+	return missing, tell()
 }
 
 // unarchived counts the segments of a cut that the archive lacks, by a later report.

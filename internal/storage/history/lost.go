@@ -1,0 +1,22 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// NoServerHas reports whether every holder of a segment's shard answers that it has no copy. One that is away may have it.
+func (k *Keeper) NoServerHas(ctx context.Context, info segment.Info) bool {
+	m := k.Map()
+	if info.Shard >= shards(m) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTime)
+	defer cancel()
+	return !slices.ContainsFunc(m.Names(m.Groups[info.Shard].HistoryHolders()), func(name string) bool {
+		return name != k.Roster.Name() && !errors.Is(holder{&k.peers, name, nil}.ReadAt(ctx, info, make([]byte, 1), 0), errNoCopy)
+	}) && !k.folder.Has(info)
+}
