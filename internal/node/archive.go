@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -132,6 +133,12 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	problem := func(format string, args ...any) {
 		status.Problems = append(status.Problems, fmt.Sprintf(format, args...))
 	}
+	// The first shard's leader marks the archive and keeps the backup, so neither begins until it has been given the setting.
+	var awaitsMark, awaitsKeeper bool
+	if len(view.Leaders) > 0 {
+		first, heard := view.Heard[view.Leaders[0].Link.Name]
+		awaitsMark, awaitsKeeper = heard && first.GetArchive() == nil, heard && !first.GetArchive().GetContinuousBackup()
+	}
 	var without []string
 	for _, host := range status.Hosts {
 		own := view.Heard[host.Name].GetArchive()
@@ -146,7 +153,8 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 		if own.Address != all.Address || own.ContinuousBackup != all.ContinuousBackup {
 			status.Warnings = append(status.Warnings, host.Name+" has other settings for the archive than other servers")
 		}
-		if own.Failure != "" && all.Failure == "" {
+		unbegun := awaitsMark && own.ArchivedSegments == 0 && strings.Contains(own.Failure, archiver.Unmarked)
+		if own.Failure != "" && all.Failure == "" && !unbegun {
 			all.Failure = host.Name + ": " + own.Failure
 		}
 		all.ArchivedSegments, all.WaitingSegments, all.BadObjects = all.ArchivedSegments+own.ArchivedSegments, all.WaitingSegments+own.WaitingSegments, all.BadObjects+own.BadObjects
@@ -171,6 +179,8 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	why := cmp.Or(all.BackupFailure, "it is under way")
 	switch age := now.Sub(all.BackedUp.AsTime()); {
 	case !all.ContinuousBackup:
+	case all.BackedUp == nil && (awaitsKeeper || len(without) > 0):
+		status.Warnings = append(status.Warnings, "there is no continuous backup until every server has the settings for it")
 	case all.BackedUp == nil:
 		problem("no continuous backup is known yet: %s", why)
 	case age > backup.MostLoss:

@@ -23,6 +23,9 @@ type marked struct {
 
 const markText = "A site of Tessel writes here only while this object exists.\n"
 
+// Unmarked begins the failure of an archive that lacks the mark.
+const Unmarked = "it lacks the site's mark"
+
 var errNoSite = errors.New("this server does not know its site yet")
 
 // confirm fails unless the mark is there now. It never says that an object is missing.
@@ -41,7 +44,7 @@ func (m *marked) confirm(ctx context.Context) error {
 		m.everSeen.Store(true)
 	}
 	if m.seen.Store(err == nil); archive.IsBad(err) {
-		return fmt.Errorf("it lacks the site's mark, so it may not be mounted; only if it is a new archive for the site, make an empty object there named %s", name)
+		return fmt.Errorf("%s, so it may not be mounted; only if it is a new archive for the site, make an empty object there named %s", Unmarked, name)
 	}
 	return err
 }

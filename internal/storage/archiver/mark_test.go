@@ -7,12 +7,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
@@ -126,5 +128,27 @@ func TestASiteThatFirstStartsOnABareMountPointDropsNothing(t *testing.T) {
 		s.awaitProblem("lacks the site's mark")
 		_, err := s.read()
 		require.NoError(t, err, "history is hidden under the mount")
+	})
+}
+
+func TestAnArchiveCanBeSwitchedOnOneServerAtATime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		objects, with := fault.NewArchive(1), map[string]bool{}
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Shards = 3; with[cfg.Name] {
+				cfg.Archive, cfg.ContinuousBackup = objects, true
+			}
+		}
+		s.Found()
+		for _, server := range []string{"s3", "s2", "s1"} {
+			with[server] = true
+			s.Kill(server)
+			s.Start(server)
+			time.Sleep(20 * time.Second)
+			require.Empty(t, s.Await("a status", func(*tesselv1.SiteStatus) bool { return true }).Problems, server)
+		}
+		require.NotNil(t, s.AwaitHealth().Archive.BackedUp)
 	})
 }
