@@ -10,6 +10,9 @@
 
 **What failed.** At first a call waited for the log to record the mark. With full disks that entry never came, and nothing could be dropped.
 
-**Left.** A site that starts for the very first time on a bare mount point marks that: nothing tells it from an empty archive. The status fails as soon as the share is mounted over it. Writes under way at an unmount may leave stray objects, which count for nothing.
+**The first start.** Nothing in an empty folder tells a bare mount point from a new archive, but the machine may know. A folder takes no first write while `/etc/fstab` lists a mount point at or above it that is not mounted.
+Two other rules were set aside, since they refuse archives that follow the manual: that an operator makes every mark, and that the folder is on another device than its parent or the data.
 
-**Tests.** `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`.
+**Left.** A share that is mounted by hand, by a systemd unit or outside a container is not listed, so a site that first starts without it marks the bare folder. On several machines only the one that made the mark drops anything. The status fails as soon as the share is mounted over it. Writes under way at an unmount may leave stray objects, which count for nothing.
+
+**Tests.** `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`, `archive.TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted`.

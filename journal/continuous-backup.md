@@ -43,7 +43,7 @@ So nothing that a restore needs is ever overwritten: parts are named by their ha
 ## A restore's time
 
 It is the live state plus the log since that was copied. A new series begins after 1 GiB of log, and the old one runs until the new one has a point. Without that overlap
-the backup would age for as long as the copy took. A restore from the site's own archive reads no segment, so it checks hashes and not chains.
+the backup would age for as long as the copy took. A restore from the site's own archive reads segments only briefly, so it checks hashes and not chains.
 
 The target of a minute was met with 0.8 GB of live state (25 s), and missed with 2.5 GB (89 s). Of those, 56 s went on copying from the one founder, whose copies share 64 MiB/s although no caller can be served yet.
 That cap was [lifted later](urgent-copies.md), until a shard has its second copy.

@@ -6,6 +6,10 @@
 
 **Fix.** An object that is damaged and has no copy gets an empty one beside it, which goes once it is sound. A new leader's listing finds that, and so does a restore.
 
-**Left.** A restore still misses damage that nobody had found: reading every segment would make its time grow with the history.
+A restore also reads segments for 10 s, the oldest first, and says how many it left unread. That covers all of a small site.
 
-**Tests.** `archiver.TestADamagedObjectIsStillReportedAfterARestartAndByARestore`. `archiver.TestARestoreNamesADamagedSegmentThatNoServerHadRead` shows what is left.
+**Cost.** A restore takes up to 10 s longer.
+
+**Left.** It can miss damage in the rest. Only reading an object shows that, so the site would stay down for a time that grows with its history, and nothing could be mended by it.
+
+**Tests.** `archiver.TestADamagedObjectIsStillReportedAfterARestartAndByARestore`, `archiver.TestARestoreNamesADamagedSegmentThatNoServerHadRead`. `archiver.TestARestoreNamesADamagedSegmentThatItHasNoTimeToRead` shows what is left.

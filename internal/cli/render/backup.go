@@ -41,6 +41,9 @@ func Backup(b *pb.BackupSummary) string {
 		missing := fmt.Sprintf("%d segments of the history are lost or damaged; their entries cannot be read until they are put back", b.MissingSegments)
 		s.add("missing", append([]string{missing}, list(b.MissingObjects, uint32(b.MissingSegments), Text)...)...)
 	}
+	if b.UnreadSegments > 0 {
+		s.add("unread", fmt.Sprintf("%d segments are in the archive, but were not checked for damage; tessel backup verify reads them all", b.UnreadSegments))
+	}
 	if b.EpochFloor > 0 {
 		s.add("epochs", fmt.Sprintf("go on above %d", b.EpochFloor))
 		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt")

@@ -987,8 +987,10 @@ type BackupSummary struct {
 	// How many segments the backup lacks, and the first few names.
 	MissingSegments uint64   `protobuf:"varint,15,opt,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	MissingObjects  []string `protobuf:"bytes,16,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// After a restore that leaves the history in the archive: how many segments it had no time to read.
+	UnreadSegments uint64 `protobuf:"varint,240,opt,name=unread_segments,json=unreadSegments,proto3" json:"unread_segments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
@@ -1131,6 +1133,13 @@ func (x *BackupSummary) GetMissingObjects() []string {
 		return x.MissingObjects
 	}
 	return nil
+}
+
+func (x *BackupSummary) GetUnreadSegments() uint64 {
+	if x != nil {
+		return x.UnreadSegments
+	}
+	return 0
 }
 
 type BackupList struct {
@@ -1416,7 +1425,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"4\n" +
 	"\bCopyMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x9b\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc5\x04\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1436,7 +1445,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"knownUntil\x12!\n" +
 	"\flost_entries\x18\x0e \x01(\x04R\vlostEntries\x12)\n" +
 	"\x10missing_segments\x18\x0f \x01(\x04R\x0fmissingSegments\x12'\n" +
-	"\x0fmissing_objects\x18\x10 \x03(\tR\x0emissingObjects\"E\n" +
+	"\x0fmissing_objects\x18\x10 \x03(\tR\x0emissingObjects\x12(\n" +
+	"\x0funread_segments\x18\xf0\x01 \x01(\x04R\x0eunreadSegments\"E\n" +
 	"\n" +
 	"BackupList\x127\n" +
 	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +

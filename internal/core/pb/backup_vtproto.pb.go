@@ -367,6 +367,7 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 	r.KnownUntil = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.KnownUntil).CloneVT())
 	r.LostEntries = m.LostEntries
 	r.MissingSegments = m.MissingSegments
+	r.UnreadSegments = m.UnreadSegments
 	if rhs := m.MissingObjects; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1298,6 +1299,13 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadSegments != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadSegments))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.MissingObjects) > 0 {
 		for iNdEx := len(m.MissingObjects) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MissingObjects[iNdEx])
@@ -2016,6 +2024,9 @@ func (m *BackupSummary) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnreadSegments != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadSegments))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4424,6 +4435,25 @@ func (m *BackupSummary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MissingObjects = append(m.MissingObjects, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadSegments", wireType)
+			}
+			m.UnreadSegments = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadSegments |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7323,6 +7353,25 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MissingObjects = append(m.MissingObjects, stringValue)
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadSegments", wireType)
+			}
+			m.UnreadSegments = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadSegments |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,12 @@ func call[T any](ctx context.Context, f *folder, written int64, work func(*Watch
 
 func (f *folder) Put(ctx context.Context, name string, content *io.SectionReader) error {
 	_, err := call(ctx, f, content.Size(), func(watch *Watch) (any, error) {
+		// A folder that has been written to before has drafts.
+		if _, err := f.disk.Stat(f.path(drafts)); err != nil {
+			if err := f.checkMounted(); err != nil {
+				return nil, err
+			}
+		}
 		dir, draft := f.disk.PathDir(f.path(name)), f.path(drafts+"/"+rand.Text())
 		if err := errors.Join(f.makeDir(dir), f.makeDir(f.path(drafts)), env.SyncParents(f.disk, dir)); err != nil {
 			return nil, err

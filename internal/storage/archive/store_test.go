@@ -146,3 +146,28 @@ func TestAnAddressIsCheckedAndNeverRepeated(t *testing.T) {
 		require.NotContains(t, err.Error(), "hush")
 	}
 }
+
+func TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted(t *testing.T) {
+	disk := vfs.NewMem()
+	write := func(path, text string) {
+		require.NoError(t, disk.MkdirAll(disk.PathDir(path), 0o750))
+		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write([]byte(text))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	put := func(root string) error {
+		require.NoError(t, disk.MkdirAll(root, 0o750))
+		return archive.Folder(disk, root).Put(t.Context(), "a/one", archive.Bytes(nil))
+	}
+	write("/etc/fstab", "/dev/a / ext4\n#nas:/old /other nfs\n/dev/b none swap\nnas:/x /the\\040share/ nfs nofail\n")
+	write("/proc/self/mounts", "/dev/a / ext4\n")
+	require.ErrorContains(t, put("/the share"), "not mounted")
+	require.ErrorContains(t, put("/the share/tessel"), "not mounted")
+	require.NoError(t, put("/the shared"))
+	require.NoError(t, put("/other"))
+
+	write("/proc/self/mounts", "/dev/a / ext4\nnas:/x /the\\040share nfs\n")
+	require.NoError(t, put("/the share/tessel"))
+}

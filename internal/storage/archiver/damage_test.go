@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
@@ -63,20 +65,36 @@ func TestADamagedObjectIsStillReportedAfterARestartAndByARestore(t *testing.T) {
 	})
 }
 
+// restoreAfterDamage damages a segment once the site is gone, and returns what a restore says.
+func (s *site) restoreAfterDamage(faults fault.ArchiveFaults) (name string, _ *pb.BackupSummary) {
+	name = s.dropOldest()
+	_, err := backup.TakeToArchive(s.T.Context(), s.client.Admin(), time.Minute, 0)
+	require.NoError(s.T, err)
+	s.Kill(s.Servers()...)
+	clear(s.Disks)
+	archivetest.Damage(s.T, s.archive, name)
+	s.archive.Set(faults)
+	from, err := backup.Catalog{Store: s.archive, Cluster: "test", Site: s.Name}.Open(s.T.Context(), "")
+	require.NoError(s.T, err)
+	defer from.Close()
+	require.NoError(s.T, s.TryRestoreFrom("s1", from))
+	return name, from.Summary
+}
+
 func TestARestoreNamesADamagedSegmentThatNoServerHadRead(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		name, said := s.restoreAfterDamage(fault.ArchiveFaults{})
+		require.Equal(t, []string{name}, said.MissingObjects, "the restore said nothing of the damage")
+		require.Zero(t, said.UnreadSegments)
+	})
+}
+
+func TestARestoreNamesADamagedSegmentThatItHasNoTimeToRead(t *testing.T) {
 	knownbug.Expect(t, "the restore said nothing of the damage")
 	onSite(t, limit, func(t *testing.T, s *site) {
-		name := s.dropOldest()
-		_, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
-		require.NoError(t, err)
-		s.Kill(s.Servers()...)
-		clear(s.Disks)
-		archivetest.Damage(t, s.archive, name)
-		from, err := backup.Catalog{Store: s.archive, Cluster: "test", Site: s.Name}.Open(t.Context(), "")
-		require.NoError(t, err)
-		defer from.Close()
-		require.NoError(t, s.TryRestoreFrom("s1", from))
-		require.NotZero(t, from.Summary.MissingSegments, "the restore said nothing of the damage")
+		_, said := s.restoreAfterDamage(fault.ArchiveFaults{Delay: 12 * time.Second})
+		require.NotZero(t, said.MissingSegments+said.UnreadSegments, "it called unread segments sound")
+		require.NotZero(t, said.MissingSegments, "the restore said nothing of the damage")
 	})
 }
 

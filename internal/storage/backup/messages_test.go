@@ -218,3 +218,35 @@ func TestAnEchoOfAMessageSentAfterAnAbandonmentAwaitsARuling(t *testing.T) {
 		require.Equal(t, []string{"once"}, quay.notes(dock))
 	})
 }
+
+func TestOldMessagesAreSentAgainInOrderThoughTheirPositionsWereAbandoned(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		file := quay.Backup()
+		ship := func(prefix string, count int) (notes []string) {
+			for i := range count {
+				notes = append(notes, fmt.Sprint(prefix, i))
+				y.send(named("voice"), order{To: dock, Then: &order{Note: notes[i], Else: &order{Note: strings.Repeat("x", 200<<10)}}})
+			}
+			quay.awaitNote(notes[count-1])
+			return notes
+		}
+		kept := ship("before", 3)
+		time.Sleep(time.Second)
+		y.Kill("yard3")
+		ship("abandoned", 5)
+		middle := quay.Backup()
+		y.Kill("yard1", "yard2")
+		y.Start("yard3")
+		y.abandonDisks("yard1", "yard2")
+		after := ship("after", 30)
+		whole := quay.notes(dock)
+
+		quay.Restore(middle)
+		quay.awaitNote("after29")
+		require.Equal(t, whole, quay.notes(dock))
+		quay.Restore(file)
+		quay.awaitNote("after29")
+		require.Equal(t, slices.Concat(kept, after), quay.notes(dock))
+	})
+}
