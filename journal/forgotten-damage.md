@@ -8,6 +8,8 @@
 
 A restore also reads segments for 10 s, the oldest first, and says how many it left unread. That covers all of a small site.
 
+**What failed.** If the scrub happened to read a mended object first, the note stayed until the next listing. A repeated run of the test showed that, and the scrub now skips what is known to be bad.
+
 **Cost.** A restore takes up to 10 s longer.
 
 **Left.** It can miss damage in the rest. Only reading an object shows that, so the site would stay down for a time that grows with its history, and nothing could be mended by it.

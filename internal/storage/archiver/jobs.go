@@ -238,7 +238,8 @@ func (a *auditor) audit(ctx context.Context) error {
 	}
 	if a.listDue, a.sample = listDue, ""; len(led) > 0 {
 		s := led[rand.N(len(led))]
-		if info := s.all[rand.N(s.archived)]; now >= a.scrubDue {
+		// One that is known to be bad is left to mend, which also takes its note away.
+		if info := s.all[rand.N(s.archived)]; now >= a.scrubDue && !a.isBad(info) {
 			if err := a.judge(info, a.Check(ctx, info)); err != nil {
 				return err
 			}
