@@ -28,6 +28,8 @@ var ErrOverloaded = errors.New("the offered rate is above what the store can sav
 type Load struct {
 	Shape
 	Store Store
+	// Created, if set, runs once the subjects exist, before any time is counted.
+	Created func(context.Context) error
 	// Measuring, if set, runs beside the load from the end of the warm-up. It may
 	// call Fault. Its context ends with the measured time.
 	Measuring func(ctx context.Context)
@@ -61,6 +63,11 @@ func (l *Load) Run(ctx context.Context) (Figures, error) {
 	l.origin, l.run = time.Now(), rand.Uint64()
 	if err := l.create(ctx); err != nil {
 		return Figures{}, err
+	}
+	if l.Created != nil {
+		if err := l.Created(ctx); err != nil {
+			return Figures{}, err
+		}
 	}
 	generators := l.apply(ctx)
 	if l.Action != NoAction {

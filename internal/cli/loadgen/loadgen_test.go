@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // memory is a store whose answers can be delayed or bent.
@@ -225,4 +228,31 @@ func TestARateAboveThePeakEndsTheRun(t *testing.T) {
 	endless.Duration = time.Hour
 	_, err := (&Load{Shape: endless, Store: m, MaxBacklog: 100}).Run(t.Context())
 	require.ErrorIs(t, err, ErrOverloaded)
+}
+
+// slowToAsk takes longer to name its leader than a whole run lasts.
+type slowToAsk struct {
+	System
+	store *memory
+}
+
+func (s slowToAsk) Append(a Append, done func(Answer)) { s.store.Append(a, done) }
+
+func (s slowToAsk) Read(ctx context.Context, subject int, each func(uint64, []byte)) error {
+	return s.store.Read(ctx, subject, each)
+}
+
+func (slowToAsk) Servers() []*devcluster.Process { return nil }
+
+func (slowToAsk) Leader(ctx context.Context) (*devcluster.Process, error) {
+	if !syncx.Sleep(ctx, 4*small.Duration) {
+		return nil, ctx.Err()
+	}
+	return new(devcluster.Process), nil
+}
+
+func TestTheFaultComesThoughTheLeaderIsSlowToFind(t *testing.T) {
+	system := slowToAsk{store: &memory{journals: map[int][][]byte{}}}
+	_, err := Measure(t.Context(), system, small, Rig{KillAt: time.Millisecond})
+	require.NoError(t, err)
 }

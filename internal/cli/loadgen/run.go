@@ -73,7 +73,7 @@ func Local(ctx context.Context, shape Shape, rig Rig) (Figures, error) {
 // Measure loads a system that has just started, and injects the rig's fault.
 func Measure(ctx context.Context, system System, shape Shape, rig Rig) (Figures, error) {
 	m := &meter{rig: rig, system: system, usage: map[*devcluster.Process]devcluster.Usage{}}
-	m.load = &Load{Shape: shape, Store: system, Measuring: m.measure, MaxBacklog: rig.MaxBacklog}
+	m.load = &Load{Shape: shape, Store: system, Created: m.aim, Measuring: m.measure, MaxBacklog: rig.MaxBacklog}
 	figures, err := m.load.Run(ctx)
 	if err = errors.Join(err, m.faultErr, m.casualties()); err != nil {
 		return figures, err
@@ -121,11 +121,26 @@ func (m *meter) measure(ctx context.Context) {
 	m.read()
 }
 
-func (m *meter) hit(ctx context.Context, after time.Duration) error {
-	syncx.Sleep(ctx, after)
-	var err error
+// aim finds the server to hit before the clock starts, since on a busy machine that can outlast the measured time.
+func (m *meter) aim(ctx context.Context) (err error) {
+	if m.rig.KillAt+m.rig.FreezeAt == 0 {
+		return nil
+	}
 	if m.victim, err = m.system.Leader(ctx); m.victim == nil {
 		return errors.Join(errors.New("found no server to hit"), err)
+	}
+	return nil
+}
+
+// secondLook is how long a fault may be put off, to see whether the leader has changed.
+const secondLook = 500 * time.Millisecond
+
+func (m *meter) hit(ctx context.Context, after time.Duration) error {
+	syncx.Sleep(ctx, after)
+	look, cancel := context.WithTimeout(ctx, secondLook)
+	defer cancel()
+	if leader, _ := m.system.Leader(look); leader != nil {
+		m.victim = leader
 	}
 	m.read()
 	m.load.Fault()
