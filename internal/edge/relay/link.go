@@ -213,7 +213,7 @@ func (l *link) send(down *pb.Down) {
 		return
 	}
 	waiting := l.wire.Send(down)
-	if q := l.quota.Load(); waiting >= maxUnsent || waiting > 0 && q != nil && q.unsent() > maxUnsentBytes {
+	if q := l.quota.Load(); waiting >= maxUnsent || q != nil && q.tooMuchUnsent(waiting > 0) {
 		l.end(refusal.New(refusal.Overloaded, "the tractor does not read its link"))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -33,7 +34,7 @@ const (
 	maxWaitingReads = 32
 )
 
-// Past maxFleetBytes in all, only a tractor that holds under smallShare may add to it.
+// Past maxFleetBytes of calls in all, or of unread answers, only a tractor that holds under smallShare may add to it.
 const (
 	maxFleetBytes = 1 << 30
 	smallShare    = 256 << 10
@@ -41,9 +42,12 @@ const (
 
 // quotas bounds the memory that tractors' calls take. A tractor is known by its subject, which its credential proves.
 type quotas struct {
-	mu        sync.Mutex
-	bySubject map[string]*quota
-	bytes     int
+	// room is maxFleetBytes, except in tests.
+	room int
+
+	mu            sync.Mutex
+	bySubject     map[string]*quota
+	bytes, unsent int
 }
 
 // quota is one tractor's part. It lasts while the tractor has a link or a call.
@@ -55,6 +59,8 @@ type quota struct {
 	// Guarded by all.mu. The oldest link is first.
 	links        []*link
 	calls, bytes int
+	// unsent is as of the last answer or heartbeat. It changes only under all.mu.
+	unsent atomic.Int64
 }
 
 var errReplaced = errors.New("the tractor has newer links")
@@ -82,6 +88,7 @@ func (q *quota) leave(l *link) {
 	q.all.mu.Lock()
 	defer q.all.mu.Unlock()
 	q.links = slices.DeleteFunc(q.links, func(other *link) bool { return other == l })
+	q.countUnsent()
 	q.add(0, 0)
 }
 
@@ -92,7 +99,7 @@ func (q *quota) take(calls, bytes int) *tesselv1.Refusal {
 	switch {
 	case q.calls+calls > maxHeldCalls || q.bytes+bytes > maxHeldBytes:
 		return refusal.New(refusal.Overloaded, "the tractor has too many calls open")
-	case q.all.bytes+bytes > maxFleetBytes && q.bytes+bytes > smallShare:
+	case q.all.bytes+bytes > q.all.room && q.bytes+bytes > smallShare:
 		return refusal.New(refusal.Overloaded, "this server's tractors have too many calls open")
 	}
 	q.add(calls, bytes)
@@ -112,13 +119,23 @@ func (q *quota) add(calls, bytes int) {
 	}
 }
 
-// unsent adds up what waits for the tractor to read it.
-func (q *quota) unsent() (bytes int) {
+// tooMuchUnsent follows each frame that is sent, and is told whether that had to wait.
+func (q *quota) tooMuchUnsent(waits bool) bool {
+	if !waits && q.unsent.Load() == 0 {
+		return false
+	}
 	q.all.mu.Lock()
 	defer q.all.mu.Unlock()
+	bytes := q.countUnsent()
+	return waits && (bytes > maxUnsentBytes || bytes > smallShare && q.all.unsent > q.all.room)
+}
+
+// countUnsent adds up what waits for the tractor to read it.
+func (q *quota) countUnsent() (bytes int) {
 	for _, l := range q.links {
 		bytes += l.wire.Unsent()
 	}
+	q.all.unsent += bytes - int(q.unsent.Swap(int64(bytes)))
 	return bytes
 }
 

@@ -3,12 +3,14 @@ package relay
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,6 +129,47 @@ func TestOneTractorTakesABoundedPartOfAServersMemory(t *testing.T) {
 				other.call(encodeUpload(&pb.Upload{Subject: other.subject, Snapshot: &tesselv1.Snapshot{Data: make([]byte, limits.SnapshotBytes)}}))
 				synctest.Wait()
 				require.Len(t, site.kept, kept+1, "another tractor is served")
+			})
+		})
+	}
+}
+
+func TestManyTractorsTogetherTakeABoundedPartOfAServersMemory(t *testing.T) {
+	const tractors, room = 24, 16 * mib
+	upload := func(l rawLink, size int) {
+		l.call(encodeUpload(&pb.Upload{Subject: l.subject, Snapshot: &tesselv1.Snapshot{Data: make([]byte, size)}}))
+	}
+	for name, abuse := range map[string]func(rawLink){
+		"calls that are never answered": func(l rawLink) { upload(l, 4*mib) },
+		"answers that are never read": func(l rawLink) {
+			read := &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: l.subject}}}
+			for range 4 {
+				l.write(&pb.Up{Tag: 1, Body: pb.Encode(&pb.Call{Call: &pb.Call_Query{Query: read}})})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				site, clock := stuckSite{kept: make(chan *pb.Command, 2*tractors), page: make([]byte, limits.PageBytes)}, fault.NewFakeClock()
+				m := transport.New(transport.Config{Cluster: "c", Name: "s1", Boot: 1, Env: env.Env{Clock: clock}})
+				peers := membership.New(membership.Config{Site: "yard", Name: "s1", Boot: 1, Shards: 1, Presence: new(pb.Presence), Clock: clock, Mesh: m})
+				r := New(Config{Site: site, Fleet: liveness.New(m, peers, clock), Roster: peers, Clock: clock})
+				defer r.Close()
+				r.quotas.room = room
+
+				before := liveHeap()
+				for i := range tractors {
+					abuse(dialRelay(t, r, fmt.Sprint("stolen-", i)))
+					time.Sleep(100 * time.Millisecond)
+				}
+				grown := liveHeap() - before
+				t.Logf("the heap grew by %d MiB", grown/mib)
+				require.Less(t, grown, 3*room)
+
+				kept := len(site.kept)
+				upload(dialRelay(t, r, "sound"), 100<<10)
+				synctest.Wait()
+				require.Len(t, site.kept, kept+1, "a tractor that asks for little is served")
 			})
 		})
 	}

@@ -62,7 +62,7 @@ type Relay struct {
 func New(cfg Config) *Relay {
 	r := &Relay{
 		Config: cfg, tasks: syncx.NewGroup(), budget: newBudget(), attached: syncx.NewBell(), opened: syncx.NewBell(),
-		quotas: quotas{bySubject: map[string]*quota{}}, links: map[*link]struct{}{}, bySubject: map[string]map[*link]struct{}{},
+		quotas: quotas{room: maxFleetBytes, bySubject: map[string]*quota{}}, links: map[*link]struct{}{}, bySubject: map[string]map[*link]struct{}{},
 	}
 	cfg.Fleet.OnWake(r.wake)
 	cfg.Fleet.OnInquiry(r.inquire)
