@@ -26,16 +26,22 @@ func (v *view) requestsOf(h *head, caller uint64) usage {
 }
 
 // checkCallersRoom says why there is no room for a request.
-func (v *view) checkCallersRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
+func (m *Machine) checkCallersRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
 	caller, weight := item.GetRequest().GetCaller(), weighItem(item)
 	if caller == 0 {
 		return nil
 	}
-	if share := v.requestsOf(h, caller); weight.exceeds(share, senderLimit) {
+	share, all := m.requestsOf(h, caller), m.requestsOf(h, allCallers)
+	if weight.exceeds(share, senderLimit) {
 		return refusal.New(refusal.InboxFull, "this caller has its share of the inbox of %s: %d requests, of %d bytes, are queued or parked", h.subject, share.items, share.bytes)
 	}
-	if all := v.requestsOf(h, allCallers); weight.exceeds(all, requestsLimit) {
+	if weight.exceeds(all, requestsLimit) {
 		return refusal.New(refusal.InboxFull, "the inbox of %s holds %d requests, of %d bytes, and the rest is kept for messages", h.subject, all.items, all.bytes)
+	}
+	// A caller that has twice what would be left takes no more. So each leaves a third of what it found for the next.
+	left := usage{requestsLimit.items - all.items - weight.items, requestsLimit.bytes - all.bytes - weight.bytes}
+	if m.format >= 4 && (share.items > 2*left.items || share.bytes > 2*left.bytes) {
+		return refusal.New(refusal.InboxFull, "this caller has %d requests, of %d bytes, queued or parked for %s, and the room that is left is kept for others", share.items, share.bytes, h.subject)
 	}
 	return nil
 }

@@ -39,16 +39,22 @@ func (r *rig) answerFirst() *pb.Command {
 
 func TestCallersShutOutNeitherEachOtherNorMessages(t *testing.T) {
 	const large = limits.RequestBytes - 1<<10
-	for size, want := range map[int]struct{ share, all int }{
-		0:     {limits.SenderItems, limits.QueuedItems},
-		large: {limits.SenderBytes / large, limits.QueuedBytes / large},
+	for size, want := range map[int]struct{ share, all, callers int }{
+		0:     {limits.SenderItems, limits.QueuedItems, 9},
+		large: {limits.SenderBytes / large, limits.QueuedBytes / large, 3},
 	} {
 		r := newRig(t)
 		r.ok(r.begin(job, runA))
 		require.Equal(t, want.share, r.fillShare(1, size))
 		require.Equal(t, tesselv1.Status_QUEUED, r.ok(queueFrom(1, 0, size)).Receipt.Status, "a retry needs no room")
-		require.Equal(t, want.all-want.share, r.fillShare(2, size))
-		require.Zero(t, r.fillShare(3, size))
+		all := want.share
+		for caller := 2; caller <= want.callers; caller++ {
+			queued := r.fillShare(uint64(caller), size)
+			require.Positive(t, queued, "caller %d", caller)
+			all += queued
+		}
+		require.Equal(t, want.all, all)
+		require.Zero(t, r.fillShare(100, size))
 		message := mail(other, 1, 1)
 		message.GetDeliver().Parcels[0].GetMessage().Data = make([]byte, size)
 		r.ok(message)
@@ -82,4 +88,17 @@ func TestACallersShareCountsWhatIsParkedOnceAndComesBack(t *testing.T) {
 		r.ok(queueFrom(1, 100+n, large))
 	}
 	r.refused(refusal.InboxFull, queueFrom(1, -2, large))
+}
+
+func TestALogOfVersion3LetsTwoCallersFillTheRoomAsItDid(t *testing.T) {
+	const large = limits.RequestBytes - 1<<10
+	r := newRig(t)
+	var posts []*pb.Command
+	for n := range limits.QueuedBytes / large {
+		posts = append(posts, queueFrom(uint64(1+n/(limits.SenderBytes/large)), n, large))
+	}
+	batch := st.Batch(0, 0, posts...)
+	batch.Format = 3
+	r.apply(batch)
+	require.Zero(t, r.fillShare(3, large))
 }
