@@ -79,7 +79,7 @@ func write(path string, mode fs.FileMode, content Content, name func(draft strin
 		return err
 	}
 	if err = content(draft); err == nil {
-		err = draft.Sync()
+		err = flush(draft)
 	}
 	if err = errors.Join(err, draft.Close()); err == nil {
 		err = name(draft.Name())
@@ -87,5 +87,12 @@ func write(path string, mode fs.FileMode, content Content, name func(draft strin
 	if err != nil {
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
-	return env.SyncDir(vfs.Default, filepath.Dir(path))
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(flush(dir), dir.Close())
 }
+
+// flush is where tests learn what would outlast a power cut.
+var flush = (*os.File).Sync
