@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
@@ -72,32 +73,54 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 	}
 }
 
-// takeQueued takes a batch of calls that still have time, the oldest first. If the oldest has
-// none the next has little, so it takes the newest instead, and leaves the rest to the sweep.
+// takeQueued takes a batch of calls that still have time, first those whose subjects have found room again.
 func (c *Client) takeQueued(l *link, w *batcher) {
-	most, now := min(l.queue.Len(), apiwire.BatchItems), time.Now()
-	hasTime := func(k *call) bool { return k.deadline.Sub(now) > l.timeNeeded(c.ticks-k.queuedAt) }
-	for size := 0; most > 0 && size < apiwire.BatchBytes; most-- {
-		prefetch.Ahead(l.queue.Items(), 1)
-		var k *call
-		if oldest := l.queue.First(); oldest.over || hasTime(oldest) {
-			k = l.queue.Pop()
-		} else if k = l.queue.PopNewest(); !hasTime(k) {
-			c.giveUp(k)
-		}
-		if k.over {
-			continue
-		}
+	now, size := time.Now(), 0
+	fits := func() bool { return len(w.taken) < apiwire.BatchItems && size < apiwire.BatchBytes }
+	take := func(k *call) {
 		c.followEra(k, l, now)
 		k.awaitMs = k.awaitLeftMs(now)
 		if !k.named && k.lane.Sequence == 0 {
 			k.lane = c.lanes.TakeIn(k.era, k.to.hash)
 		}
 		k.attempts++
+		l.windows.count(k, l.sent.Len())
 		k.tag, k.sentAt, k.waitsFrom = l.sent.Add(k), c.ticks, c.ticks
 		w.add(k)
 		size += len(k.body)
 	}
+	for to, surplus := range l.windows.surplus {
+		for surplus.Len() > 0 && l.windows.hasRoom(to) && fits() {
+			if k := c.nextInTime(l, surplus, now); !k.over {
+				take(k)
+			}
+		}
+		if surplus.Len() == 0 {
+			delete(l.windows.surplus, to)
+		} else if l.windows.hasRoom(to) {
+			l.ready.Ring()
+		}
+	}
+	for most := min(l.queue.Len(), apiwire.BatchItems); most > 0 && fits(); most-- {
+		prefetch.Ahead(l.queue.Items(), 1)
+		if k := c.nextInTime(l, &l.queue, now); !k.over && !l.windows.setAside(k) {
+			take(k)
+		}
+	}
+}
+
+// nextInTime takes the oldest call off a queue, which may be over. If the oldest has no time left
+// the next has little, so it takes the newest instead, and leaves the rest to the sweep.
+func (c *Client) nextInTime(l *link, queue *fifo.Queue[*call], now time.Time) *call {
+	hasTime := func(k *call) bool { return k.deadline.Sub(now) > l.timeNeeded(c.ticks-k.queuedAt) }
+	if oldest := queue.First(); oldest.over || hasTime(oldest) {
+		return queue.Pop()
+	}
+	k := queue.PopNewest()
+	if !hasTime(k) {
+		c.giveUp(k)
+	}
+	return k
 }
 
 func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {

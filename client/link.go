@@ -45,8 +45,9 @@ type link struct {
 	// uptimeMS is the latest reading of the server's clock, by which it tells how old a batch is.
 	uptimeMS uint64
 
-	queue fifo.Queue[*call]
-	sent  fifo.Window[call]
+	queue   fifo.Queue[*call]
+	sent    fifo.Window[call]
+	windows windows
 	// The server has read up to newestAnswered at least. It last answered at answeredAt, in ticks.
 	newestAnswered uint64
 	answeredAt     int
@@ -67,7 +68,7 @@ func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
 // keepLinked connects to a server again and again, until ctx ends.
 func (c *Client) keepLinked(ctx context.Context, s *server) {
 	for failures := 0; ; failures++ {
-		l := &link{server: s, ready: syncx.NewBell(), sent: fifo.WindowFrom[call](1), withdrawn: map[uint64]*call{}}
+		l := &link{server: s, ready: syncx.NewBell(), sent: fifo.WindowFrom[call](1), windows: newWindows(), withdrawn: map[uint64]*call{}}
 		l.ctx, l.end = context.WithCancelCause(ctx)
 		l.end(c.runLink(l))
 

@@ -53,6 +53,8 @@ type call struct {
 	// The attempt under way. tag is 0 until the link's writer takes it.
 	link *link
 	tag  uint64
+	// counted says that it takes room in its subject's window.
+	counted bool
 	// In ticks: when it came to its link, when it was sent, and from when the server may have been at work on it.
 	queuedAt, sentAt, waitsFrom int
 	leader                      *link
@@ -260,6 +262,9 @@ func (c *Client) withdraw(k *call, why string) {
 func (c *Client) endAttempt(k *call, receipt *tesselv1.Receipt, answered bool) {
 	if c.observe != nil {
 		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: k.link.server.address, Receipt: receipt, Answered: answered})
+	}
+	if k.link.windows.discount(k) {
+		k.link.ready.Ring()
 	}
 	k.link.sent.Remove(k.tag)
 	k.link, k.tag, k.last = nil, 0, receipt

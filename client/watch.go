@@ -85,7 +85,11 @@ func (c *Client) checkSilence(l *link) {
 }
 
 func (c *Client) sweepLink(l *link, now time.Time) {
-	skipped := (l.sent.Len() + l.queue.Len()) / sweptPerTick
+	calls := l.sent.Len()
+	for queue := range l.queues {
+		calls += queue.Len()
+	}
+	skipped := calls / sweptPerTick
 	if l.sweepAt, l.unsweptUntil = c.ticks+1+skipped, (time.Time{}); skipped > 0 {
 		l.unsweptUntil = now.Add(2 * time.Duration(1+skipped) * tick) // A starved client's ticks come late.
 	}
@@ -101,12 +105,14 @@ func (c *Client) sweepLink(l *link, now time.Time) {
 	for k := range l.sent.All {
 		check(k)
 	}
-	l.queue.DeleteFunc(func(k *call) bool {
-		if !k.over {
-			check(k)
-		}
-		return k.link == nil
-	})
+	for queue := range l.queues {
+		queue.DeleteFunc(func(k *call) bool {
+			if !k.over {
+				check(k)
+			}
+			return k.link == nil
+		})
+	}
 	for _, k := range leaving {
 		c.resume(k, now)
 	}
@@ -167,8 +173,11 @@ func (c *Client) unpark(now time.Time) {
 
 // evacuate moves every call off a link that is no longer usable.
 func (c *Client) evacuate(l *link) {
-	calls := slices.AppendSeq(l.queue.Items(), l.sent.All)
-	l.queue = fifo.Queue[*call]{}
+	var calls []*call
+	for queue := range l.queues {
+		calls, *queue = append(calls, queue.Items()...), fifo.Queue[*call]{}
+	}
+	calls = slices.AppendSeq(calls, l.sent.All)
 	now := time.Now()
 	for _, k := range calls {
 		c.withdraw(k, "was lost before it answered")

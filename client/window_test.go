@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+)
+
+// flood sends requests to a subject that takes 200 µs for each, while all others answer at once. It returns a wait for their ends.
+func (c *cluster) flood(through *client.Client, count int, patience time.Duration) (wait func() map[tesselv1.Status]int) {
+	var mu sync.Mutex
+	var free time.Time
+	c.onSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+		mu.Lock()
+		defer mu.Unlock()
+		var pause time.Duration
+		if req.Subject == tractor {
+			pause = max(time.Until(free), 0) + 200*time.Microsecond
+			free = time.Now().Add(pause)
+		}
+		time.AfterFunc(pause, func() { done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1}) })
+	})
+	ends := make(chan tesselv1.Status, count)
+	for range count {
+		through.SendAsync(&tesselv1.SendRequest{Subject: tractor, Command: "c"}, time.Now().Add(patience), func(r *tesselv1.Receipt) { ends <- r.Status })
+	}
+	return func() map[tesselv1.Status]int {
+		statuses := map[tesselv1.Status]int{}
+		for range count {
+			statuses[<-ends]++
+		}
+		return statuses
+	}
+}
+
+func TestASubjectWithABacklogHoldsUpNoOtherOnItsStream(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const count = 20_000
+		shared := c.connect(addresses)
+		wait, began := c.flood(shared, count, time.Minute), time.Now()
+		_, err := shared.Send(c.Context(), &tesselv1.SendRequest{Subject: "north/tractor/other", Command: "c"})
+		assert.NoError(c, err)
+		assert.Less(c, time.Since(began), 100*time.Millisecond)
+		require.Equal(c, map[tesselv1.Status]int{tesselv1.Status_SAVED: count}, wait())
+		require.Less(c, time.Since(began), 4100*time.Millisecond, "the subject was kept busy")
+	})
+}
+
+func TestASubjectsBacklogEndsAtItsDeadlineAndOutlastsItsServer(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const count = 10_000
+		shared := c.connect(addresses)
+		began := time.Now()
+		require.Positive(c, c.flood(shared, count, time.Second)()[tesselv1.Status_REFUSED])
+		require.Less(c, time.Since(began), 1200*time.Millisecond)
+
+		time.Sleep(time.Second)
+		wait := c.flood(shared, count, time.Minute)
+		time.Sleep(500 * time.Millisecond)
+		c.net.Kill("a")
+		require.Equal(c, map[tesselv1.Status]int{tesselv1.Status_SAVED: count}, wait())
+	})
+}
