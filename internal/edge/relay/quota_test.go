@@ -160,8 +160,9 @@ func TestManyTractorsTogetherTakeABoundedPartOfAServersMemory(t *testing.T) {
 				before := liveHeap()
 				for i := range tractors {
 					abuse(dialRelay(t, r, fmt.Sprint("stolen-", i)))
-					time.Sleep(100 * time.Millisecond)
+					synctest.Wait()
 				}
+				time.Sleep(200 * time.Millisecond) // A link that is ended has a moment to read why.
 				grown := liveHeap() - before
 				t.Logf("the heap grew by %d MiB", grown/mib)
 				require.Less(t, grown, 3*room)
