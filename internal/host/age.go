@@ -1,11 +1,13 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
@@ -33,6 +35,33 @@ func (r *request) patience() time.Duration {
 		return min(time.Duration(seconds)*time.Second, longestWait)
 	}
 	return longestWait
+}
+
+// After backlogSteps slow steps in a row, a subject has more to do than it can. A request that has then waited
+// for backlogWait is refused while its server still listens. A little later its caller could only be told "unknown".
+const (
+	backlogSteps = 3
+	backlogWait  = 3 * time.Second
+)
+
+// shedBacklog spares the requests that asked to wait, and those that may have a result.
+func (a *incarnation) shedBacklog() {
+	now := a.uptime()
+	var spared, shed requestList
+	for r := a.waiting.first; r != nil && now-r.since > backlogWait; r = a.waiting.first {
+		if a.waiting.pop(); hasTimeToLive(r.send) || r.submitted || r.known != nil || r.lookups > 0 {
+			spared.push(r)
+		} else {
+			shed.push(r)
+		}
+	}
+	if spared.first != nil {
+		spared.last.next = a.waiting.first
+		a.waiting = requestList{spared.first, cmp.Or(a.waiting.last, spared.last)}
+	}
+	for r := shed.pop(); r != nil; r = shed.pop() {
+		a.refuse(r, refusal.New(refusal.Overloaded, "%s has more requests than it can handle, and this one waited for over %v", a.id, backlogWait))
+	}
 }
 
 // shardClock tells a shard's clock from this host's, as of a load. It is zero on a tractor, whose steps may wait.

@@ -30,3 +30,27 @@ func TestARequestThatWaitedOutALongCutDoesNotRun(t *testing.T) {
 		require.Equal(t, []string{"recent"}, s.notes(box))
 	})
 }
+
+func TestASlowSubjectRefusesItsBacklogBeforeItsServerGivesUp(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a, slow := s.start("a"), script{Note: "slow", Sleep: 100 * time.Millisecond}
+		var requests []pending
+		for range 300 {
+			requests = append(requests, a.begin(slow.to(box)))
+		}
+		patient := slow.to(box)
+		patient.QueueSeconds = 60
+		last, began, saved := a.begin(patient), time.Now(), 0
+		for _, request := range requests {
+			if receipt := request.wait(t); receipt.Status == tesselv1.Status_SAVED {
+				saved++
+			} else {
+				requireCode(t, refusal.Overloaded, receipt)
+			}
+		}
+		require.Less(t, time.Since(began), 4500*time.Millisecond)
+		require.GreaterOrEqual(t, saved, 25)
+		require.Equal(t, tesselv1.Status_SAVED, last.wait(t).Status, "it asked to wait")
+		require.Len(t, s.notes(box), saved+1)
+	})
+}

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -17,14 +16,14 @@ type arrival struct {
 	replyTo  reply.Receiver
 	// placed says that the shard's leader chose this host, so that a vacant subject may begin an epoch.
 	placed bool
-	// at is when it came, by Host.timeFor.
+	// at is when it came.
 	at time.Duration
 }
 
 // arrive leaves a batch for the crew, so that the core which finds the subjects is the one that runs them.
 // A placed request is admitted at once, since it has been offered before and must not fall further behind.
 func (t *table) arrive(batch arrival) {
-	batch.at = t.host.timeFor(slices.ContainsFunc(batch.requests, hasTimeToLive))
+	batch.at = t.host.clock.Uptime()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !batch.placed && !t.closed {

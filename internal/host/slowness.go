@@ -36,7 +36,12 @@ func (a *incarnation) endDeciding() {
 	case began.IsZero():
 	case time.Since(began) >= slowStep:
 		left.Store(quickSteps)
-	case left.Load() > 0:
-		left.Add(-1)
+		if a.slowSteps++; a.slowSteps >= backlogSteps {
+			a.shedBacklog()
+		}
+	default:
+		if a.slowSteps = 0; left.Load() > 0 {
+			left.Add(-1)
+		}
 	}
 }

@@ -27,6 +27,8 @@ type work struct {
 	// draft is nil outside a whole turn, and drafted is the flight for its latest step.
 	draft   *decide.Draft
 	drafted *flight
+	// slowSteps counts the latest steps in a row that were slow.
+	slowSteps int
 	requests
 	inFlight flightList
 	// duties is nil between turns while all of it is zero.
@@ -59,7 +61,7 @@ func (d *duties) none() bool {
 
 // reset forgets all but the mail.
 func (w *work) reset() {
-	w.invited, w.requests, w.inFlight = 0, requests{}, flightList{}
+	w.invited, w.slowSteps, w.requests, w.inFlight = 0, 0, requests{}, flightList{}
 	if !w.none() {
 		*w.duties = duties{}
 	}
