@@ -86,6 +86,11 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	_, missing := n.roster.CallRoll(ctx)
 	status := controller.Status(m, n.awaitHandOvers(ctx, m), missing, n.fleet.List())
 	status.Problems = append(status.Problems, n.maps.Obstacles()...)
+	for _, peer := range n.mesh.Peers() {
+		if peer.OtherVersion {
+			status.Problems = append(status.Problems, peer.Name+" last answered with another release's version, so it cannot be linked to; the changelog has the steps of an upgrade")
+		}
+	}
 	status.Warnings = append(status.Warnings, breakerWarnings(status.Hosts)...)
 	if outage := n.fleet.Outage(); outage != "" {
 		status.Problems = append(status.Problems, outage)

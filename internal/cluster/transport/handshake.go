@@ -146,8 +146,12 @@ func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
 }
 
 // greet is the dialler's half of the exchange of hellos.
-func (m *Mesh) greet(conn net.Conn, want string, request hello) (hello, error) {
-	var h hello
+func (m *Mesh) greet(conn net.Conn, want string, request hello) (h hello, err error) {
+	defer func() {
+		if errors.Is(err, errVersion) {
+			m.noteOtherVersion(want)
+		}
+	}()
 	if err := writeMessage(conn, m.introduce(request)); err != nil {
 		return h, err
 	}
@@ -163,6 +167,14 @@ func (m *Mesh) greet(conn net.Conn, want string, request hello) (hello, error) {
 		return h, fmt.Errorf("%w: the address of %q is answered by %q", errRefused, want, h.Name)
 	}
 	return h, nil
+}
+
+func (m *Mesh) noteOtherVersion(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[name]; p != nil && p.link == nil {
+		p.OtherVersion = true
+	}
 }
 
 // welcome is the listener's half. It answers even a hello that it refuses, so

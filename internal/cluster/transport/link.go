@@ -90,7 +90,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	}
 	earlier, drained := p.drained, make(chan struct{})
 	p.link, p.serial, p.drained, p.met = l, serial, drained, true
-	p.Rank, p.Silent, p.Refuses, p.Silence = h.rank, false, false, 0
+	p.Rank, p.Silent, p.Refuses, p.OtherVersion, p.Silence = h.rank, false, false, false, 0
 	m.raiseGeneration(p)
 	m.news.Ring()
 	return func() {

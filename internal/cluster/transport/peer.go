@@ -17,6 +17,8 @@ type Peer struct {
 	Silent bool
 	// Refuses says that its address has refused a connection since its last link, so its process has ended.
 	Refuses bool
+	// OtherVersion says that it has answered since its last link, but with a version that this process cannot speak.
+	OtherVersion bool
 	// Suspect says that a peer which is not yet silent has gone unheard for far longer than is usual on its busy link.
 	Suspect bool
 	// Silence is how long the peer has gone unheard. It can be under

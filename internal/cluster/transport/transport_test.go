@@ -115,6 +115,26 @@ func TestOtherProtocolsAreRefused(t *testing.T) {
 	}
 }
 
+func TestAPeerOfAnotherVersionIsKnownAsThatUntilItIsLinked(t *testing.T) {
+	simulate(t, 1, pair, func(s *site) {
+		older, err := s.Boot("b").Listen("b:7")
+		require.NoError(s.t, err)
+		go func() {
+			for conn, err := older.Accept(); err == nil; conn, err = older.Accept() {
+				_, _ = io.WriteString(conn, "\x00\x00\x00\x02\x00\x01{}")
+			}
+		}()
+		a := s.start("a")
+		sleep(time.Second)
+		require.True(s.t, a.peer("b").OtherVersion)
+
+		s.Kill("b")
+		s.start("b")
+		sleep(time.Second)
+		require.False(s.t, a.peer("b").OtherVersion)
+	})
+}
+
 func requireEcho(t *testing.T, stream io.ReadWriter) {
 	sent := bytes.Repeat([]byte("bulk"), 1<<16)
 	_, err := stream.Write(sent)
