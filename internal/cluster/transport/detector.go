@@ -185,7 +185,7 @@ func (l *link) keepAlive(elapsed time.Duration) {
 	if brisk {
 		bits |= briskBeat
 	}
-	if l.trickling >= backedUpAfter {
+	if beyond := l.backedUpBeyond.Add(-int64(min(elapsed, longestTick))); beyond > 0 || l.trickling >= backedUpAfter {
 		bits |= backedUpBeat
 	}
 	// Half a tick of slack keeps a slightly early tick from skipping its turn.

@@ -36,6 +36,8 @@ type link struct {
 	peerBrisk atomic.Bool
 	// peerBackedUp says that the peer waits for the rest of our frames.
 	peerBackedUp atomic.Bool
+	// backedUpBeyond is how much longer the last SayBackedUp holds.
+	backedUpBeyond atomic.Int64
 	// sentNow counts the calls of SendNow since the last tick.
 	sentNow atomic.Int64
 

@@ -112,6 +112,13 @@ func (m *Mesh) BackedUp(name string) bool {
 	return p != nil && p.link != nil && (p.link.trickling >= backedUpAfter || p.link.peerBackedUp.Load())
 }
 
+// SayBackedUp has a peer, if there is one of that name, take its link for backed up for a moment. What it waits for is on a slow link further on.
+func (m *Mesh) SayBackedUp(name string) {
+	if l := m.linkTo(name); l != nil {
+		l.backedUpBeyond.Store(int64(backedUpAfter))
+	}
+}
+
 // linkTo returns the current link to a peer, or nil.
 func (m *Mesh) linkTo(name string) *link {
 	m.mu.RLock()

@@ -42,6 +42,8 @@ type desk struct {
 type journey struct {
 	req  *tesselv1.SendRequest
 	done func(*tesselv1.Receipt)
+	// from is the process that this one took the request on for, if any.
+	from string
 	// began is zero until the request is first parked or reviewed, which spares most a system call.
 	began time.Duration
 	// arrived is the time of the last patrol before the request came.
@@ -209,6 +211,7 @@ func (d *desk) review() {
 			if age >= searchTime {
 				if d.Mesh.BackedUp(j.at.Name) {
 					j.heldUpAt = now
+					d.Mesh.SayBackedUp(j.from)
 				}
 				// Without a leader its holder cannot save it, so the caller hears sooner.
 				waits = now-max(j.began, j.heldUpAt) < workTime && age < longestJourney && leader.Name != ""

@@ -277,10 +277,16 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 			answer(nil, next)
 		} else {
 			// Workers and guests have links only to servers, so the leader takes the request on.
-			d.start([]*tesselv1.SendRequest{forward.Request}, reply.Func(done))
+			d.start([]*tesselv1.SendRequest{forward.Request}, takenOn{reply.Func(done), from})
 		}
 	}
 	d.arrive(visit{forward.Request, done, onward}, forward.Placed)
+}
+
+// takenOn answers a request for which another process waits.
+type takenOn struct {
+	reply.Receiver
+	from string
 }
 
 func (d *Dispatcher) returned(from string, frame []byte) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership/membershiptest"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/routing/dispatch"
@@ -95,5 +96,43 @@ func TestOnceARequestHasCrossedASlowLinkItsHostHasTheUsualTime(t *testing.T) {
 		receipt, took, _ := overSlowLink(t, mute{}, make([]byte, 500_000))
 		require.Equal(t, tesselv1.Status_UNKNOWN, receipt.Status)
 		require.InDelta(t, 15, took.Seconds(), 1)
+	})
+}
+
+// onWorker is a leader whose subjects all run on the worker, and that worker.
+type onWorker struct {
+	dispatch.Leader
+	dispatch.Host
+}
+
+func (onWorker) CachedAuthority(uint32, string) *pb.Authority {
+	return &pb.Authority{Holder: &pb.Run{Host: &tesselv1.Host{Name: "worker", Boot: 2}}}
+}
+
+func (onWorker) Offer(_ uint32, _ []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	reply.To(replyTo, 0)(nil)
+}
+
+func (onWorker) Handle(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1})
+}
+
+func TestAnotherSiteWaitsForASlowLinkBeyondTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, clock := fault.NewMemNetwork(1, 5*time.Millisecond, 5*time.Millisecond), fault.NewFakeClock()
+		start := func(name string, boot uint64, network env.Network) *dispatch.Dispatcher {
+			p := membershiptest.Process{Env: env.Env{Net: network, Clock: clock}, Name: name, Boot: boot, Listens: name == membershiptest.Leader}
+			return membershiptest.Start(t, p, func(m *transport.Mesh, members *membership.Roster) *dispatch.Dispatcher {
+				return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: onWorker{}, Leader: onWorker{}, Clock: clock})
+			})
+		}
+		start(membershiptest.Leader, 1, net.Boot(membershiptest.Leader))
+		start("worker", 2, slowNet{net.Boot("worker"), new(atomic.Int64)})
+		guest := start("guest", 3, net.Boot("guest"))
+		time.Sleep(time.Second)
+		receipts := make(chan *tesselv1.Receipt, 1)
+		guest.Send([]*tesselv1.SendRequest{{Subject: "s/k/a", RequestId: "r", Data: make([]byte, limits.RequestBytes)}}, reply.Func(func(r *tesselv1.Receipt) { receipts <- r }))
+		receipt := <-receipts
+		require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
 	})
 }
