@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -134,11 +135,17 @@ type timedWriter struct {
 	to *conn
 }
 
-func (w timedWriter) Write(p []byte) (int, error) {
+func (w timedWriter) Write(p []byte) (written int, _ error) {
 	w.to.hold(len(p))
 	defer w.to.hold(-len(p))
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
-	return w.ResponseWriter.Write(p)
+	for piece := range slices.Chunk(p, writePieceBytes) {
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
+		n, err := w.ResponseWriter.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -22,8 +22,9 @@ const (
 	maxPageTokenBytes = 4 << 10
 
 	headerTimeout = 10 * time.Second
-	// transferTimeout bounds the reading of a single request, and each write of an HTTP answer.
+	// transferTimeout bounds the reading of a single request, and the writing of each writePieceBytes of an HTTP answer.
 	transferTimeout = 30 * time.Second
+	writePieceBytes = 64 << 10
 	// lingerTimeout is how long the rest of a refused body is waited for, so that its sender can read the refusal.
 	lingerTimeout = time.Second
 	idleTimeout   = 2 * time.Minute
