@@ -36,8 +36,7 @@ func (s costlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal 
 }
 
 func TestMoreCostlyRequestsThanTheCoresCanRunAreRefusedInTime(t *testing.T) {
-	const symptom = "their server had given up on them"
-	knownbug.Expect(t, symptom)
+	knownbug.Expect(t, "their server had given up on them")
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Kind = costly{core: make(chan struct{}, 1)} })
 		var requests []pending
@@ -48,6 +47,6 @@ func TestMoreCostlyRequestsThanTheCoresCanRunAreRefusedInTime(t *testing.T) {
 		for _, request := range requests {
 			request.wait(t)
 		}
-		require.Less(t, time.Since(began), 5*time.Second, symptom)
+		require.Less(t, time.Since(began), 5*time.Second, "their server had given up on them")
 	})
 }
