@@ -9,7 +9,7 @@
 //	if err != nil {
 //		return err
 //	}
-//	defer tractor.Close()
+//	defer tractor.Stop()
 //	receipt, err := tractor.Send(ctx, request)
 package edge
 
@@ -55,7 +55,7 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 	})
 }
 
-// Run runs a tractor until ctx ends, and then returns nil. The tractor keeps its
+// Run runs a tractor until ctx ends, lets its calls finish, and returns nil. The tractor keeps its
 // subject. Run returns an error if the tractor cannot start or go on.
 // It has Go collect garbage sooner, unless GOGC is set or the program has chosen a percentage.
 func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
@@ -66,7 +66,8 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	}
 	select {
 	case <-ctx.Done():
+		return tractor.Stop()
 	case err = <-tractor.Failed():
+		return errors.Join(err, tractor.Close())
 	}
-	return errors.Join(err, tractor.Close())
 }

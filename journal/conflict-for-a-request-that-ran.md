@@ -9,7 +9,7 @@ It is not a refusal, since the request may have run.
 
 **Cost.** A caller who reuses an id on a tractor's subject hears so only when the queued request is decided.
 
-**Left.** A conflict with a parked request on a server is final. If the subject is then undocked, the refused request can be sent again on board and run. It had not run when it was refused.
-The shard cannot know which subjects will go to a tractor. `edge.TestAConflictWithAParkedRequestOutlastsAnUndock` shows it.
+**After an undock.** A conflict with a parked request on a server is final, but the refused request could be sent again on board and run. The shard cannot know which subjects will go to a tractor,
+so the tractor now gets the digest of each waiting request with its subject, and refuses other content too. That is 20 bytes for each, in the take-up and in each checkpoint until the request leaves.
 
-**Test.** `edge.TestNoConflictIsFinalUntilItIsKnownWhichRequestHasTheID`.
+**Tests.** `edge.TestNoConflictIsFinalUntilItIsKnownWhichRequestHasTheID`, `edge.TestAConflictWithAParkedRequestOutlastsAnUndock`.

@@ -1,15 +1,38 @@
-# What a tractor still cannot say of a request id
+# What a tractor cannot say of a request id
 
-These were found by a model's reading, and are not fixed.
+These were found by a model's reading.
 
-**Two requests under one id.** A tractor's `GetOutcome` says `SAVED` of the one that it ran, also to the caller of a queued one that never runs. A lookup names no content, and an offline tractor
-does not know of the other, so only a linked one could say `id_conflict`, as a server does. That was not built: the caller on board would lose its verdict. A retry gives each its own answer.
-`edge.TestALookupOnBoardDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID` shows it.
+## Fixed: two requests under one id
+
+**How it showed.** A tractor's `GetOutcome` said `SAVED` of the request that it ran, also to the caller of a queued one that never runs.
+
+**Cause.** A lookup names no content, and the tractor did not know of the other request.
+
+**Fix.** The shard knows at the moment that it saves the step. It says so in the upload's result, before the step counts as saved, and again for a repeat and with the subject's ids.
+The tractor writes that down, and answers `id_conflict` as a server does. An earlier guess, that only a linked tractor could know, was wrong: an offline one says `SAVED` only of what the shard has answered.
+
+**Cost.** The caller on board gets its verdict from `Track`, `Await` or a retry. Taking a subject up reads a row for each id that comes with it.
+
+**Test.** `edge.TestALookupOnBoardDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID`.
+
+## No fix exists
 
 **After a restore.** A tractor says `SAVED` of steps that the site has lost, until it links. Nothing that it has can tell it of the restore, and never to say `SAVED` offline would end retries on board.
 
 **After a day switched off.** An id that has left the memory is only a fingerprint, and the site forgets it after its own 24 hours. The fingerprint cannot stand in: a rejected request
 has one too, and must be able to run again. The id has then been kept for the 24 hours that are promised.
+
+**A failure on a tractor before version 4** uses up a queued copy of its request. That tractor calls its failure final once the step is saved, and its code cannot be changed. Each thing that the shard could do was thought through, and none built:
+
+| The shard could | But |
+| --- | --- |
+| Save the step and keep the copy, even against the step that clears it | The request would run after a final refusal, which is worse. Now both callers get the same refusal, and it is true. |
+| Reject the step, or hold it back | Every later step of the chain goes with it. |
+| Queue nothing for such a tractor | Every request through the site passes its inbox, so the tractor would stop working. |
+
+`shard.TestAFailureOnAnOlderTractorSparesAQueuedCopy` shows it.
+
+## Not a bug
 
 **Uploads after a salvage** were [suspected](tractor-check.md) of getting a sound chain rejected. Only a descendant of a rejected step is sent as doomed, and
 `edge.TestASalvagedChainIsNotRejectedForFollowingOneThatWas` covers it.

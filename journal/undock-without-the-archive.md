@@ -6,6 +6,12 @@
 
 **Fix.** What cannot be read in 250 ms is left for the tractor to learn later. Those later reads go in strides that start at one entry, so that a slow archive makes progress. One that makes none is refused, so that the tractor pauses.
 
-**Cost.** Until it has learnt them, the tractor asks the site about each id, and refuses new ones offline. If a segment of that stretch is lost for good, so is that state until the next take-up.
+**Without the journal.** Until it had learnt them, the tractor refused new ids offline, and for good if a segment was lost. The shard's own rows have every id, so an unreadable stretch is now learnt from those.
+A lane's row names only its newest subject, so the tractor gets a fingerprint of every lane of the shard. Those rows were never scanned, and the store left the newest out of a scan: the test of the tractor passed
+all the same, and only the shard's strict tables showed it. A scan within one table now sees them all.
 
-**Tests.** `edge.TestATractorTakesItsSubjectUpWithNoArchiveAndRepeatsNoRequest`.
+**Large entries.** A reading found that the limit of 8 MiB for an answer was checked only between strides, and a stride could be 512 entries of 1 MiB. It now ends the stride.
+
+**Cost.** That fallback sorts the shard's newest request rows once. With over a million lanes in a shard, or a tractor before version 4, it is not used.
+
+**Tests.** `edge.TestATractorTakesItsSubjectUpWithNoArchiveAndRepeatsNoRequest`, `edge.TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead`, `shard.TestTheRowsGiveEveryIDThatTheJournalWould`, `shard.TestOneAnswerOfIDsReadsFewLargeEntries`.

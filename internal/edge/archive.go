@@ -2,15 +2,15 @@ package edge
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/dedup"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -34,7 +34,7 @@ type archive struct {
 }
 
 func markOf(name string, sequence uint64) dedup.Mark {
-	return dedup.Mark{Fingerprint: xxhash.Sum64String(string(keyOf(name, sequence))), Sequence: sequence}
+	return dedup.Mark{Fingerprint: shard.Fingerprint(name, sequence), Sequence: sequence}
 }
 
 // doubts reports whether a request may have run though the memory has no outcome for it.
@@ -81,7 +81,7 @@ func (l *ledger) oldRequests(now time.Duration) (old []sweptRow, due bool) {
 
 // sweep moves old ids from the memory to the disk, with those that were learnt. It reports whether
 // that changed the files, in which case it counts only once a checkpoint lists them.
-func (l *ledger) sweep() (changed bool, err error) {
+func (l *ledger) sweep(ctx context.Context) (changed bool, err error) {
 	now := l.Env.Clock.Uptime()
 	l.mu.Lock()
 	old, due := l.oldRequests(now)
@@ -94,12 +94,15 @@ func (l *ledger) sweep() (changed bool, err error) {
 	for _, id := range learnt.GetIds() {
 		marks = append(marks, markOf(id.Name, id.Sequence))
 	}
+	for i := range min(len(learnt.GetFingerprints()), len(learnt.GetSequences())) {
+		marks = append(marks, dedup.Mark{Fingerprint: learnt.Fingerprints[i], Sequence: learnt.Sequences[i]})
+	}
 	for _, row := range old {
 		id := row.decode(row.key).Id
 		marks = append(marks, markOf(id.Name, id.Sequence))
 	}
 	if changed, err = l.seen.Expire(now); err == nil {
-		err = l.seen.Add(marks, now)
+		err = l.withRoom(ctx, func() error { return l.seen.Add(marks, now) })
 	}
 	if err != nil {
 		return false, err

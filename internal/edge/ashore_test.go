@@ -93,3 +93,54 @@ func TestACallThatOnlyServersTakeIsRefusedOnBoard(t *testing.T) {
 		tr.record(saved, "still linked")
 	})
 }
+
+func TestADockedTractorsReportsEndTheWaitForIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		first, finishFirst := tr.underWay("first")
+		_, finishSecond := tr.underWay("second")
+		tr.dock()
+		tr.awaitAshore()
+		tr.goOffline()
+		time.Sleep(5 * time.Second)
+		tr.takeOver()
+		next := tr.call("next", &tesselv1.Call{Target: "crane", Data: []byte("next")}).Commitments[0]
+
+		tr.heal()
+		finishFirst()
+		tr.awaitState(first, fulfilled)
+		time.Sleep(5 * time.Second)
+		require.Zero(t, y.crane.started("next"), "a call is still under way")
+		finishSecond()
+		tr.awaitState(next, fulfilled)
+	})
+}
+
+func TestATractorThatHearsOfItsCloneWhileDockedStandsBy(t *testing.T) {
+	for _, steps := range []int{0, 3} {
+		t.Run(fmt.Sprint(steps, " steps"), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.goOffline()
+				twin := tr.clone().start().awaitHolding()
+				forked := tr.recordMany(provisional, "original", steps)
+				twin.dock()
+				twin.awaitAshore()
+				tr.heal()
+				tr.awaitAshore()
+				tr.goOffline()
+				time.Sleep(5 * time.Second)
+				twin.undock()
+				twin.awaitHolding().goOffline()
+				want := twin.recordMany(provisional, "clone", 3)
+
+				tr.heal()
+				time.Sleep(time.Minute)
+				require.False(t, tr.Status().Holds)
+				twin.heal()
+				require.Equal(t, want, twin.awaitHolding().events())
+				require.Equal(t, forked, tr.rejectedEvents())
+			})
+		})
+	}
+}

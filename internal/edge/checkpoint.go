@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -25,9 +26,9 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 	now := l.Env.Clock.Uptime()
 	c := &pb.Checkpoint{
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
-		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor, Reserved: maps.Clone(l.reserved)}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
 		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored, Salvaged: l.salvaged,
-		Queued: l.queued.list(),
+		Queued: l.queued.list(), LostEpoch: l.lostEpoch, Trial: l.trial,
 	}
 	if l.mirror == nil {
 		return c
@@ -59,8 +60,8 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 	if l.mirror != nil {
 		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
 	}
-	l.stocked, l.claimedAt, l.ousted = c.Stocked, c.ClaimedAt, c.Ousted
-	l.forgotten, l.restored, l.salvaged = c.Forgotten, c.Restored, c.Salvaged
+	l.stocked, l.claimedAt, l.ousted, l.lostEpoch = c.Stocked, c.ClaimedAt, c.Ousted, c.LostEpoch
+	l.forgotten, l.restored, l.salvaged, l.trial = c.Forgotten, c.Restored, c.Salvaged, c.Trial
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
 	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
 	return nil

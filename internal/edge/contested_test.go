@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestALookupDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *testing.T) {
@@ -95,7 +95,6 @@ func TestNoConflictIsFinalUntilItIsKnownWhichRequestHasTheID(t *testing.T) {
 }
 
 func TestALookupOnBoardDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *testing.T) {
-	knownbug.Expect(t, "the queued request is said to be saved")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.goOffline()
@@ -109,11 +108,19 @@ func TestALookupOnBoardDoesNotSayThatAQueuedRequestRanWhenAnotherTookItsID(t *te
 		y.await("the inbox is empty", func() bool { return tr.awaitHolding().describe().InboxCount == 0 })
 		_, err = tr.lookUp("shared")
 		require.True(t, refusal.Is(err, refusal.IDConflict), "the queued request is said to be saved")
+		tr.record(saved, "shared")
+
+		tr.reboot()
+		_, err = tr.awaitHolding().lookUp("shared")
+		require.True(t, refusal.Is(err, refusal.IDConflict), "after a reboot")
+		tr.kill()
+		tr.disk = vfs.NewCrashableMem()
+		_, err = tr.start().awaitHolding().lookUp("shared")
+		require.True(t, refusal.Is(err, refusal.IDConflict), "on a new disk")
 	})
 }
 
 func TestAConflictWithAParkedRequestOutlastsAnUndock(t *testing.T) {
-	knownbug.Expect(t, "it ran after its final refusal")
 	fussyServers := func(y *yard) {
 		y.Adjust = func(cfg *node.Config) {
 			cfg.Kinds, cfg.Shards = y.kinds(), 1
@@ -133,6 +140,11 @@ func TestAConflictWithAParkedRequestOutlastsAnUndock(t *testing.T) {
 		tr.undock()
 		_, _ = tr.awaitHolding().Send(y.ctx, other)
 		require.Empty(t, tr.events(), "it ran after its final refusal")
+
+		tr.goOffline()
+		tr.kill()
+		_, err = tr.startFussy().Send(y.ctx, other)
+		require.True(t, refusal.Is(err, refusal.IDConflict), err)
 	}, fussyServers)
 }
 

@@ -36,6 +36,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
+// Stop waits this long for actions, and then for its last steps to be saved.
+const (
+	stopTime     = time.Minute
+	lastSyncTime = 2 * time.Second
+)
+
 // Config describes a tractor.
 type Config struct {
 	// Name is the host's, and Subject the id of the one subject that it carries.
@@ -205,6 +211,23 @@ func (t *Tractor) endRun() { t.ledger.setRun(t.host.EndRun(t.cfg.Subject)) }
 // Failed delivers the error after which the tractor cannot go on, such as a lost disk.
 func (t *Tractor) Failed() <-chan error { return t.failed }
 
+// Stop gives back the releases that have not started, waits up to a minute for the calls under way, and then closes the tractor.
+// So it puts nothing in doubt. The tractor keeps its subject.
+func (t *Tractor) Stop() error {
+	l := t.ledger
+	l.mu.Lock()
+	l.stopping = true
+	l.mu.Unlock()
+	ctx, cancel := context.WithTimeout(t.tasks.Context(), stopTime)
+	defer cancel()
+	t.host.EndActions(ctx, t.cfg.Subject)
+	// A takeover while it is off would doubt what the site has not heard of.
+	ctx, cancel = context.WithTimeout(ctx, lastSyncTime)
+	defer cancel()
+	l.await(ctx, func() bool { return !l.online || l.backlog() == 0 })
+	return t.Close()
+}
+
 // Close stops the tractor as a crash would. It keeps its subject.
 func (t *Tractor) Close() error { return t.parts.Close() }
 
@@ -239,6 +262,6 @@ func (t *Tractor) standing() *pb.TractorLink {
 	return &pb.TractorLink{
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
-		HungHandlers: t.code.hungHandlers(), LostToRestore: l.lostToRestore(),
+		HungHandlers: t.code.hungHandlers(), LostEpoch: l.lostEpoch,
 	}
 }

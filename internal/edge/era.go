@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // siteRoutes are what a tractor tells its callers of its site. Their era, which dates the ids that are made on board, is the latest that it has heard of.
@@ -33,7 +34,10 @@ func (t *Tractor) currentRoutes() *tesselv1.Routes {
 	return t.routes.Load()
 }
 
-// lostToRestore reports whether a restore, and no takeover before it, ended the tractor's chain.
-func (l *ledger) lostToRestore() bool {
-	return l.mirror == nil && l.head > 0 && l.heardFloor > l.epochFloor && !l.lostEarlier
+// lostToRestore is for pb.Loss.LostEpoch. A chain that has handed over has no claim to its subject.
+func (l *ledger) lostToRestore(denied *pb.Result, savedEpoch uint64) uint64 {
+	if denied.EpochFloor <= l.epochFloor || l.mirror.Holder() == 0 {
+		return 0
+	}
+	return savedEpoch
 }

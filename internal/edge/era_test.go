@@ -87,3 +87,57 @@ func TestATractorThatUndockedAfterTheBackupGetsItsSubjectBack(t *testing.T) {
 		require.False(t, tr.Status().Holds, "a dock after the restore stands")
 	})
 }
+
+func TestARestoreUndoesNoTakeover(t *testing.T) {
+	// Reboots offline begin epochs that no site has saved.
+	away := func(tr *tractor) {
+		tr.goOffline()
+		for range 3 {
+			tr.reboot()
+		}
+	}
+	undockedSinceBackup := func(tr *tractor) (file []byte) {
+		tr.dock()
+		tr.awaitAshore()
+		file = tr.Backup()
+		tr.undock()
+		tr.awaitHolding()
+		return file
+	}
+	for name, story := range map[string]func(*tractor){
+		"before the backup": func(tr *tractor) {
+			away(tr)
+			tr.takeOver()
+			tr.call("ashore")
+			tr.Restore(tr.Backup())
+		},
+		"after the restore": func(tr *tractor) {
+			file := undockedSinceBackup(tr)
+			away(tr)
+			tr.Restore(file)
+			tr.takeOver()
+			tr.call("ashore")
+			tr.Restore(tr.Backup()) // This ends the pin, as its server's death would.
+		},
+		"after the backup, which the tractor heard of before it rebooted": func(tr *tractor) {
+			file := undockedSinceBackup(tr)
+			tr.takeOver()
+			tr.awaitAshore()
+			away(tr)
+			tr.Restore(file)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				story(tr)
+				tr.heal()
+				time.Sleep(time.Minute)
+				require.True(t, tr.Status().Online)
+				require.False(t, tr.Status().Holds)
+				tr.undock()
+				tr.awaitHolding()
+			})
+		})
+	}
+}

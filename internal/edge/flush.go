@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/spool"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	frameBytes = uplink.CreditBytes
 	// markBytes is about how much of the spool is read in vain to find an entry.
 	markBytes = 8 << 10
+	// roomPoll spaces the tries of a write that a full disk refuses.
+	roomPoll = time.Second
 )
 
 // flusher is the ledger's work with its disk.
@@ -29,6 +34,8 @@ type flusher struct {
 	noted uint64
 	// The last checkpoint's offsets and size.
 	checkpointEnd, checkpointSynced, checkpointSize uint64
+	// diskFull says that a write waits for room.
+	diskFull bool
 	// marks find the chain's entries in the spool.
 	marks []mark
 }
@@ -96,20 +103,47 @@ func (l *ledger) keepFlushing(ctx context.Context) error {
 			return nil
 		case <-l.flushDue:
 		}
-		if err := l.flush(); err != nil {
+		// A wait for room fails only as the tractor closes.
+		if err := l.flush(ctx); err != nil && (ctx.Err() == nil || !env.NoRoom(err)) {
 			return err
 		}
 	}
 }
 
-func (l *ledger) flush() error {
-	swept, err := l.sweep()
+// withRoom repeats a write for as long as the disk is full, or until ctx ends. Each try must write all its bytes anew, since a failed flush may drop them.
+func (l *ledger) withRoom(ctx context.Context, write func() error) error {
+	err := write()
+	if !env.NoRoom(err) {
+		return err
+	}
+	l.Log.Error("this tractor's disk is full, so it records nothing until there is room", "error", err)
+	l.setDiskFull(true)
+	for env.NoRoom(err) && syncx.Sleep(ctx, roomPoll) {
+		err = write()
+	}
+	l.setDiskFull(err != nil)
+	return err
+}
+
+func (l *ledger) setDiskFull(full bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.diskFull = full
+	l.stewardDue.Ring()
+}
+
+func (l *ledger) flush(ctx context.Context) error {
+	swept, err := l.sweep(ctx)
 	if err != nil {
 		return err
 	}
 	frames, checkpoint := l.takeUnflushed(swept)
 	for _, f := range frames {
-		written, err := l.spool.Append(f.data)
+		var written spool.Frame
+		err := l.withRoom(ctx, func() (err error) {
+			written, err = l.spool.Append(f.data)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -125,7 +159,7 @@ func (l *ledger) flush() error {
 	if checkpoint == nil {
 		return nil
 	}
-	if err := l.data.Save(checkpointFile, checkpoint); err != nil {
+	if err := l.withRoom(ctx, func() error { return l.data.Save(checkpointFile, checkpoint) }); err != nil {
 		return err
 	}
 	err = errors.Join(l.spool.Trim(checkpoint.Progress.Offset), l.seen.Prune())

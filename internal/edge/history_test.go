@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -124,15 +123,25 @@ func TestATractorTakesItsSubjectUpWithNoArchiveAndRepeatsNoRequest(t *testing.T)
 }
 
 func TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead(t *testing.T) {
-	knownbug.Expect(t, "it refuses new ids offline")
 	inArchivedYard(t, func(t *testing.T, y *yard, objects *fault.Archive) {
 		tr := y.tractor("t1")
 		tr.dock()
 		tr.awaitAshore()
+		ashore := []*tesselv1.SendRequest{tr.request("ashore"), tr.inLane("first", 1), tr.inLane("second", 2)}
+		for _, req := range ashore {
+			_, err := y.client.Send(y.ctx, req)
+			require.NoError(t, err)
+		}
 		y.archiveHistory(tr.subject)
 		objects.Set(hungArchive)
 		tr.undock()
-		tr.awaitHolding().goOffline()
+		tr.awaitHolding()
+		time.Sleep(time.Second)
+		tr.goOffline()
+		for _, req := range ashore {
+			receipt, _ := tr.Send(y.ctx, req)
+			require.Zero(t, receipt.GetPosition(), "it must not run again")
+		}
 		receipt, _ := tr.Send(y.ctx, tr.request("new"))
 		require.Equal(t, tesselv1.Status_PROVISIONAL, receipt.GetStatus(), "it refuses new ids offline")
 	})

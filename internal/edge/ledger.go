@@ -47,12 +47,12 @@ type ledger struct {
 	leaseUntil, quietUntil time.Duration
 	// releaseWanted says that a commitment waits for the tractor to be in touch.
 	releaseWanted bool
+	// stopping says that nothing more may be released.
+	stopping bool
 	// inboxBehind says that the shard's inbox has more than was stocked.
 	inboxBehind bool
 	// heardFloor is the site's latest word on which history it has.
 	heardFloor uint64
-	// lostEarlier says that the site still had the history of the last base when the tractor had no chain.
-	lostEarlier bool
 }
 
 // durable is what the spool's records add up to.
@@ -65,6 +65,8 @@ type durable struct {
 	snapshot *tesselv1.Snapshot
 	tail     [][]byte
 	requests requestMemory
+	// reserved is what is left of pb.Base.Reserved.
+	reserved map[uint64]uint64
 	// forgotten is the latest position in this chain of a request that is only a mark now.
 	forgotten uint64
 	// unlearnt is the part of the journal whose ids are neither in the memory nor marked, or nil.
@@ -73,9 +75,13 @@ type durable struct {
 	epochFloor uint64
 	restored   bool
 	stocked    uint64
+	// trial is the last one, or nil once its item is taken.
+	trial *pb.Trial
 	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
 	claimedAt uint64
 	ousted    bool
+	// lostEpoch is as in pb.Loss.
+	lostEpoch uint64
 	// Everything before the offset synced has its verdict, and the entries up to saved are saved.
 	synced, saved uint64
 	// salvaged is the offset before which the spool is damaged.
@@ -144,6 +150,10 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 		l.restored = true
 	case *pb.SpoolRecord_Spared:
 		l.applySpared(r.Spared)
+	case *pb.SpoolRecord_Contested:
+		l.requests.contest(r.Contested.Id, r.Contested.Receipt.Position)
+	case *pb.SpoolRecord_Trial:
+		l.trial = r.Trial
 	case *pb.SpoolRecord_Report:
 	default:
 		return fmt.Errorf("the spool in %s has a kind of record that this version does not know", l.DataDir)
@@ -157,6 +167,12 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 	}
 	l.head, l.tail = step.Position, append(l.tail, step.Entry)
 	l.queued.follow(entry)
+	if entry.Takes > l.trial.GetInboxFloor() {
+		l.trial = nil
+	}
+	if id := entry.Request.GetId(); id != nil && entry.Takes != 0 {
+		delete(l.reserved, shard.KeyOfID(id.Name, id.Sequence))
+	}
 	// The spool of an earlier version may have steps that take what was stocked before.
 	if entry.Begin.GetHost().GetVersion() >= 4 {
 		l.unstock()
@@ -180,6 +196,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.requests.keepOnlyRejected()
 	}
 	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
+	l.reserved, l.trial = base.Reserved, nil
 	// Oldest first, since the first result of a request that ran twice stands.
 	for _, remembered := range slices.Backward(base.Requests) {
 		l.requests.add(remembered, now)
@@ -193,12 +210,12 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.tail = append(l.tail, entry.Raw)
 	}
 	l.head, l.saved, l.claimedAt = image.Position, image.Position, image.Position+1
-	l.stocked, l.ousted, l.stockroom = 0, false, stockroom{parkedAt: image.Position}
+	l.stocked, l.ousted, l.lostEpoch, l.stockroom = 0, false, 0, stockroom{parkedAt: image.Position}
 }
 
 func (l *ledger) applyLoss(loss *pb.Loss) {
 	l.mirror, l.snapshot, l.tail = nil, nil, nil
-	l.saved, l.ousted = loss.Saved, loss.Ousted
+	l.saved, l.ousted, l.lostEpoch = loss.Saved, loss.Ousted, loss.LostEpoch
 	l.requests.reject(loss.Saved)
 }
 
@@ -246,9 +263,6 @@ func (l *ledger) askBase() *pb.GetBase {
 func (l *ledger) noteFloor(floor uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if floor == l.epochFloor {
-		l.lostEarlier = l.mirror == nil
-	}
 	if l.heardFloor = floor; l.trusted() && floor > l.epochFloor {
 		l.restored = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)
@@ -256,8 +270,8 @@ func (l *ledger) noteFloor(floor uint64) {
 }
 
 // lose ends the chain. The caller must then end the host's run.
-func (l *ledger) lose(ousted bool) {
-	loss := &pb.Loss{Saved: l.saved, Ousted: ousted}
+func (l *ledger) lose(loss *pb.Loss) {
+	loss.Saved = l.saved
 	l.applyLoss(loss)
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Loss{Loss: loss}}, nil)
 	l.run = 0

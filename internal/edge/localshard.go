@@ -59,6 +59,9 @@ func (l *ledger) admit(c *pb.Command) (_ *pb.SpoolRecord, denied *pb.Result) {
 		return nil, deny(pb.Verdict_FENCED, refusal.Fenced, "%s does not hold %s", l.Name, l.Subject)
 	case c.GetStep() != nil:
 		return l.admitStep(c.GetStep())
+	case c.GetTrial() != nil:
+		l.trial = c.GetTrial().CloneVT()
+		return &pb.SpoolRecord{Record: &pb.SpoolRecord_Trial{Trial: l.trial}}, nil
 	}
 	snapshot := c.GetSnapshot().GetSnapshot()
 	if _, hash := l.mirror.Head(); !bytes.Equal(snapshot.GetHash(), hash[:]) {
@@ -223,6 +226,9 @@ func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, 
 func (l *ledger) image() *pb.Image {
 	image, stock := l.mirror.Export()
 	image.Snapshot, image.Tail, image.Inbox = l.snapshot, l.tailAfter(l.snapshot.GetPosition()), &pb.Inbox{Items: stock.Items, ReadAtUnixMs: l.inboxTime()}
+	if l.trial != nil {
+		image.Trials = []*pb.Trial{l.trial.CloneVT()}
+	}
 	image.QuietMs = uint64(max(l.quietUntil-l.Env.Clock.Uptime(), 0).Milliseconds())
 	return image
 }
@@ -241,7 +247,7 @@ func (l *ledger) tailAfter(position uint64) (entries []*tesselv1.JournalEntry) {
 func (s localShard) MayRelease() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	may := s.inTouch() && s.mayStart()
+	may := s.inTouch() && s.mayStart() && !s.stopping
 	s.releaseWanted = s.releaseWanted || !may
 	return may
 }

@@ -4,9 +4,11 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // queuedIDs holds the requests that this tractor knows to wait in its subject's inbox, or to be parked.
@@ -57,18 +59,42 @@ func errQueued(failure *tesselv1.Refusal) *tesselv1.Refusal {
 // noteSpared takes the shard's word that a failure, which it has saved, is not its request's result.
 // It comes before the step counts as saved, so nobody is told that the failure is final.
 func (l *ledger) noteSpared(raw []byte) {
-	var entry tesselv1.Entry
-	_ = entry.UnmarshalVT(raw) // The shard has decoded it.
-	spared := &pb.Remembered{Id: entry.Request.GetId(), Receipt: &tesselv1.Receipt{Position: entry.Position}}
+	spared := requestIn(raw)
 	l.applySpared(spared)
 	if l.spared == nil {
 		l.spared = map[uint64]bool{}
 	}
-	l.spared[entry.Position] = true
+	l.spared[spared.Receipt.Position] = true
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Spared{Spared: spared}}, nil)
 }
 
 func (l *ledger) applySpared(spared *pb.Remembered) {
 	l.requests.withdraw(spared.Id, spared.Receipt.Position)
 	l.queued.add(spared.Id.Name, spared.Id.Sequence)
+}
+
+// noteContested takes the shard's word that a step has the id of a queued request. Like noteSpared, it comes before the step counts as saved.
+func (l *ledger) noteContested(raw []byte) {
+	contested := requestIn(raw)
+	l.requests.contest(contested.Id, contested.Receipt.Position)
+	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Contested{Contested: contested}}, nil)
+}
+
+// requestIn gives the id and position of an entry that the shard has decoded.
+func requestIn(raw []byte) *pb.Remembered {
+	var entry tesselv1.Entry
+	_ = entry.UnmarshalVT(raw)
+	return &pb.Remembered{Id: entry.Request.GetId(), Receipt: &tesselv1.Receipt{Position: entry.Position}}
+}
+
+// conflict refuses other content under the id of a request that waited when the tractor took its subject up, and otherwise returns nil.
+func (l *ledger) conflict(req *tesselv1.SendRequest) *tesselv1.Refusal {
+	if len(l.reserved) == 0 {
+		return nil
+	}
+	digest, found := l.reserved[shard.KeyOfID(req.RequestId, req.Sequence)]
+	if !found {
+		return nil
+	}
+	return shard.Conflict(&pb.Outcome{Digest: digest}, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data))
 }

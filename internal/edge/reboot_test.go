@@ -119,3 +119,29 @@ func (tr *tractor) startWith(kinds ...kind.Hosted) *tractor {
 	require.NoError(tr.T, err)
 	return tr
 }
+
+func TestATractorThatIsStoppedPutsNothingInDoubt(t *testing.T) {
+	for _, link := range []string{"online", "offline"} {
+		t.Run(link, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				kept := tr.released("kept")
+				call, finish := tr.underWay("call")
+				if link == "offline" {
+					tr.goOffline()
+				}
+				time.AfterFunc(5*time.Second, finish)
+				began := time.Now()
+				require.NoError(t, tr.Stop())
+				require.Less(t, time.Since(began), 10*time.Second)
+				tr.Net.PowerOff(tr.machine)
+
+				y.crane.set(func() { y.crane.early["kept"] = false })
+				tr.start().heal()
+				tr.awaitState(kept, fulfilled)
+				tr.awaitState(call, fulfilled)
+				tr.requireNoDoubt()
+			})
+		})
+	}
+}

@@ -29,7 +29,10 @@ func openLedger(cfg *Config, self *tesselv1.Host, data *datadir.Folder, fatal fu
 			return nil, errors.Join(err, l.closeFiles())
 		}
 	}
-	if err := l.flush(); err != nil {
+	// A start does not wait for room.
+	once, cancel := context.WithCancel(context.Background())
+	cancel()
+	if err := l.flush(once); err != nil {
 		return nil, errors.Join(err, l.closeFiles())
 	}
 	l.tasks.Go(func(ctx context.Context) {

@@ -82,7 +82,7 @@ func (m *requestMemory) put(key requestKey, r *pb.Remembered, at time.Duration) 
 		m.rows = map[requestKey]requestRow{}
 	}
 	m.remove(key)
-	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt})), at, r.Receipt.GetPosition()}
+	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt, Contested: r.Contested})), at, r.Receipt.GetPosition()}
 	m.rows[key] = row
 	m.bytes += row.bytes(key)
 }
@@ -115,10 +115,19 @@ func (m *requestMemory) reject(after uint64) {
 
 // withdraw treats the answer at a position as rejected. The row stays, since it may be all that is known of a lane.
 func (m *requestMemory) withdraw(id *tesselv1.RequestID, position uint64) {
+	m.amend(id, position, func(r *pb.Remembered) { r.Receipt = rejected(r.Receipt) })
+}
+
+// contest notes that the request at a position has the id of another.
+func (m *requestMemory) contest(id *tesselv1.RequestID, position uint64) {
+	m.amend(id, position, func(r *pb.Remembered) { r.Contested = true })
+}
+
+func (m *requestMemory) amend(id *tesselv1.RequestID, position uint64, change func(*pb.Remembered)) {
 	key := keyOf(id.Name, id.Sequence)
 	if row, found := m.rows[key]; found && row.position == position {
 		r := row.decode(key)
-		r.Receipt = rejected(r.Receipt)
+		change(r)
 		m.put(key, r, row.at)
 	}
 }

@@ -142,18 +142,23 @@ func (t *Tractor) route(r *trip) {
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
 	forgotten := lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs)
+	conflict := l.conflict(req)
 	switch {
 	case l.onDisk(known):
 		receipt := repeat(known, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data))
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
 	case !ours || !l.holds():
 		defer t.aside(r, t.forward)
+	case conflict != nil:
+		defer r.refuse(conflict)
 	case doubted && r.cleared == nil:
 		defer t.aside(r, t.inquire)
 	case doubted:
 		defer r.refuse(errUnsyncedID)
 	case known == nil && req.RequestId != "" && forgotten != nil:
 		defer r.first(forgotten)
+	case l.diskFull:
+		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor's disk is full, and it records no more until there is room"))
 	case l.spoolFull():
 		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, and records no more until they are", l.backlog()))
 	case req.RequestId != "" && l.seen.Full(t.cfg.Env.Clock.Uptime()):

@@ -134,7 +134,7 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 		l.changed.Fire()
 	case l.head == l.saved:
 		lost = true
-		l.lose(l.heldByTwin(result))
+		l.lose(&pb.Loss{Ousted: l.lostToTwin(result), LostEpoch: l.lostToRestore(result, l.mirror.Epoch())})
 	default:
 		// Only the upload can tell which of the steps were saved in time.
 		l.leaseUntil = 0
@@ -147,9 +147,11 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 	return nil
 }
 
-// heldByTwin reports whether a denial says that another run of this tractor has the subject. Only then must this one stand by.
+// lostToTwin reports whether a denial says that another run of this tractor has the subject, or took it from this one. Only then must this one stand by.
 // After a takeover the shard keeps it out, and a later holder of its name may well be its own earlier self.
-func (l *ledger) heldByTwin(denied *pb.Result) bool { return denied.Holder == l.Name }
+func (l *ledger) lostToTwin(denied *pb.Result) bool {
+	return denied.Holder == l.Name || denied.Rebooted
+}
 
 // still reports whether the epoch of an earlier glance goes on.
 func (l *ledger) still(then glance) bool {
@@ -231,7 +233,7 @@ func (s *steward) watchTwin() {
 	}
 	s.cfg.Log.Error("another process runs as this tractor and holds its subject, so this one stands by")
 	s.ledger.mu.Lock()
-	s.ledger.lose(true)
+	s.ledger.lose(&pb.Loss{Ousted: true})
 	s.ledger.unlock()
 	s.endRun()
 }

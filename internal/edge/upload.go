@@ -246,12 +246,15 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 		for _, position := range result.Spared {
 			l.noteSpared(b.Entries[position-b.first])
 		}
+		for _, position := range result.TookIds {
+			l.noteContested(b.Entries[position-b.first])
+		}
 		l.saved = max(l.saved, b.first+count-1)
 		if result.QuietMs > 0 {
 			l.setQuiet(result.QuietMs)
 		}
 		if lost {
-			l.lose(l.ousts(b.Entries[count], result))
+			l.lose(l.lossAt(b.Entries[count], result))
 		}
 	}
 	l.synced = b.end
@@ -270,11 +273,16 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 	return lost, l.takeReleaseWish()
 }
 
-// ousts tells a run that a twin has fenced from an old disk. That one's first new entry begins an epoch, and its older ones are saved or listed already.
-func (l *ledger) ousts(denied []byte, result *pb.Result) bool {
+// lossAt says what the denial of an entry means. It tells a run that a twin has fenced from an old disk:
+// that one's first new entry begins an epoch, and its older ones are saved or listed already.
+func (l *ledger) lossAt(denied []byte, result *pb.Result) *pb.Loss {
 	var entry tesselv1.Entry
-	if entry.UnmarshalVTUnsafe(denied) != nil || entry.Begin != nil || result.ListedBefore && entry.Run != l.run {
-		return false
+	if entry.UnmarshalVTUnsafe(denied) != nil {
+		return new(pb.Loss)
 	}
-	return result.Verdict != pb.Verdict_BROKEN_CHAIN && l.heldByTwin(result)
+	if entry.Begin != nil {
+		return &pb.Loss{LostEpoch: l.lostToRestore(result, entry.Epoch-1)}
+	}
+	oldDisk := result.ListedBefore && entry.Run != l.run || result.Verdict == pb.Verdict_BROKEN_CHAIN
+	return &pb.Loss{Ousted: !oldDisk && l.lostToTwin(result), LostEpoch: l.lostToRestore(result, entry.Epoch)}
 }

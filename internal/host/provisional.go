@@ -26,6 +26,9 @@ type Provisional interface {
 	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
 }
 
+// endPoll is how often EndActions looks.
+const endPoll = 10 * time.Millisecond
+
 // keptReleaseBackoff spaces the tries of an action whose release is kept.
 var keptReleaseBackoff = syncx.Backoff{First: 100 * time.Millisecond, Last: time.Second}
 
@@ -44,6 +47,21 @@ func (h *Host) EndRun(subject string) (next uint64) {
 		await(h.ctx, done)
 	}
 	return t.run.Load()
+}
+
+// EndActions gives back a subject's releases that have not started, and returns once every other has its outcome
+// on the disk, or ctx ends. MayRelease must say no by then.
+func (h *Host) EndActions(ctx context.Context, subject string) {
+	t, withdrawn := h.table(subject), make(chan struct{})
+	if t.visit(subject, func(a *incarnation) { a.withdrawAll(); close(withdrawn) }) == nil {
+		await(ctx, withdrawn)
+	}
+	for t.ending.attempts.Load() > 0 || h.releases.Load() > 0 {
+		if !syncx.Sleep(ctx, endPoll) {
+			h.log.Warn("stopping with actions under way, which will be in doubt")
+			return
+		}
+	}
 }
 
 // awaitStart is awaitLease for a provisional cluster.

@@ -21,6 +21,9 @@ func Authority(tables Reader, subject string) (authority *pb.Authority, err erro
 
 func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
 	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo, LastPin: cmp.Or(row.PinnedTo, row.LastPin)}
+	if authority.LastPin != "" {
+		authority.PinEpoch = cmp.Or(row.PinEpoch, row.Epoch)
+	}
 	switch run := v.run(row.Run); {
 	case run == nil, run.Rebooted, run.KeepsPins:
 	case run.Ended:
@@ -46,10 +49,13 @@ func (m *Machine) overtaken(subject string, seen *pb.Whereabouts) bool {
 }
 
 // deny answers a run that may not write, with who may.
-func (v *view) deny(h *head, run uint64, format string, args ...any) *pb.Result {
-	now := v.authority(h.SubjectRow)
+func (m *Machine) deny(h *head, run uint64, format string, args ...any) *pb.Result {
+	now := m.authority(h.SubjectRow)
 	result := &pb.Result{Verdict: pb.Verdict_FENCED, Epoch: now.Epoch, Holder: now.Holder.GetHost().GetName()}
-	if v.run(run).GetEnded() {
+	if m.format >= 4 {
+		result.Rebooted, result.EpochFloor = m.run(run).GetRebooted(), m.restored.GetEpochFloor()
+	}
+	if m.run(run).GetEnded() {
 		result.Verdict, format, args = pb.Verdict_RUN_ENDED, "run %x has ended", []any{run}
 	}
 	result.Refusal = refusal.New(refusal.Fenced, format, args...)
@@ -119,7 +125,9 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	}
 	m.register(entry.Run, entry.Begin.Host)
 	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
-	h.pin(now.PinnedTo)
+	if h.pin(now.PinnedTo); m.format >= 4 {
+		h.PinEpoch = now.PinEpoch // A pin of an earlier format has none yet.
+	}
 	if !m.firstRules && m.heldByFirstRelease(h) {
 		m.shelveTries(h)
 	}
@@ -136,7 +144,9 @@ func (h *head) pin(to string) {
 
 func (m *Machine) vacate(h *head, pinTo string) {
 	h.Run, h.AwaitsHost = 0, pinTo != "" && m.format >= 4
-	h.pin(strings.Clone(pinTo))
+	if h.pin(strings.Clone(pinTo)); h.AwaitsHost {
+		h.PinEpoch = max(h.Epoch, m.restored.GetEpochFloor())
+	}
 	m.retryNow(h.subject)
 	if h.pending() || pinTo != "" {
 		m.stir(h.subject)

@@ -13,12 +13,11 @@ import (
 // dockedRuns lists the tractors' runs, other than the holder, whose reports a subject waits for.
 func (v *view) dockedRuns(h *head) (runs []*pb.Run) {
 	v.unsettled(h, func(row *pb.CommitmentRow) bool {
-		c := row.Commitment
-		id := c.Release.GetRun()
-		if id == 0 || id == h.Run || shown(row).State != tesselv1.CommitmentState_OPEN || slices.ContainsFunc(runs, func(run *pb.Run) bool { return run.Id == id }) {
+		id := row.Commitment.Release.GetRun()
+		if id == 0 || id == h.Run || slices.ContainsFunc(runs, func(run *pb.Run) bool { return run.Id == id }) {
 			return true
 		}
-		if run := v.run(id); run.GetHost().IsTractor() && !run.Ended && !v.reported(h, c) {
+		if run := v.run(id); run.GetHost().IsTractor() && !run.Ended && v.awaitsReport(h, row) {
 			runs = append(runs, &pb.Run{Id: id, Host: run.Host})
 		}
 		return true
@@ -46,7 +45,45 @@ func (m *Machine) dockedToOust(h *head, t *pb.Takeover) (covered []*pb.Run, _ *t
 
 func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 	for _, run := range runs {
+		var calls [][]byte
+		for _, row := range m.releasesTo(run.Id, h.subject) {
+			if c := row.Commitment; m.awaitsReport(h, row) {
+				calls = append(calls, aboutCall(c.Id, c.Release))
+			}
+		}
+		earlier := len(h.Barriers)
 		m.orphanReleases(h, run.Id, m.live[run.Id], t.Reason, t.Stopped)
+		for _, barrier := range h.Barriers[earlier:] {
+			barrier.Calls = calls
+		}
+	}
+}
+
+func (v *view) awaitsReport(h *head, row *pb.CommitmentRow) bool {
+	return shown(row).State == tesselv1.CommitmentState_OPEN && !v.reported(h, row.Commitment)
+}
+
+func aboutCall(commitment string, release *tesselv1.Release) topic {
+	return aboutReport('c', commitment, release)
+}
+
+// endCall takes a report as word that a call is over, though it may be no news of the commitment.
+// A run that has handed over starts nothing new, so after its last call there is nothing to wait for.
+func (m *Machine) endCall(h *head, report *tesselv1.Report) {
+	if len(h.Barriers) == 0 || report.Release == nil {
+		return
+	}
+	call := aboutCall(report.Commitment, report.Release)
+	for i, barrier := range h.Barriers {
+		at := slices.IndexFunc(barrier.Calls, func(awaited []byte) bool { return string(awaited) == string(call) })
+		if at < 0 || barrier.Run != report.Release.Run {
+			continue
+		}
+		if barrier.Calls = slices.Delete(barrier.Calls, at, at+1); len(barrier.Calls) == 0 {
+			h.Barriers = slices.Delete(h.Barriers, i, i+1)
+		}
+		m.save(h)
+		return
 	}
 }
 

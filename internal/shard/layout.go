@@ -73,7 +73,7 @@ const (
 	requestTable table = 'r' // generation, subject (empty for a lane), sequence, name → RequestRow
 )
 
-// Scanned reports whether a scan may ever come upon a key. Other rows are only looked up.
+// Scanned reports whether every scan comes upon a key. Other rows are seldom put in order, so a scan that goes beyond their table may miss them.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
 	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, callerTable, parkedCountTable, requestTable:

@@ -49,7 +49,7 @@ func (m *memory) Get(key []byte) ([]byte, bool, error) {
 func (m *memory) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	m.reads++
 	for _, key := range m.between(from, to) {
-		if m.reads++; !shard.Scanned([]byte(key)) {
+		if m.reads++; !shard.Scanned([]byte(key)) && (key[0] != 'r' || !bytes.HasPrefix(from, to[:1])) {
 			return fmt.Errorf("a scan came upon %q", key)
 		}
 		// A visitor that keeps its arguments finds them wiped.

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"strconv"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
@@ -47,4 +50,36 @@ func (m *Machine) sparesCopy(d *draft) bool {
 // wasSpared tells that of a saved entry, by the rows alone, so that a repeated upload is told too.
 func (m *Machine) wasSpared(h *head, entry *tesselv1.Entry) bool {
 	return m.format >= 4 && entry.Takes == 0 && entry.Request.GetId() != nil && !m.decides(h, entry)
+}
+
+// tookID reports whether a saved entry has the id of other content that was queued.
+func (v *view) tookID(h *head, entry *tesselv1.Entry) bool {
+	if entry.Request.GetId().GetName() == "" {
+		return false
+	}
+	row := v.remember(h, entry.Request.Id).row
+	return row.GetContested() && row.Position == entry.Position
+}
+
+// KeyOfID stands for a request id in pb.Base.Reserved.
+func KeyOfID(name string, sequence uint64) uint64 {
+	return chain.Digest(name, strconv.FormatUint(sequence, 10), nil)
+}
+
+// reserved is for pb.Base. While no tractor had the subject, other content under these ids may have been refused for good.
+func (v *view) reserved(h *head) map[uint64]uint64 {
+	digests := map[uint64]uint64{}
+	add := func(item *tesselv1.InboxItem) bool {
+		if queued := item.GetRequest(); queued != nil && item.AnsweredAt == 0 {
+			digests[KeyOfID(queued.Id.Name, queued.Id.Sequence)] = digestOf(h.subject, queued)
+		}
+		return true
+	}
+	if h.MailItems > 0 {
+		v.scan(inboxKey(h.subject, h.InboxFloor+1), inboxTable.of(h.subject).end(), func(_, value []byte) bool { return add(decode[tesselv1.InboxItem](value)) })
+	}
+	if h.ParkedItems > 0 {
+		v.scanUnder(parkedTable.of(h.subject), func(_, value []byte) bool { return add(decode[tesselv1.Parked](value).Item) })
+	}
+	return digests
 }

@@ -34,7 +34,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	var news bool
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
-		if !m.firstRules {
+		if m.endCall(h, item.Report); !m.firstRules {
 			item.Report = Weigh(row.Commitment, item.Report)
 		}
 		news, refused = judgeReport(row.Commitment, item.Report)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -14,6 +16,9 @@ const (
 	// recallBytes bounds an answer, which a tractor holds decoded, and recallReadBytes what is read for one.
 	recallBytes     = 256 << 10
 	recallReadBytes = 8 << 20
+	// recallRows bounds the rows that are read for an answer. With over recallLanes, the tractor waits for the journal rather than fill its marks.
+	recallRows  = 16 << 10
+	recallLanes = limits.TractorRequestMarks / 16
 	// recallGap is the most that the time between two entries counts for, since a
 	// wall clock may have jumped. recallSlack makes up for many such jumps.
 	recallGap   = time.Minute
@@ -21,10 +26,13 @@ const (
 )
 
 func (v *view) recallIDs(h *head, q *pb.Recall) *pb.Answer {
+	if q.Rows != nil {
+		return &pb.Answer{Answer: &pb.Answer_Recalled{Recalled: v.recallRows(h, q)}}
+	}
 	recalled, room := new(pb.Recalled), page{items: unbounded, bytes: recallBytes}
 	rest, unread := v.requestsIn(h, q, func(entry *tesselv1.Entry) bool { return gather(&room, &recalled.Ids, entry.Request.Id) })
 	// The tractor would ask for the same stretch again at once.
-	if recalled.Rest = rest; rest.GetThrough() == min(q.Through, h.position) {
+	if recalled.Rest = rest; rest.GetThrough() == min(q.Through, h.position) && rest.GetRows() == nil {
 		must(unread)
 	}
 	return &pb.Answer{Answer: &pb.Answer_Recalled{Recalled: recalled}}
@@ -36,23 +44,26 @@ func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry
 	age, read := time.Duration(stretch.AgeSeconds)*time.Second, 0
 	var later time.Time
 	restFrom := func(position uint64) *pb.Recall {
-		return &pb.Recall{Subject: h.subject, After: stretch.After, Through: position, AgeSeconds: uint32(age / time.Second)}
+		return &pb.Recall{Subject: h.subject, After: stretch.After, Through: position, AgeSeconds: uint32(age / time.Second), Version: stretch.Version}
 	}
 	// A stride counts only if it is read whole, so they start small enough for a slow archive.
 	for end, stride := min(stretch.Through, h.position), uint64(1); end > stretch.After; stride = min(2*stride, recallStride) {
-		if read >= recallReadBytes {
-			return restFrom(end), nil
-		}
 		start := max(stretch.After, end-min(end, stride))
 		var entries []*tesselv1.Entry
 		if sealed := stopsAtSealed(func() {
 			v.links(h, start, func(link Link) bool {
 				entry := decode[tesselv1.Entry](link.Entry)
 				entry.Events, entries, read = nil, append(entries, entry), read+len(link.Entry)
-				return link.Position < end
+				return link.Position < end && read < recallReadBytes
 			})
 		}); sealed != nil {
-			return restFrom(end), sealed
+			if rest = restFrom(end); stretch.Version >= 4 {
+				rest.Rows = new(pb.RowCursor)
+			}
+			return rest, sealed
+		}
+		if read >= recallReadBytes && uint64(len(entries)) < end-start {
+			return restFrom(end), nil
 		}
 		for _, entry := range slices.Backward(entries) {
 			age += min(max(later.Sub(entry.Time.AsTime()), 0), recallGap)
@@ -66,6 +77,60 @@ func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry
 		end = start
 	}
 	return nil, nil
+}
+
+// Fingerprint stands for a chosen id or a lane among a tractor's marks.
+func Fingerprint(name string, sequence uint64) uint64 {
+	if sequence > 0 {
+		return xxhash.Sum64String("l" + name)
+	}
+	return xxhash.Sum64String("c" + name)
+}
+
+// recallRows does without the journal. It gives all the shard's lanes, since a lane's row names only the subject of its newest request.
+func (v *view) recallRows(h *head, q *pb.Recall) *pb.Recalled {
+	recalled, now, seen := &pb.Recalled{Rest: q.CloneVT()}, generation(v.clock), 0
+	add := func(name []byte, sequence uint64) {
+		recalled.Fingerprints, recalled.Sequences = append(recalled.Fingerprints, Fingerprint(string(name), sequence)), append(recalled.Sequences, sequence)
+	}
+	at := recalled.Rest.Rows
+	if at.Generation+1 < now {
+		*at = pb.RowCursor{Generation: now - 1}
+	}
+	// A row only ever moves to a later generation.
+	for ; at.Generation <= now; *at = (pb.RowCursor{Generation: at.Generation + 1}) {
+		if own := requestTable.key().number(at.Generation).text(h.subject); !at.InLanes {
+			v.scan(slices.Concat(own, at.From), own.end(), func(key, value []byte) bool {
+				if seen++; seen > recallRows {
+					at.From = slices.Clone(key[len(own):])
+				} else if position := decode[pb.RequestRow](value).Position; position > q.After && position <= q.Through {
+					add(key[len(own)+numberBytes:], decodeNumber(key[len(own):][:numberBytes]))
+				}
+				return seen <= recallRows
+			})
+			if at.InLanes = seen <= recallRows; !at.InLanes {
+				return recalled
+			}
+		}
+		skip := at.LanesPassed
+		v.scanUnder(requestTable.key().number(at.Generation).text("").number(0), func(name, value []byte) bool {
+			if skip > 0 {
+				skip--
+			} else if seen++; seen <= recallRows {
+				at.LanesPassed++
+				add(name, decode[pb.RequestRow](value).Sequence)
+			}
+			return seen <= recallRows
+		})
+		if at.LanesPassed > recallLanes {
+			recalled.Rest.Rows, recalled.Rest.Version = nil, 0
+		}
+		if seen > recallRows || recalled.Rest.Rows == nil {
+			return recalled
+		}
+	}
+	recalled.Rest = nil
+	return recalled
 }
 
 // decides reports whether an entry has a request's result. One that only clears a copy from the inbox does not, and nor does a failure that spared one.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 func TestATractorIsToldEachIDOfTheLastDayOnce(t *testing.T) {
@@ -47,4 +48,49 @@ func TestATractorIsToldEachIDOfTheLastDayOnce(t *testing.T) {
 	require.Equal(t, 2000, told(&pb.GetBase{RequestsAfter: head - 2000}))
 	require.Equal(t, day, told(&pb.GetBase{RequestsAfter: head - 2000, EpochFloor: 1}), "that is a position in another history")
 	require.Empty(t, r.Query(&pb.Query{Query: &pb.Query_Recall{Recall: &pb.Recall{Subject: job, After: head + 1, Through: head + 9}}}).GetRecalled().Ids)
+}
+
+func TestOneAnswerOfIDsReadsFewLargeEntries(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	// The newest are small, so the strides are at their longest when they reach the others.
+	const large, small = 400, 511
+	for i := range large + small {
+		e := &entry{Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: fmt.Sprint(i)}}}
+		if i < large {
+			e.Events = []*tesselv1.Event{{Type: "large", Data: make([]byte, 64<<10)}}
+		}
+		r.ok(r.step(job, e))
+	}
+	told := 0
+	for rest := (&pb.Recall{Subject: job, Through: large + small + 1}); rest != nil; {
+		recalled := r.Query(&pb.Query{Query: &pb.Query_Recall{Recall: rest}}).GetRecalled()
+		require.LessOrEqual(t, told+len(recalled.Ids)-max(told, small), 128, "that is over 8 MiB")
+		told, rest = told+len(recalled.Ids), recalled.Rest
+	}
+	require.Equal(t, large+small, told)
+}
+
+func TestTheRowsGiveEveryIDThatTheJournalWould(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	want := map[uint64]uint64{}
+	for i := range uint64(34_000) {
+		id := &tesselv1.RequestID{Name: fmt.Sprint(i), Sequence: i % 2 * i}
+		r.ok(r.step(job, &entry{Request: &tesselv1.Handled{Id: id}}))
+		want[shard.Fingerprint(id.Name, id.Sequence)] = id.Sequence
+	}
+	pages := 0
+	for rest := (&pb.Recall{Subject: job, Through: 34_001, Rows: new(pb.RowCursor)}); rest != nil; pages++ {
+		recalled := r.Query(&pb.Query{Query: &pb.Query_Recall{Recall: rest}}).GetRecalled()
+		for i, fingerprint := range recalled.Fingerprints {
+			if sequence, found := want[fingerprint]; !found || sequence != recalled.Sequences[i] {
+				t.Fatalf("page %d has a wrong or repeated mark", pages)
+			}
+			delete(want, fingerprint)
+		}
+		rest = recalled.Rest
+	}
+	require.Zero(t, len(want))
+	require.Equal(t, 3, pages)
 }

@@ -87,6 +87,9 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	}
 	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor()}
 	stretch := &pb.Recall{Subject: h.subject, Through: h.position}
+	if q.Version >= 4 {
+		base.Reserved, stretch.Version = v.reserved(h), q.Version
+	}
 	// Otherwise the tractor's position is one of another history.
 	if q.EpochFloor == base.EpochFloor {
 		stretch.After = q.RequestsAfter
@@ -94,7 +97,9 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	room := page{items: unbounded, bytes: recallBytes}
 	// The tractor learns what is unread later, and until then asks the site about each id.
 	base.Rest, _ = v.requestsIn(h, stretch, func(entry *tesselv1.Entry) bool {
-		return !v.decides(h, entry) || gather(&room, &base.Requests, Remember(entry))
+		remembered := Remember(entry)
+		remembered.Contested = v.tookID(h, entry)
+		return !v.decides(h, entry) || gather(&room, &base.Requests, remembered)
 	})
 	return &pb.Answer{Answer: &pb.Answer_Base{Base: base}}
 }

@@ -17,7 +17,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		return refuse(refused)
 	}
 	var result *pb.Result
-	var spared []uint64
+	var spared, tookIDs []uint64
 	h, previous := m.head(u.Subject), chain.Hash{}
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
@@ -39,7 +39,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			return nil
 		}
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
-			answer.SavedEntries, answer.Spared = uint32(i), spared
+			answer.SavedEntries, answer.Spared, answer.TookIds = uint32(i), spared, tookIDs
 			if answer.HeldBack || m.behindHeldBack(h, u, entry, answer.Verdict) {
 				return answer
 			}
@@ -55,8 +55,13 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			break
 		}
 		result = cmp.Or(answer, result)
-		if saved := &m.spare.entry.entry; m.wasSpared(h, saved) {
+		saved := &m.spare.entry.entry
+		if m.wasSpared(h, saved) {
 			spared = append(spared, saved.Position)
+		}
+		// Most steps are new, under an id that was unknown, and need no second lookup.
+		if m.format >= 4 && (h.position == before || m.spare.draft.request.row != nil) && m.tookID(h, saved) {
+			tookIDs = append(tookIDs, saved.Position)
 		}
 		if h.position > before {
 			previous = h.hash
@@ -71,9 +76,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	for _, report := range u.Reports {
 		m.report(u.Subject, report)
 	}
-	if spared != nil {
+	if spared != nil || tookIDs != nil {
 		result = cmp.Or(result, new(pb.Result))
-		result.Spared = spared
+		result.Spared, result.TookIds = spared, tookIDs
 	}
 	return result
 }

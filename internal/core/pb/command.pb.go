@@ -2291,7 +2291,13 @@ type Result struct {
 	// Never leaves the leader: the command cannot be judged without these, and is to be proposed again with them.
 	Lacks []*Excerpt `protobuf:"bytes,160,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	// For Parcels that ask for them.
-	Marks         *Marks `protobuf:"bytes,220,opt,name=marks,proto3" json:"marks,omitempty"`
+	Marks *Marks `protobuf:"bytes,220,opt,name=marks,proto3" json:"marks,omitempty"`
+	// With FENCED and RUN_ENDED: another run of the same tractor ended this one.
+	Rebooted bool `protobuf:"varint,330,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	// With those: as in Standing.
+	EpochFloor uint64 `protobuf:"varint,331,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// For an Upload: the positions of saved steps that took the id of another request, which was queued.
+	TookIds       []uint64 `protobuf:"varint,332,rep,packed,name=took_ids,json=tookIds,proto3" json:"took_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2468,27 @@ func (x *Result) GetLacks() []*Excerpt {
 func (x *Result) GetMarks() *Marks {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *Result) GetRebooted() bool {
+	if x != nil {
+		return x.Rebooted
+	}
+	return false
+}
+
+func (x *Result) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *Result) GetTookIds() []uint64 {
+	if x != nil {
+		return x.TookIds
 	}
 	return nil
 }
@@ -2741,7 +2768,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xf3\x05\n" +
+	"\vdestination\"\xce\x06\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -2763,7 +2790,11 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
 	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\x12,\n" +
-	"\x05marks\x18\xdc\x01 \x01(\v2\x15.tessel.cluster.MarksR\x05marks\"\xa5\x01\n" +
+	"\x05marks\x18\xdc\x01 \x01(\v2\x15.tessel.cluster.MarksR\x05marks\x12\x1b\n" +
+	"\brebooted\x18\xca\x02 \x01(\bR\brebooted\x12 \n" +
+	"\vepoch_floor\x18\xcb\x02 \x01(\x04R\n" +
+	"epochFloor\x12\x1a\n" +
+	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\xa5\x01\n" +
 	"\aSending\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +

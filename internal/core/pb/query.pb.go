@@ -1279,7 +1279,9 @@ type Authority struct {
 	// While set, only this host may begin an epoch.
 	PinnedTo string `protobuf:"bytes,3,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
 	// The host that it was last pinned to, even if that pin has ended.
-	LastPin       string `protobuf:"bytes,4,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	LastPin string `protobuf:"bytes,4,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	// With that: no epoch after this one had begun when the pin was set, on this site or one that it was restored from.
+	PinEpoch      uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1342,13 @@ func (x *Authority) GetLastPin() string {
 		return x.LastPin
 	}
 	return ""
+}
+
+func (x *Authority) GetPinEpoch() uint64 {
+	if x != nil {
+		return x.PinEpoch
+	}
+	return 0
 }
 
 // Run is one unbroken spell of a host's authority in a shard.
@@ -2020,7 +2029,9 @@ type Base struct {
 	Requests []*Remembered `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
 	Rest     *Recall       `protobuf:"bytes,3,opt,name=rest,proto3" json:"rest,omitempty"`
 	// As in Standing.
-	EpochFloor    uint64 `protobuf:"varint,4,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	EpochFloor uint64 `protobuf:"varint,4,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// The digest of each request that is queued or parked, by the KeyOfID of its id.
+	Reserved      map[uint64]uint64 `protobuf:"bytes,5,rep,name=reserved,proto3" json:"reserved,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2083,6 +2094,13 @@ func (x *Base) GetEpochFloor() uint64 {
 	return 0
 }
 
+func (x *Base) GetReserved() map[uint64]uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
 // Recall asks for the request ids of a stretch of a journal, from its end back to a day before the journal's head.
 type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2090,7 +2108,11 @@ type Recall struct {
 	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// How long before the head the entry at `through` was written, at least.
-	AgeSeconds    uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	AgeSeconds uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// The tractor's, as in tessel.v1.Host.
+	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// Set once the stretch has proved unreadable, for a tractor of version 4 or later.
+	Rows          *RowCursor `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,11 +2175,28 @@ func (x *Recall) GetAgeSeconds() uint32 {
 	return 0
 }
 
+func (x *Recall) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Recall) GetRows() *RowCursor {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type Recalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []*tesselv1.RequestID  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// Absent if that is all.
-	Rest          *Recall `protobuf:"bytes,2,opt,name=rest,proto3" json:"rest,omitempty"`
+	Rest *Recall `protobuf:"bytes,2,opt,name=rest,proto3" json:"rest,omitempty"`
+	// In place of ids, if they come from the shard's rows: each one's fingerprint, and its sequence.
+	Fingerprints  []uint64 `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Sequences     []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2206,6 +2245,20 @@ func (x *Recalled) GetRest() *Recall {
 	return nil
 }
 
+func (x *Recalled) GetFingerprints() []uint64 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *Recalled) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // Remembered is a request id that travels with a tractor's subject.
 type Remembered struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2213,7 +2266,9 @@ type Remembered struct {
 	Digest  uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Receipt *tesselv1.Receipt      `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// For how long it has been remembered.
-	AgeSeconds    uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	AgeSeconds uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// As in RequestRow.
+	Contested     bool `protobuf:"varint,5,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2274,6 +2329,13 @@ func (x *Remembered) GetAgeSeconds() uint32 {
 		return x.AgeSeconds
 	}
 	return 0
+}
+
+func (x *Remembered) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
 }
 
 // AskAtWork asks whether a host that the site hears still has a commitment's call under way.
@@ -2480,6 +2542,77 @@ func (x *Settlements) GetFound() []*tesselv1.Commitment {
 	return nil
 }
 
+// RowCursor is a place among a shard's rows of request ids. Each generation has the subject's own, and then the shard's lanes.
+type RowCursor struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The rest of the key of the next own row.
+	From    []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	InLanes bool   `protobuf:"varint,3,opt,name=in_lanes,json=inLanes,proto3" json:"in_lanes,omitempty"`
+	// A count, since lanes' names are not for another subject's tractor. A new lane can only cause a repeat.
+	LanesPassed   uint64 `protobuf:"varint,4,opt,name=lanes_passed,json=lanesPassed,proto3" json:"lanes_passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowCursor) Reset() {
+	*x = RowCursor{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowCursor) ProtoMessage() {}
+
+func (x *RowCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowCursor.ProtoReflect.Descriptor instead.
+func (*RowCursor) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RowCursor) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RowCursor) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *RowCursor) GetInLanes() bool {
+	if x != nil {
+		return x.InLanes
+	}
+	return false
+}
+
+func (x *RowCursor) GetLanesPassed() uint64 {
+	if x != nil {
+		return x.LanesPassed
+	}
+	return 0
+}
+
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
@@ -2586,12 +2719,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12!\n" +
 	"\fanother_fell\x185 \x01(\bR\vanotherFell\x12%\n" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
-	"\x05after\x18d \x01(\x04R\x05after\"\x86\x01\n" +
+	"\x05after\x18d \x01(\x04R\x05after\"\xa4\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12\x19\n" +
-	"\blast_pin\x18\x04 \x01(\tR\alastPin\"Y\n" +
+	"\blast_pin\x18\x04 \x01(\tR\alastPin\x12\x1c\n" +
+	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\"Y\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\x04host\x18\x02 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x1d\n" +
@@ -2642,29 +2776,38 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xb8\x01\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xb5\x02\n" +
 	"\x04Base\x12+\n" +
 	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
 	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\x12*\n" +
 	"\x04rest\x18\x03 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\x12\x1f\n" +
 	"\vepoch_floor\x18\x04 \x01(\x04R\n" +
-	"epochFloor\"s\n" +
+	"epochFloor\x12>\n" +
+	"\breserved\x18\x05 \x03(\v2\".tessel.cluster.Base.ReservedEntryR\breserved\x1a;\n" +
+	"\rReservedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
-	"ageSeconds\"^\n" +
+	"ageSeconds\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\x12-\n" +
+	"\x04rows\x18\x06 \x01(\v2\x19.tessel.cluster.RowCursorR\x04rows\"\xa0\x01\n" +
 	"\bRecalled\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.tessel.v1.RequestIDR\x03ids\x12*\n" +
-	"\x04rest\x18\x02 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\"\x99\x01\n" +
+	"\x04rest\x18\x02 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\x12\"\n" +
+	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x1c\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xb7\x01\n" +
 	"\n" +
 	"Remembered\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
-	"ageSeconds\"W\n" +
+	"ageSeconds\x12\x1c\n" +
+	"\tcontested\x18\x05 \x01(\bR\tcontested\"W\n" +
 	"\tAskAtWork\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1e\n" +
 	"\n" +
@@ -2680,7 +2823,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x10\n" +
 	"\x03gap\x18\x04 \x01(\bR\x03gap\x12+\n" +
-	"\x05found\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\x05foundB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x05found\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\x05found\"}\n" +
+	"\tRowCursor\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x19\n" +
+	"\bin_lanes\x18\x03 \x01(\bR\ainLanes\x12!\n" +
+	"\flanes_passed\x18\x04 \x01(\x04R\vlanesPassedB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -2694,7 +2844,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -2719,114 +2869,118 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*AskAtWork)(nil),                       // 20: tessel.cluster.AskAtWork
 	(*WatchSettlements)(nil),                // 21: tessel.cluster.WatchSettlements
 	(*Settlements)(nil),                     // 22: tessel.cluster.Settlements
-	(*tesselv1.DescribeRequest)(nil),        // 23: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 24: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 25: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 26: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 27: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 28: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 29: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 30: tessel.cluster.ReadFeed
-	(*KeyHolder)(nil),                       // 31: tessel.cluster.KeyHolder
-	(*tesselv1.ListParkedRequest)(nil),      // 32: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 33: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 34: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 35: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 36: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 37: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 38: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 39: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 40: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 41: tessel.cluster.HolderWord
-	(*tesselv1.ParkedPage)(nil),             // 42: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 43: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 44: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 45: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 46: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 47: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 48: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 49: tessel.v1.Host
-	(*Trial)(nil),                           // 50: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 51: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 52: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 53: tessel.v1.RequestID
+	(*RowCursor)(nil),                       // 23: tessel.cluster.RowCursor
+	nil,                                     // 24: tessel.cluster.Base.ReservedEntry
+	(*tesselv1.DescribeRequest)(nil),        // 25: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 26: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 27: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 28: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 29: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 30: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 31: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 32: tessel.cluster.ReadFeed
+	(*KeyHolder)(nil),                       // 33: tessel.cluster.KeyHolder
+	(*tesselv1.ListParkedRequest)(nil),      // 34: tessel.v1.ListParkedRequest
+	(*tesselv1.Refusal)(nil),                // 35: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 36: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 37: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 38: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 39: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 40: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 41: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 42: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 43: tessel.cluster.HolderWord
+	(*tesselv1.ParkedPage)(nil),             // 44: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 45: tessel.v1.SiteStatus
+	(*Validity)(nil),                        // 46: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 47: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 48: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 49: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 50: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 51: tessel.v1.Host
+	(*Trial)(nil),                           // 52: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 53: tessel.v1.Form
+	(*tesselv1.InboxItem)(nil),              // 54: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 55: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	23, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	24, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	25, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	26, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	27, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	25, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	26, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	27, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	28, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	29, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	28, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	30, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	15, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	17, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	29, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	30, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	31, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	32, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
-	31, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
-	32, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	33, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
+	34, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
 	20, // 17: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
 	21, // 18: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
-	33, // 19: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	34, // 20: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	35, // 21: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	35, // 19: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	36, // 20: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	37, // 21: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
 	2,  // 22: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	36, // 23: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	37, // 24: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	38, // 23: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	39, // 24: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
 	4,  // 25: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
 	8,  // 26: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
 	10, // 27: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	38, // 28: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	40, // 28: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
 	12, // 29: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
 	16, // 30: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
 	18, // 31: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	39, // 32: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	40, // 33: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	41, // 32: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	42, // 33: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
 	14, // 34: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	41, // 35: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	42, // 36: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	43, // 35: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	44, // 36: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
 	6,  // 37: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	43, // 38: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	45, // 38: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
 	22, // 39: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	44, // 40: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	45, // 41: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	33, // 42: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	46, // 40: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	47, // 41: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	35, // 42: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
 	5,  // 43: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	46, // 44: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	47, // 45: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	36, // 46: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	48, // 47: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	48, // 44: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	49, // 45: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	38, // 46: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	50, // 47: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
 	8,  // 48: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	49, // 49: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	50, // 50: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	51, // 51: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	51, // 49: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	52, // 50: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	53, // 51: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
 	6,  // 52: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	49, // 53: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	52, // 54: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	51, // 53: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	54, // 54: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
 	5,  // 55: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
 	8,  // 56: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	36, // 57: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	38, // 57: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
 	6,  // 58: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
 	6,  // 59: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	51, // 60: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	53, // 60: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
 	4,  // 61: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
 	19, // 62: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
 	17, // 63: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	53, // 64: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 65: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	53, // 66: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	45, // 67: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	26, // 68: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	36, // 69: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	24, // 64: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 65: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	55, // 66: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 67: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	55, // 68: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	47, // 69: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	28, // 70: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	38, // 71: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -2890,7 +3044,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,8 +69,10 @@ type SubjectRow struct {
 	ParkedBytes int64 `protobuf:"varint,51,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
 	// The inbox's messages and requests up to this sequence are indexed by sender.
 	IndexedThrough uint64 `protobuf:"varint,52,opt,name=indexed_through,json=indexedThrough,proto3" json:"indexed_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last epoch that could have begun when it was last pinned. Before format 4 none was stored.
+	PinEpoch      uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {
@@ -299,6 +301,13 @@ func (x *SubjectRow) GetIndexedThrough() uint64 {
 	return 0
 }
 
+func (x *SubjectRow) GetPinEpoch() uint64 {
+	if x != nil {
+		return x.PinEpoch
+	}
+	return 0
+}
+
 // Ouster records the takeovers of one epoch.
 type Ouster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +468,9 @@ type Barrier struct {
 	// A restore set it.
 	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The subject's epoch when the run lost it. The first release stored none.
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If the run had handed over: the calls that it has yet to report on. The barrier goes with the last of them.
+	Calls         [][]byte `protobuf:"bytes,330,rep,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +531,13 @@ func (x *Barrier) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Barrier) GetCalls() [][]byte {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
 }
 
 type RunRow struct {
@@ -1024,7 +1042,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xed\a\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\x8b\b\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1062,7 +1080,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12!\n" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
-	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThroughB\x11\n" +
+	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\x12\x1c\n" +
+	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpochB\x11\n" +
 	"\x0f_exact_snapshot\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
@@ -1075,13 +1094,14 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\vissued_term\x18\x05 \x01(\x04R\n" +
 	"issuedTerm\x12)\n" +
 	"\x10unnamed_takeover\x18\x03 \x01(\x06R\x0funnamedTakeover\x12.\n" +
-	"\x13unnamed_takeover_ms\x18\x04 \x01(\x04R\x11unnamedTakeoverMs\"h\n" +
+	"\x13unnamed_takeover_ms\x18\x04 \x01(\x04R\x11unnamedTakeoverMs\"\x7f\n" +
 	"\aBarrier\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x1a\n" +
 	"\brestored\x18( \x01(\bR\brestored\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"\xfd\x01\n" +
+	" \x01(\x04R\x05epoch\x12\x15\n" +
+	"\x05calls\x18\xca\x02 \x03(\fR\x05calls\"\xfd\x01\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +

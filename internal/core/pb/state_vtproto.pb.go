@@ -51,6 +51,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.ParkedItems = m.ParkedItems
 	r.ParkedBytes = m.ParkedBytes
 	r.IndexedThrough = m.IndexedThrough
+	r.PinEpoch = m.PinEpoch
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
 		for k, v := range rhs {
@@ -139,6 +140,15 @@ func (m *Barrier) CloneVT() *Barrier {
 	r.UntilMs = m.UntilMs
 	r.Restored = m.Restored
 	r.Epoch = m.Epoch
+	if rhs := m.Calls; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Calls = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -347,6 +357,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PinEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinEpoch))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ExactSnapshot != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExactSnapshot))
@@ -716,6 +733,17 @@ func (m *Barrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Calls) > 0 {
+		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Calls[iNdEx])
+			copy(dAtA[i:], m.Calls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Calls[iNdEx])))
+			i--
+			dAtA[i] = 0x14
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.Restored {
 		i--
@@ -1332,6 +1360,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.ExactSnapshot != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExactSnapshot))
 	}
+	if m.PinEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1403,6 +1434,12 @@ func (m *Barrier) SizeVT() (n int) {
 	}
 	if m.Restored {
 		n += 3
+	}
+	if len(m.Calls) > 0 {
+		for _, b := range m.Calls {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2275,6 +2312,25 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExactSnapshot = &v
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinEpoch", wireType)
+			}
+			m.PinEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2725,6 +2781,38 @@ func (m *Barrier) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
+		case 330:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Calls = append(m.Calls, make([]byte, postIndex-iNdEx))
+			copy(m.Calls[len(m.Calls)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4456,6 +4544,25 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExactSnapshot = &v
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinEpoch", wireType)
+			}
+			m.PinEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4914,6 +5021,37 @@ func (m *Barrier) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
+		case 330:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Calls = append(m.Calls, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -481,8 +481,8 @@ type TractorLink struct {
 	// As in tessel.v1.TractorStatus.
 	CannotRead   string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
 	HungHandlers uint32 `protobuf:"varint,11,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
-	// It held its subject until its site was restored, whatever the backup says.
-	LostToRestore bool `protobuf:"varint,220,opt,name=lost_to_restore,json=lostToRestore,proto3" json:"lost_to_restore,omitempty"`
+	// As in Loss. It held its subject until its site was restored, whatever the backup says.
+	LostEpoch     uint64 `protobuf:"varint,221,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,11 +615,11 @@ func (x *TractorLink) GetHungHandlers() uint32 {
 	return 0
 }
 
-func (x *TractorLink) GetLostToRestore() bool {
+func (x *TractorLink) GetLostEpoch() uint64 {
 	if x != nil {
-		return x.LostToRestore
+		return x.LostEpoch
 	}
-	return false
+	return 0
 }
 
 // TractorLinks is a server's report of all the links in use that it has.
@@ -734,6 +734,8 @@ type SpoolRecord struct {
 	//	*SpoolRecord_Progress
 	//	*SpoolRecord_Restored
 	//	*SpoolRecord_Spared
+	//	*SpoolRecord_Contested
+	//	*SpoolRecord_Trial
 	Record        isSpoolRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -857,6 +859,24 @@ func (x *SpoolRecord) GetSpared() *Remembered {
 	return nil
 }
 
+func (x *SpoolRecord) GetContested() *Remembered {
+	if x != nil {
+		if x, ok := x.Record.(*SpoolRecord_Contested); ok {
+			return x.Contested
+		}
+	}
+	return nil
+}
+
+func (x *SpoolRecord) GetTrial() *Trial {
+	if x != nil {
+		if x, ok := x.Record.(*SpoolRecord_Trial); ok {
+			return x.Trial
+		}
+	}
+	return nil
+}
+
 type isSpoolRecord_Record interface {
 	isSpoolRecord_Record()
 }
@@ -900,6 +920,16 @@ type SpoolRecord_Spared struct {
 	Spared *Remembered `protobuf:"bytes,200,opt,name=spared,proto3,oneof"`
 }
 
+type SpoolRecord_Contested struct {
+	// Likewise, a step in Result.took_ids.
+	Contested *Remembered `protobuf:"bytes,201,opt,name=contested,proto3,oneof"`
+}
+
+type SpoolRecord_Trial struct {
+	// The tractor is about to decide the inbox item whose sequence is above inbox_floor by one.
+	Trial *Trial `protobuf:"bytes,202,opt,name=trial,proto3,oneof"`
+}
+
 func (*SpoolRecord_Step) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Snapshot) isSpoolRecord_Record() {}
@@ -917,6 +947,10 @@ func (*SpoolRecord_Progress) isSpoolRecord_Record() {}
 func (*SpoolRecord_Restored) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Spared) isSpoolRecord_Record() {}
+
+func (*SpoolRecord_Contested) isSpoolRecord_Record() {}
+
+func (*SpoolRecord_Trial) isSpoolRecord_Record() {}
 
 type SpooledStep struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1047,7 +1081,9 @@ type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Saved uint64                 `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
 	// The tractor was fenced, so it must wait to be given the subject.
-	Ousted        bool `protobuf:"varint,2,opt,name=ousted,proto3" json:"ousted,omitempty"`
+	Ousted bool `protobuf:"varint,2,opt,name=ousted,proto3" json:"ousted,omitempty"`
+	// If a restore ended the chain: its last epoch that the earlier site had saved.
+	LostEpoch     uint64 `protobuf:"varint,3,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1130,13 @@ func (x *Loss) GetOusted() bool {
 		return x.Ousted
 	}
 	return false
+}
+
+func (x *Loss) GetLostEpoch() uint64 {
+	if x != nil {
+		return x.LostEpoch
+	}
+	return 0
 }
 
 // Progress says how far the upload has come.
@@ -1174,7 +1217,11 @@ type Checkpoint struct {
 	// The spool is damaged before this offset, and only its whole frames are uploaded.
 	Salvaged uint64 `protobuf:"varint,13,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// The requests that it knows to wait in its subject's inbox, or to be parked.
-	Queued        []*tesselv1.RequestID `protobuf:"bytes,14,rep,name=queued,proto3" json:"queued,omitempty"`
+	Queued []*tesselv1.RequestID `protobuf:"bytes,14,rep,name=queued,proto3" json:"queued,omitempty"`
+	// As in Loss.
+	LostEpoch uint64 `protobuf:"varint,15,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	// The last trial, until its item is taken.
+	Trial         *Trial `protobuf:"bytes,16,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1354,20 @@ func (x *Checkpoint) GetQueued() []*tesselv1.RequestID {
 	return nil
 }
 
+func (x *Checkpoint) GetLostEpoch() uint64 {
+	if x != nil {
+		return x.LostEpoch
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetTrial() *Trial {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
 // MarkFile lists a file of request ids' marks. Ages count only the tractor's running time.
 type MarkFile struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1380,7 +1441,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1418,7 +1479,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xd2\x03\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xc9\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1438,13 +1499,14 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
 	"cannotRead\x12#\n" +
-	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12'\n" +
-	"\x0flost_to_restore\x18\xdc\x01 \x01(\bR\rlostToRestore\"v\n" +
+	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12\x1e\n" +
+	"\n" +
+	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpoch\"v\n" +
 	"\fTractorLinks\x121\n" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +
 	"\aSpooled\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xbe\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xab\x04\n" +
 	"\vSpoolRecord\x121\n" +
 	"\x04step\x18\x01 \x01(\v2\x1b.tessel.cluster.SpooledStepH\x00R\x04step\x121\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotH\x00R\bsnapshot\x12+\n" +
@@ -1454,7 +1516,9 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04loss\x18\x06 \x01(\v2\x14.tessel.cluster.LossH\x00R\x04loss\x126\n" +
 	"\bprogress\x18\a \x01(\v2\x18.tessel.cluster.ProgressH\x00R\bprogress\x12\x1c\n" +
 	"\brestored\x18\b \x01(\bH\x00R\brestored\x125\n" +
-	"\x06spared\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\x06sparedB\b\n" +
+	"\x06spared\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\x06spared\x12;\n" +
+	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontested\x12.\n" +
+	"\x05trial\x18\xca\x01 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trialB\b\n" +
 	"\x06record\"d\n" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
@@ -1463,13 +1527,15 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x05Stock\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12/\n" +
 	"\asettled\x18\x02 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12%\n" +
-	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\"4\n" +
+	"\x0fread_at_unix_ms\x18\x03 \x01(\x03R\freadAtUnixMs\"S\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x16\n" +
-	"\x06ousted\x18\x02 \x01(\bR\x06ousted\"8\n" +
+	"\x06ousted\x18\x02 \x01(\bR\x06ousted\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18\x03 \x01(\x04R\tlostEpoch\"8\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xea\x03\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xb6\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -1487,7 +1553,10 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\tforgotten\x18\v \x01(\x04R\tforgotten\x12\x1a\n" +
 	"\brestored\x18\f \x01(\bR\brestored\x12\x1a\n" +
 	"\bsalvaged\x18\r \x01(\x04R\bsalvaged\x12,\n" +
-	"\x06queued\x18\x0e \x03(\v2\x14.tessel.v1.RequestIDR\x06queued\"\x94\x01\n" +
+	"\x06queued\x18\x0e \x03(\v2\x14.tessel.v1.RequestIDR\x06queued\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18\x0f \x01(\x04R\tlostEpoch\x12+\n" +
+	"\x05trial\x18\x10 \x01(\v2\x15.tessel.cluster.TrialR\x05trial\"\x94\x01\n" +
 	"\bMarkFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
@@ -1534,9 +1603,10 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*tesselv1.Report)(nil),      // 23: tessel.v1.Report
 	(*Base)(nil),                 // 24: tessel.cluster.Base
 	(*Remembered)(nil),           // 25: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 26: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 27: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 28: tessel.v1.RequestID
+	(*Trial)(nil),                // 26: tessel.cluster.Trial
+	(*tesselv1.InboxItem)(nil),   // 27: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 28: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 29: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
@@ -1561,18 +1631,21 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	10, // 19: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	11, // 20: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
 	25, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	26, // 22: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	27, // 23: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	11, // 24: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	24, // 25: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	9,  // 26: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	13, // 27: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	28, // 28: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 22: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	26, // 23: tessel.cluster.SpoolRecord.trial:type_name -> tessel.cluster.Trial
+	27, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	28, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	11, // 26: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	24, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	9,  // 28: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	13, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	29, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	26, // 31: tessel.cluster.Checkpoint.trial:type_name -> tessel.cluster.Trial
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1581,6 +1654,7 @@ func file_tessel_cluster_tractor_proto_init() {
 		return
 	}
 	file_tessel_cluster_command_proto_init()
+	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_query_proto_init()
 	file_tessel_cluster_tractor_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_Command)(nil),
@@ -1597,6 +1671,8 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*SpoolRecord_Progress)(nil),
 		(*SpoolRecord_Restored)(nil),
 		(*SpoolRecord_Spared)(nil),
+		(*SpoolRecord_Contested)(nil),
+		(*SpoolRecord_Trial)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -89,8 +89,7 @@ func (s *Set) Add(marks []Mark, now time.Duration) error {
 	if len(marks) == 0 {
 		return nil
 	}
-	s.lastNumber++
-	next, kept := &file{number: s.lastNumber, begun: now, written: now}, len(s.files)
+	next, kept := &file{number: s.lastNumber + 1, begun: now, written: now}, len(s.files)
 	var replaced *file
 	// A file that went on growing would keep its oldest marks for ever.
 	if last := kept - 1; last >= 0 && s.files[last].marks < fileMarks && now-s.files[last].begun < limits.RequestMemory {
@@ -99,6 +98,7 @@ func (s *Set) Add(marks []Mark, now time.Duration) error {
 	if err := next.write(s.fs, s.dir, replaced, marks); err != nil {
 		return err
 	}
+	s.lastNumber++
 	s.mu.Lock()
 	s.files = append(s.files[:kept], next)
 	s.mu.Unlock()

@@ -14,6 +14,8 @@ const (
 	// tractorCredits is the most that one tractor has. The first in line get all
 	// they can use, so that a few finish fast and their new steps are live again.
 	tractorCredits = 4
+	// patience is for how many reviews a tractor may leave all its credit unspent, and keep its place in line.
+	patience = 10
 
 	// tolerance is how much longer than in calm times the slowest twentieth of commands may take.
 	tolerance = 4 * time.Millisecond
@@ -43,6 +45,10 @@ type account struct {
 	inLine, left bool
 	// granted is credit that the tractor has, and spent is credit whose upload is under way.
 	granted, spent int
+	// late is credit that it still has, but which counts against the limit only once it is spent.
+	late int
+	// waited counts the reviews since it last spent any of granted.
+	waited int
 }
 
 func newBudget() *budget { return &budget{limit: minCredits} }
@@ -62,7 +68,7 @@ func (b *budget) review() {
 	if len(b.line) == 0 {
 		b.limit = minCredits
 	}
-	if len(b.samples) == 0 {
+	if b.passOverSlow(); len(b.samples) == 0 {
 		return
 	}
 	slices.Sort(b.samples)
@@ -80,6 +86,26 @@ func (b *budget) review() {
 	b.grant()
 }
 
+// passOverSlow sends to the back of the line those whose links are too slow to use their credit. They put no load on the site.
+func (b *budget) passOverSlow() {
+	var slow []*account
+	b.line = slices.DeleteFunc(b.line, func(a *account) bool {
+		if a.waited++; a.granted == 0 {
+			a.waited = 0
+		}
+		if a.waited < patience {
+			return false
+		}
+		b.out, a.late, a.granted, a.waited = b.out-a.granted, a.late+a.granted, 0, 0
+		slow = append(slow, a)
+		return true
+	})
+	if len(slow) > 0 {
+		b.line = append(b.line, slow...)
+		b.grant()
+	}
+}
+
 // want puts a link in line, or takes it out and takes back what it has not spent.
 func (b *budget) want(a *account, wanted bool) {
 	b.mu.Lock()
@@ -91,7 +117,7 @@ func (b *budget) want(a *account, wanted bool) {
 		b.line = append(b.line, a)
 	default:
 		b.line = slices.DeleteFunc(b.line, func(other *account) bool { return other == a })
-		b.out, a.granted = b.out-a.granted, 0
+		b.out, a.granted, a.late, a.waited = b.out-a.granted, 0, 0, 0
 	}
 	a.inLine = wanted
 	b.grant()
@@ -108,10 +134,15 @@ func (b *budget) leave(a *account) {
 func (b *budget) spend(a *account) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if a.granted == 0 {
+	switch {
+	case a.late > 0:
+		a.late, b.out = a.late-1, b.out+1
+	case a.granted > 0:
+		a.granted, a.waited = a.granted-1, 0
+	default:
 		return false
 	}
-	a.granted, a.spent = a.granted-1, a.spent+1
+	a.spent++
 	return true
 }
 
@@ -127,7 +158,7 @@ func (b *budget) grant() {
 		if b.out >= b.limit {
 			return
 		}
-		if more := min(tractorCredits-a.granted-a.spent, b.limit-b.out); more > 0 {
+		if more := min(tractorCredits-a.granted-a.late-a.spent, b.limit-b.out); more > 0 {
 			a.granted, b.out = a.granted+more, b.out+more
 			a.tell(more)
 		}

@@ -76,3 +76,24 @@ func TestTheFirstInLineFinishFirstAndNoCreditLeaks(t *testing.T) {
 	b.leave(links[2])
 	require.Zero(t, b.out)
 }
+
+func TestSlowTractorsAtTheFrontStarveNoOthers(t *testing.T) {
+	b := newBudget()
+	links := lineOf(b, 4)
+	slow, fast := links[:3], links[3]
+	for review := 0; fast.granted == 0; review++ {
+		require.Less(t, review, 100, "the fast tractor has no credit")
+		b.review()
+	}
+	// What was on its way still counts once it has come.
+	for _, l := range slow {
+		require.True(t, b.spend(l))
+		b.repay(l)
+	}
+	require.Equal(t, minCredits, fast.granted)
+	for _, l := range links {
+		b.leave(l)
+		require.False(t, b.spend(l))
+	}
+	require.Zero(t, b.out)
+}

@@ -51,7 +51,7 @@ func (s *Spool) Span() (start, end uint64) {
 	return s.starts[0], s.end
 }
 
-// Append writes a frame and flushes it. It keeps data, which must not change. After an error the spool must not be written again.
+// Append writes a frame and flushes it. It keeps data, which must not change. After an error it may be given only the same data again.
 func (s *Spool) Append(data []byte) (Frame, error) {
 	if s.end-s.starts[len(s.starts)-1] >= segmentBytes {
 		if err := s.beginSegment(); err != nil {

@@ -12,3 +12,8 @@ func Unreadable(err error) bool {
 
 // ErrUnreadable marks such an error, where it could be taken for that of a write. It means damage, as wrong bytes do.
 var ErrUnreadable = errors.New("unreadable")
+
+// NoRoom reports whether an error comes from a full disk or quota.
+func NoRoom(err error) bool {
+	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 const (
@@ -70,9 +72,7 @@ func (d *FS) change(attempt func() error) error {
 }
 
 // NoRoom reports whether an error comes from a full disk or quota.
-func NoRoom(err error) bool {
-	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
-}
+func NoRoom(err error) bool { return env.NoRoom(err) }
 
 func (d *FS) makeBallast() error {
 	file, err := d.FS.OpenReadWrite(d.PathJoin(d.dir, ballastFile), vfs.WriteCategoryUnspecified)

@@ -91,11 +91,10 @@ func (m *model) compare(tables shard.Reader) error {
 		}
 	}
 	from, to := m.key(), m.key()
-	if !shard.Scanned(from) {
-		return nil
-	}
 	if from[0] != to[0] || bytes.Compare(from, to) > 0 {
-		to = []byte{from[0] + 1}
+		if to = []byte{from[0] + 1}; !shard.Scanned(from) {
+			to = []byte{from[0], 0xff}
+		}
 	}
 	var got, want []string
 	err := tables.Scan(from, to, func(key, value []byte) bool {

@@ -6,6 +6,8 @@ import (
 	"sort"
 
 	"github.com/RaduBerinde/btreemap"
+
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 func (l *layer) Passed() int { return l.passed + l.below.Passed() }
@@ -27,7 +29,9 @@ func (l *layer) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 			if !more || following > tableOf(before) {
 				return more
 			}
-			table, ordered = following, l.ordered(byte(following))
+			if table, ordered = following, nil; shard.Scanned([]byte{byte(table)}) || tableOf(from) == tableOf(to) {
+				ordered = l.ordered(byte(table))
+			}
 		}
 	}
 	err := l.scanBelow(from, to, func(key, value []byte) bool {

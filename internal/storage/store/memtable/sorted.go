@@ -5,8 +5,6 @@ import (
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
-
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -29,9 +27,6 @@ type sorted struct {
 
 // ordered returns the rows of one table that the view sees, or nil if it sees none.
 func (v View) ordered(table byte) *tree {
-	if !shard.Scanned([]byte{table}) {
-		return nil
-	}
 	s, h := v.history(&v.Table.rows[table])
 	if s == nil {
 		return nil
