@@ -69,7 +69,9 @@ Nothing but an outage or another replica's reading took the mark away, so it sto
 | Clear the mark at any later batch | That batch may be late too, and a real gap would go uncounted. Not built. |
 | Keep the reading that was expected, and clear the mark when the readings catch up with it | Chosen. It changes no reading, and so no lease. |
 
-The expected reading runs on at 98%, like the stopwatch. So a real loss that no leader logged is forgotten after 50 times its length.
+The expected reading first ran on at 98%, like the stopwatch, so a real loss that no leader logged was forgotten after 50 times its length, and a queued request could run that much late.
+It now runs on at 101% from when the mark is set, and only a jump catches up with it (`replica.TestAStopwatchNeverForgetsTimeThatWasReallyLost`; no run of a site has shown the fault).
+A replica that takes minutes to catch up may keep a needless mark, which only makes it ask the others, or the wall clock, when it comes to lead.
 
 The seed failed 7 runs of 8 before, and 0 of 8 after. The judge was not changed.
 

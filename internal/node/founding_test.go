@@ -202,11 +202,16 @@ func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *te
 }
 
 func TestFoundersSaveNoStepBeforeTheirMapCanShowAFork(t *testing.T) {
+	forkBesideSlowControl(t, time.Second)
+}
+
+// forkBesideSlowControl starts the forgotten server as soon as the founders have saved a step.
+func forkBesideSlowControl(t *testing.T, stall time.Duration) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		forgetFourth(t, s)
 		slowControl := errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "control-state") {
-				time.Sleep(time.Second)
+				time.Sleep(stall)
 			}
 			return nil
 		})

@@ -38,3 +38,8 @@ func TestATimerWhoseHandlerHungOnceIsTriedAgain(t *testing.T) {
 		require.EqualValues(t, 2, tries.Load(), "it waits for an operator")
 	})
 }
+
+func TestFoundersWhoseControlGroupIsStuckStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
+	knownbug.Expect(t, "s1 goes on")
+	forkBesideSlowControl(t, 5*time.Second)
+}

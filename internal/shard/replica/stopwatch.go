@@ -57,16 +57,17 @@ func (s sighting) carried(now time.Time) uint64 {
 	return s.reading + uint64(now.Sub(s.since).Milliseconds())*98/100
 }
 
-func (s sighting) losesTime(reading uint64, now time.Time) bool {
-	return s.carried(now) > reading+uint64(lostTime.Milliseconds())
+// atMost is what the quickest clock would show by now, so that no clock catches up with it merely by running.
+func (s sighting) atMost(now time.Time) uint64 {
+	return s.reading + uint64(now.Sub(s.since).Milliseconds())*101/100
 }
 
 // noteLoss is given the reading that is about to replace the present one.
 func (w *stopwatch) noteLoss(reading uint64, now time.Time) {
-	if !w.behind || w.carried(now) > w.owed.carried(now) {
-		w.owed = w.sighting
+	if !w.behind || w.carried(now) > w.owed.atMost(now) {
+		w.owed = sighting{w.carried(now), now}
 	}
-	w.behind = w.owed.losesTime(reading, now)
+	w.behind = w.owed.atMost(now) > reading+uint64(lostTime.Milliseconds())
 }
 
 // applied takes a batch's reading, which may be old: the last batches before an outage are applied only after it.

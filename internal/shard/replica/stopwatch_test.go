@@ -43,3 +43,19 @@ func TestAStopwatchIsBehindOnlyUntilItHasMadeUpTheTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopwatchNeverForgetsTimeThatWasReallyLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := new(stopwatch)
+		w.set(0, 0)
+		w.led(1)
+		w.applied(1, 0, false)
+		time.Sleep(10 * time.Second)
+		for second := range uint64(3600) {
+			w.applied(2, second*1010, false) // This leader's clock is 1% fast.
+			time.Sleep(time.Second)
+		}
+		_, timed := w.read()
+		require.False(t, timed)
+	})
+}
