@@ -8,4 +8,6 @@
 
 **Cost.** Each full replica reads each segment back once more.
 
+A backlog of about twice the reserve, on real processes with file systems of 1.2 GiB, also went by itself.
+
 **Tests.** `archiver.TestABacklogThatHasFilledDisksGoesOnceTheArchiveIsBack`.

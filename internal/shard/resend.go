@@ -54,7 +54,9 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
 	if row := cmp.Or(m.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
 		for ; row.First < row.Next; row.First++ {
-			m.requeue(read[pb.Parcels](m.view, keptKey(s.Site, row.First)))
+			kept := read[pb.Parcels](m.view, keptKey(s.Site, row.First))
+			m.noteUnlisted(kept, row.Era)
+			m.requeue(kept)
 			m.remove(keptKey(s.Site, row.First))
 		}
 		row.Era, row.Bytes = s.Era, 0
@@ -115,6 +117,9 @@ func (v *view) isStale(d *pb.Delivered) bool {
 func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 	site, kept := SiteOf(q.to), &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, Parcels: parcels}
 	row := m.site(site)
+	if m.format >= 4 {
+		kept.ToEra = row.Era
+	}
 	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; row.First++ {
 		oldest, _ := m.get(keptKey(site, row.First))
 		if row.Bytes -= uint64(len(oldest)); m.format >= 4 {

@@ -180,4 +180,9 @@ func TestAReaderIsToldOfARestoreThatAnEarlierReleaseMade(t *testing.T) {
 		require.Equal(t, uint64(5), page.GetHead())
 		require.Equal(t, new(uint64(2)), page.RestoredAfter)
 	}
+
+	r.ok(r.send("north/dock/d", 1, 1))
+	eras := r.fronts()[0].FromEras
+	require.Len(t, eras, 1, "another site must hear of it too, or it takes an echo for a new message")
+	require.Zero(t, eras[0].After)
 }

@@ -15,6 +15,7 @@ func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.ke
 
 // noteUnkept adds a delivery to its queue's row. era is the site's.
 func (m *Machine) noteUnkept(delivery *pb.Parcels, era uint64) {
+	m.noteUnlisted(delivery, era)
 	q := queueOf(delivery)
 	row := m.unkept(q)
 	if row == nil {
@@ -28,6 +29,16 @@ func (m *Machine) noteUnkept(delivery *pb.Parcels, era uint64) {
 		}
 	}
 	m.write(q.key(unkeptTable), row)
+}
+
+// noteUnlisted begins a queue's row at the start of its journal, if its oldest kept delivery is from before format 4, and so has no era.
+// Those releases did not list what they no longer kept. The parcels of a sender that was restored cannot be told from its journal.
+func (m *Machine) noteUnlisted(oldest *pb.Parcels, era uint64) {
+	q, first := queueOf(oldest), oldest.Parcels[0]
+	if m.format < 4 || oldest.ToEra != 0 || first.Era != 0 || m.unkept(q) != nil {
+		return
+	}
+	m.write(q.key(unkeptTable), &pb.UnkeptRow{Era: era, Stretches: []*pb.Unkept{{FirstPosition: 1, Last: bare(first)}}})
 }
 
 func (m *Machine) closeGap(q queue, era uint64) {
