@@ -158,3 +158,25 @@ func TestAFileThatRulesOnAReusedKeyCanBeRunAgain(t *testing.T) {
 	run(t, 0, args...)
 	require.Contains(t, run(t, 0, args...), "1 unchanged")
 }
+
+func TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey(t *testing.T) {
+	const subject = "yard/log/a"
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) }))
+	defer target.Close()
+	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, Repeat: "deduplicated"}})
+	tessel := func(exit int, args ...string) string {
+		t.Helper()
+		return run(t, exit, append(append([]string{"commitment"}, args...), "--reason", "I looked", "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")...)
+	}
+	id := s.append(subject, `{"commitments":[{"target":"crane"}]}`).Commitments[0]
+	var plan string
+	await(t, "a dry run finds it in doubt", func() bool {
+		plan = filepath.Join(t.TempDir(), "rulings.csv")
+		return strings.Contains(tessel(0, "resolve-many", "cancelled", "--all", "--dry-run", "--save", plan), id)
+	})
+	seen := s.awaitCommitment(subject, id, inDoubt).Release.Position
+	await(t, "it is in doubt after another call", func() bool { return s.awaitCommitment(subject, id, inDoubt).Release.Position > seen })
+
+	require.Contains(t, tessel(3, "resolve-many", "--file", plan, "--yes"), "released again")
+	require.Contains(t, tessel(3, "resolve", subject, id, "cancelled", "--released-at", fmt.Sprint(seen)), "released again")
+}

@@ -796,8 +796,10 @@ type Ruling struct {
 	Settlement *Settlement            `protobuf:"bytes,2,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// If set, the commitment had this key when the ruling was accepted.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ResolveCommitmentRequest.
+	ReleasedAt    uint64 `protobuf:"varint,4,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ruling) Reset() {
@@ -849,6 +851,13 @@ func (x *Ruling) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *Ruling) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
+	}
+	return 0
 }
 
 // CancelWish asks for a commitment to be cancelled, if it has not started.
@@ -1154,7 +1163,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstarted\x129\n" +
 	"\n" +
 	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBeforeB\t\n" +
-	"\aoutcome\"\x88\x01\n" +
+	"\aoutcome\"\xa9\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1162,7 +1171,9 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\x02 \x01(\v2\x15.tessel.v1.SettlementR\n" +
 	"settlement\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"T\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vreleased_at\x18\x04 \x01(\x04R\n" +
+	"releasedAt\"T\n" +
 	"\n" +
 	"CancelWish\x12\x1e\n" +
 	"\n" +

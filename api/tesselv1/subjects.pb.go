@@ -1340,8 +1340,11 @@ type ResolveCommitmentRequest struct {
 	Reason string          `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The key whose fate was looked into. If it is set, the ruling is refused once the commitment has gone on under a fresh one.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The commitment's release.position when it was looked into, or its opened_at if it had no release.
+	// If it is set, the ruling is refused once the action has been released again.
+	ReleasedAt    uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveCommitmentRequest) Reset() {
@@ -1414,6 +1417,13 @@ func (x *ResolveCommitmentRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *ResolveCommitmentRequest) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
+	}
+	return 0
 }
 
 type Decided struct {
@@ -1593,14 +1603,16 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xc7\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xe8\x01\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12'\n" +
-	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"Z\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vreleased_at\x18\a \x01(\x04R\n" +
+	"releasedAt\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -33,8 +35,10 @@ type rulingRow struct {
 	subject, id, key string
 	// wholeKey has any white space around the key, which may be part of it.
 	wholeKey string
-	state    tesselv1.CommitmentState
-	reason   string
+	// releasedAt is as in ResolveCommitmentRequest.
+	releasedAt uint64
+	state      tesselv1.CommitmentState
+	reason     string
 }
 
 // readRulings reads a CSV file. defaults has the state and reason for rows that give none.
@@ -92,7 +96,7 @@ func findHeader(text string) (*csv.Reader, []string, error) {
 			if err := checkTitles(titles, header); err != nil {
 				return nil, nil, err
 			}
-			for _, name := range []string{"subject", "id", "key", "ruling", "reason"} {
+			for _, name := range []string{"subject", "id", "key", "released_at", "ruling", "reason"} {
 				if i := slices.Index(header, name); i >= 0 && slices.Contains(header[i+1:], name) {
 					line, _ := table.FieldPos(0)
 					return nil, nil, fmt.Errorf("line %d: two columns are named %s", line, name)
@@ -124,10 +128,10 @@ func checkTitles(titles []title, header []string) error {
 
 // writeRulings writes the planned rulings so that readRulings gives them back.
 func writeRulings(out io.Writer, plan []*ruling) error {
-	rows := [][]string{{"subject", "id", "key", "ruling", "reason"}}
+	rows := [][]string{{"subject", "id", "key", "released_at", "ruling", "reason"}}
 	for _, r := range plan {
 		if c := r.commitment; r.progress == planned {
-			rows = append(rows, []string{c.Subject, c.Id, c.IdempotencyKey, render.State(r.state), r.reason})
+			rows = append(rows, []string{c.Subject, c.Id, c.IdempotencyKey, strconv.FormatUint(shard.RuledRelease(c), 10), render.State(r.state), r.reason})
 		}
 	}
 	return csv.NewWriter(out).WriteAll(rows)
@@ -155,6 +159,10 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	if word := cell("ruling"); word != "" {
 		row.state = parseState(word)
 	}
+	var badRelease error
+	if text := cell("released_at"); text != "" {
+		row.releasedAt, badRelease = strconv.ParseUint(text, 10, 64)
+	}
 	// Other columns are ignored, unless one looks like a ruling under another name and disagrees.
 	other := slices.IndexFunc(cells[:min(len(cells), len(header))], func(text string) bool {
 		state := parseState(strings.TrimSpace(text))
@@ -167,6 +175,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, fmt.Errorf("it has %d cells, and the header %d; put quotes around a cell that holds the separator", len(cells), len(header))
 	case row.key == "" && (row.subject == "" || row.id == ""):
 		return row, errors.New("it needs a subject and an id, or a key")
+	case badRelease != nil:
+		return row, fmt.Errorf("released_at must be a position, not %.50q", cell("released_at"))
 	case cell("ruling") != "" && !row.state.Settled():
 		return row, fmt.Errorf("the ruling must be fulfilled or cancelled, not %.50q", cell("ruling"))
 	// A blank among other rulings is more likely undecided than meant to take the default.

@@ -112,9 +112,10 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	if r.wholeKey == c.IdempotencyKey {
 		r.key = r.wholeKey
 	}
-	switch first, otherKey := cmp.Or(c.Settlement, c.PendingRuling), shard.CheckRuledKey(c, r.key); {
-	case otherKey != nil:
-		r.fail(otherKey)
+	outdated := cmp.Or(shard.CheckRuledKey(c, r.key), shard.CheckRuledRelease(c, r.state, r.releasedAt))
+	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
+	case outdated != nil:
+		r.fail(outdated)
 	case first.GetState() == r.state:
 		r.progress = already
 	case first != nil:
@@ -242,7 +243,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 				return
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
-			request.IdempotencyKey = next.key
+			request.IdempotencyKey, request.ReleasedAt = next.key, next.releasedAt
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)

@@ -47,6 +47,21 @@ func CheckRuledKey(c *tesselv1.Commitment, key string) *tesselv1.Refusal {
 	return nil
 }
 
+// RuledRelease is what a ruling names, so that it lands only on the doubt that c is in now.
+func RuledRelease(c *tesselv1.Commitment) uint64 { return max(c.Release.GetPosition(), c.OpenedAt) }
+
+// CheckRuledRelease refuses a ruling that was made before the action's latest release, if it says when it was made.
+// A repeat cannot undo work that was found done. A commitment that has a ruling passes, as in CheckRuledKey.
+func CheckRuledRelease(c *tesselv1.Commitment, state tesselv1.CommitmentState, releasedAt uint64) *tesselv1.Refusal {
+	switch {
+	case releasedAt == 0, c.Release.GetPosition() <= releasedAt, state == tesselv1.CommitmentState_FULFILLED && c.Repeats > 0:
+		return nil
+	case c.PendingRuling != nil, c.Settlement.GetBasis() == tesselv1.Basis_RULING:
+		return nil
+	}
+	return wrongState("commitment %s was released again at position %d, after it was looked into; find out what became of that call", c.Id, c.Release.Position)
+}
+
 // judgeRuling says whether a ruling is new.
 func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
 	c, ruling := m.withRuling(h, shown(row)), posted.Settlement
@@ -63,6 +78,7 @@ func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.R
 	case c.PendingRuling != nil && c.PendingRuling.State != ruling.State:
 		return false, second
 	default:
-		return true, nil
+		later := CheckRuledRelease(c, ruling.GetState(), posted.ReleasedAt)
+		return later == nil, later
 	}
 }

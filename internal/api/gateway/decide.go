@@ -57,12 +57,13 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		item: func(seen *tesselv1.Commitment) *tesselv1.InboxItem {
-			// The shard checks the key again, since it may change while the ruling is on its way.
-			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, Settlement: settlement}
+			// The shard checks the key and the release again, since they may change while the ruling is on its way.
+			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, ReleasedAt: req.ReleasedAt, Settlement: settlement}
 			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}
 		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
-			if refused := cmp.Or(rules.CheckFirstRuling(c, settlement), rules.CheckRuledKey(c, req.IdempotencyKey)); refused != nil {
+			outdated := cmp.Or(rules.CheckRuledKey(c, req.IdempotencyKey), rules.CheckRuledRelease(c, req.State, req.ReleasedAt))
+			if refused := cmp.Or(rules.CheckFirstRuling(c, settlement), outdated); refused != nil {
 				return false, refused
 			}
 			if c.PendingRuling == nil && c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {
