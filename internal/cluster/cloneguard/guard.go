@@ -116,7 +116,7 @@ func (g *Guard) commit(l *ledger) error {
 			maps.DeleteFunc(still, func(name string, boot uint64) bool { return trusted[name] != boot })
 			g.trusted.Store(&still)
 		}
-		if err := g.Folder.Save(ledgerFile, l.stored()); err != nil {
+		if err := g.Folder.SaveWithoutRoom(ledgerFile, l.stored()); err != nil {
 			return err
 		}
 		l.unsaved = false

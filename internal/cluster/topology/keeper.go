@@ -74,6 +74,11 @@ type Keeper struct {
 	// forbiddance is why the last attempt to found the site failed.
 	forbiddance atomic.Pointer[string]
 
+	// unstored is the map that is on its way to the disk, if any.
+	unstored atomic.Pointer[pb.SiteMap]
+	storeDue syncx.Bell
+	stored   syncx.Signal
+
 	mu      sync.Mutex
 	offered *pb.SiteMap
 	offers  syncx.Bell
@@ -81,7 +86,7 @@ type Keeper struct {
 
 // Start loads the stored map, if there is one, and follows the site from then on.
 func Start(cfg Config) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell()}
+	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell(), storeDue: syncx.NewBell()}
 	cfg.Mesh.SetPeers(cfg.Addresses)
 	if cfg.Folder != nil {
 		if err := k.load(); err != nil {
@@ -94,6 +99,7 @@ func Start(cfg Config) (*Keeper, error) {
 		}
 	})
 	k.tasks.Go(k.run)
+	k.tasks.Go(k.storeWhenDue)
 	return k, nil
 }
 
@@ -241,12 +247,45 @@ func (k *Keeper) adopt(view *membership.View) error {
 		return err
 	}
 	if k.cfg.Folder != nil {
-		// A map that is not stored is fetched again after a restart, so a full disk need not stop the server.
-		if err := k.cfg.Folder.Save(File, m); err != nil {
-			k.cfg.Log.Warn("storing the site map", "error", err)
-		}
+		k.store(m)
 	}
 	return k.publish(m)
+}
+
+// store waits for the disk unless that is full. A map that is not stored is fetched again after a restart.
+func (k *Keeper) store(m *pb.SiteMap) {
+	k.unstored.Store(m)
+	k.storeDue.Ring()
+	for {
+		stored := k.stored.Next()
+		view, changed := k.cfg.Roster.Watch()
+		if k.unstored.Load() == nil || k.Map() != nil && view.Heard[k.cfg.Roster.Name()].DiskFull {
+			return
+		}
+		select {
+		case <-stored:
+		case <-changed:
+		case <-k.tasks.Context().Done():
+			return
+		}
+	}
+}
+
+func (k *Keeper) storeWhenDue(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.storeDue:
+		}
+		if m := k.unstored.Load(); m != nil {
+			if err := k.cfg.Folder.Save(File, m); err != nil {
+				k.cfg.Log.Warn("storing the site map", "error", err)
+			}
+			k.unstored.CompareAndSwap(m, nil)
+			k.stored.Fire()
+		}
+	}
 }
 
 // ShardsError says that the site has another number of shards than this process.

@@ -63,7 +63,7 @@ func (f *Folder) Save(name string, m proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return f.Write(name, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+	return f.Write(name, seal(data))
 }
 
 // Load reads what Save wrote. It sets a damaged file aside.
