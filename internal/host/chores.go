@@ -54,6 +54,7 @@ type choreCause struct{}
 
 func (a *incarnation) stepChores() {
 	a.choresDue = false
+	a.dropMootTrials()
 	if !a.view.Owes() {
 		return
 	}

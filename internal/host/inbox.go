@@ -120,7 +120,7 @@ func (a *incarnation) stepInbox() bool {
 	if item.GetTimer().GetSetAt() > a.saved && a.inFlight.Len() > 0 {
 		return false
 	}
-	if item.GetRunEnded() == nil && !a.mayDecide(pb.TrialInput_INBOX_INPUT) {
+	if item.GetRunEnded() == nil && !a.mayDecide(pb.TrialInput_INBOX_INPUT, 0) {
 		return false
 	}
 	var needed *tesselv1.Commitment

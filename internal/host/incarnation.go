@@ -44,8 +44,10 @@ type incarnation struct {
 	inboxRead uint64
 	// quietUntil is when an earlier run can no longer start an action.
 	quietUntil time.Duration
-	tail       tail
-	bytes      int64
+	// Until suspectUntil, a retry runs on trial.
+	suspectUntil time.Duration
+	tail         tail
+	bytes        int64
 	*work
 }
 
@@ -124,7 +126,7 @@ func (a *incarnation) step() bool {
 		a.stepGrant()
 		return true
 	case len(a.findings) > 0:
-		return a.mayDecide(pb.TrialInput_CHECK_INPUT) && a.stepFinding()
+		return a.mayDecide(pb.TrialInput_CHECK_INPUT, commitmentSuspect(a.findings[0].commitment)) && a.stepFinding()
 	case a.choresDue && a.mayDoChores():
 		a.stepChores()
 		return true

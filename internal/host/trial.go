@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/decide"
@@ -22,11 +24,17 @@ import (
 // leaves open the trials that were under way. So with each death a subject's trial has less company, which bounds how many
 // can reach the next, and the last runs alone. A server also keeps a mark on its disk while the handlers run.
 // If it comes back without one, something else killed it, and that death does not count.
+//
+// An inbox's deadly item is soon its first, but requests and the ends of commitments come in any order, and sound ones must
+// not clear a deadly one's count. So once a trial of those has not ended, each runs on a trial that names it.
 
 const (
 	// youngFor is how long after its start a host suspects every subject. The process
 	// that it replaces may have died before it had saved anything that a fence could end.
 	youngFor = 30 * time.Second
+	// suspectFor is how long a subject that was taken up waits for the retry of a request that may have killed its last host.
+	// For the first firstAttemptsFor, one that is not marked as a retry may be that too, if a trial of requests has not ended.
+	suspectFor, firstAttemptsFor = 30 * time.Second, 5 * time.Second
 	// mostTrials may run at once after one death, and each further death divides that by trialsNarrowBy.
 	mostTrials, trialsNarrowBy = 256, 16
 	// aloneFor bounds how long one trial keeps others waiting, as its shard may be out of reach.
@@ -43,7 +51,8 @@ var trialBackoff = syncx.Backoff{First: 500 * time.Millisecond, Last: 2 * time.S
 // inputs is a set of pb.TrialInput.
 type inputs uint8
 
-const everyInput = 1<<pb.TrialInput_INBOX_INPUT | 1<<pb.TrialInput_REQUEST_INPUT | 1<<pb.TrialInput_CHECK_INPUT | 1<<pb.TrialInput_OUTCOME_INPUT
+// everyInput leaves out requests, which are suspected for a time.
+const everyInput = 1<<pb.TrialInput_INBOX_INPUT | 1<<pb.TrialInput_CHECK_INPUT | 1<<pb.TrialInput_OUTCOME_INPUT
 
 // suspicion is a subject's work on trials.
 type suspicion struct {
@@ -54,12 +63,16 @@ type suspicion struct {
 	// unended holds the trials of earlier hosts.
 	unended []*pb.Trial
 	trial   *trial
+	// paused holds the inputs for which a trial has had the pause that follows a death.
+	paused inputs
 }
 
 type trial struct {
 	note *pb.Trial
 	// saved says that handlers may run, and used that some have.
 	saved, used bool
+	// follows is the unended trial of the same input that it goes on from, or nil.
+	follows *pb.Trial
 	// makeWay lets the host's next trial begin.
 	makeWay func()
 	// unmark does not block.
@@ -101,6 +114,7 @@ func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
 	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || image.AnotherFell || len(image.Trials) > 0 || h.young()) {
 		a.suspected, a.inherited, a.unended = everyInput, image.Position, slices.Clone(image.Trials)
+		a.suspectUntil, a.paused = a.uptime()+suspectFor, 0
 		// What reaches the inbox from now on cannot have killed an earlier host.
 		if len(image.Trials) == 0 && len(image.Inbox.GetItems()) == 0 && !image.Inbox.GetMore() {
 			a.suspected &^= 1 << pb.TrialInput_INBOX_INPUT
@@ -108,21 +122,33 @@ func (a *incarnation) suspect(image *pb.Image) {
 	}
 }
 
+// unendedTrial returns the one that names no suspect, or nil.
 func unendedTrial(trials []*pb.Trial, input pb.TrialInput) *pb.Trial {
-	if i := slices.IndexFunc(trials, func(t *pb.Trial) bool { return t.Input == input }); i >= 0 {
+	return unendedTrialOf(trials, input, 0)
+}
+
+func unendedTrialOf(trials []*pb.Trial, input pb.TrialInput, suspect uint64) *pb.Trial {
+	if i := slices.IndexFunc(trials, func(t *pb.Trial) bool { return t.Input == input && t.Suspect == suspect }); i >= 0 {
 		return trials[i]
 	}
 	return nil
 }
 
-// mayDecideRequest spares a request's first attempt the trial, since that cannot have killed anything yet.
+// A suspect is never 0.
+func requestSuspect(r *request) uint64   { return r.digest | 1 }
+func commitmentSuspect(id string) uint64 { return chain.Digest("", id, nil) | 1 }
+
+// mayDecideRequest spares most first attempts the trial, since those cannot have killed anything yet.
 func (a *incarnation) mayDecideRequest(r *request) bool {
-	return a.suspected == 0 || !r.send.Retry && unendedTrial(a.unended, pb.TrialInput_REQUEST_INPUT) == nil || a.mayDecide(pb.TrialInput_REQUEST_INPUT)
+	const input = pb.TrialInput_REQUEST_INPUT
+	suspected := r.send.Retry && a.before(a.suspectUntil) || unendedTrialOf(a.unended, input, requestSuspect(r)) != nil ||
+		unendedTrial(a.unended, input) != nil && a.before(a.suspectUntil-suspectFor+firstAttemptsFor)
+	return !suspected || a.onTrial(input, requestSuspect(r))
 }
 
 // mayEnd is mayDecide for a commitment's outcome handler. One that was opened on this host has killed no other.
 func (a *incarnation) mayEnd(c *tesselv1.Commitment) bool {
-	return c.OpenedAt > a.inherited || a.mayDecide(pb.TrialInput_OUTCOME_INPUT)
+	return c.OpenedAt > a.inherited || a.mayDecide(pb.TrialInput_OUTCOME_INPUT, commitmentSuspect(c.Id))
 }
 
 func (a *incarnation) mayTakeOutcome(at *attempt) bool {
@@ -139,23 +165,36 @@ func (a *incarnation) mayDoChores() bool {
 }
 
 // mayDecide reports whether handlers may run on an input now. If not, it arranges for a turn in which they may.
-func (a *incarnation) mayDecide(input pb.TrialInput) bool {
+func (a *incarnation) mayDecide(input pb.TrialInput, suspect uint64) bool {
+	return a.suspected&(1<<input) == 0 || a.onTrial(input, suspect)
+}
+
+// onTrial is mayDecide for an input that is suspected. Until one of its sort has not ended, one trial covers all of a turn.
+func (a *incarnation) onTrial(input pb.TrialInput, suspect uint64) bool {
+	if !slices.ContainsFunc(a.unended, func(t *pb.Trial) bool { return t.Input == input }) {
+		suspect = 0
+	}
 	switch t := a.trial; {
-	case a.suspected&(1<<input) == 0:
-		return true
 	case t == nil:
-		a.trial = a.table.beginTrial(a.id, input, unendedTrial(a.unended, input), func(t *trial) { a.tell(func() { t.saved = true }) })
-	case t.saved && t.note.Input == input:
+		own := unendedTrialOf(a.unended, input, suspect)
+		// The many sound inputs of a bystander share one pause.
+		pause := own != nil || a.paused&(1<<input) == 0
+		a.paused |= 1 << input
+		note := &pb.Trial{Subject: a.id, Input: input, Suspect: suspect}
+		a.trial = a.table.beginTrial(note, cmp.Or(own, unendedTrial(a.unended, input)), pause, func(t *trial) { a.tell(func() { t.saved = true }) })
+		a.trial.follows = own
+	case t.saved && t.note.Input == input && t.note.Suspect == suspect:
 		t.used = true
 		return true
 	}
 	return false
 }
 
-// beginTrial follows the last trial, which may be nil. It calls saved once the handlers may run, unless the host closes first.
-func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, saved func(*trial)) *trial {
+// beginTrial completes a note that follows the last trial, which may be nil. It calls saved once the handlers may run, unless the host closes first.
+func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial)) *trial {
 	h := t.host
-	begun := &trial{note: &pb.Trial{Subject: subject, Input: input, Id: rand.Uint64(), Count: last.GetCount() + 1}, makeWay: func() {}, unmark: func() {}}
+	note.Id, note.Count = rand.Uint64(), last.GetCount()+1
+	begun := &trial{note: note, makeWay: func() {}, unmark: func() {}}
 	begun.note.Hosts = []*tesselv1.Host{h.self}
 	// A failover has thousands of first trials, so those leave no mark.
 	if last.GetCount() == 0 {
@@ -171,12 +210,12 @@ func (t *table) beginTrial(subject string, input pb.TrialInput, last *pb.Trial, 
 		begun.note.Marking = []uint64{h.self.Boot}
 	}
 	h.goroutines.Go(func() {
-		if deaths := last.Deaths(); deaths > 0 {
+		if deaths := last.Deaths(); deaths > 0 && pause {
 			begun.makeWay = t.awaitRoomForTrial(deaths)
 			if begun.makeWay == nil {
 				return
 			}
-			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run on trial", "subject", subject, "deaths", deaths)
+			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run on trial", "subject", note.Subject, "deaths", deaths)
 		}
 		noted := make(chan *trial, 1)
 		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { noted <- begun })
@@ -224,7 +263,7 @@ func (l *load) awaitTrial() error {
 		return errAwaitsTrial
 	case l.repeats && (h.young() || l.image.AnotherFell) && l.view.Begins() && l.image.Position > 0:
 		saved := make(chan *trial, 1)
-		t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, nil, func(begun *trial) { saved <- begun })
+		t.beginTrial(l.trialNote(), nil, true, func(begun *trial) { saved <- begun })
 		if l.trial = await(h.ctx, saved); l.trial == nil {
 			return h.ctx.Err()
 		}
@@ -232,11 +271,15 @@ func (l *load) awaitTrial() error {
 	return nil
 }
 
+func (l *load) trialNote() *pb.Trial {
+	return &pb.Trial{Subject: l.a.id, Input: pb.TrialInput_JOURNAL_INPUT}
+}
+
 // resumeOnTrial queues the load again once its trial has begun. It keeps no image meanwhile, since thousands may wait.
 func (l *load) resumeOnTrial() {
 	t, last := l.a.table, unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT)
 	l.image, l.view = nil, nil
-	t.beginTrial(l.a.id, pb.TrialInput_JOURNAL_INPUT, last, func(begun *trial) {
+	t.beginTrial(l.trialNote(), last, true, func(begun *trial) {
 		l.trial = begun
 		t.loads.submit(jobFunc(l.try))
 	})
@@ -281,11 +324,45 @@ func (a *incarnation) endTrial() {
 	if t == nil || !t.saved || t.used && t.note.Input == pb.TrialInput_INBOX_INPUT && a.items.Len() > 0 {
 		return
 	}
-	// The result of a check or a call comes late, and may be the first of several.
-	if t.used && t.note.Input != pb.TrialInput_CHECK_INPUT && t.note.Input != pb.TrialInput_OUTCOME_INPUT {
+	if t.used && t.note.Input == pb.TrialInput_INBOX_INPUT {
 		a.suspected &^= 1 << t.note.Input
 	}
-	a.trial, a.unended = nil, without(a.unended, unendedTrial(a.unended, t.note.Input))
-	a.table.conclude(t)
+	if a.trial = nil; !t.used && t.note.Suspect != 0 && t.follows != nil {
+		t.unmark()
+		a.table.noteTrial(t.note, pb.TrialStage_TRIAL_WITHDRAWN, t.makeWay)
+	} else {
+		a.unended = without(a.unended, t.follows)
+		a.table.conclude(t)
+	}
 	a.tell(nil) // Another input may have waited for this.
+}
+
+// outlastsOthers reports whether an unended trial is of a sort that a sound input does not end.
+func outlastsOthers(t *pb.Trial) bool {
+	return t.Input != pb.TrialInput_INBOX_INPUT && t.Input != pb.TrialInput_JOURNAL_INPUT
+}
+
+// dropMootTrials ends those whose inputs will not come again, and arranges to look at the rest later.
+func (a *incarnation) dropMootTrials() {
+	if a.trial == nil && a.epoch != 0 {
+		a.unended = slices.DeleteFunc(a.unended, func(t *pb.Trial) bool {
+			moot := outlastsOthers(t) && !a.mayComeAgain(t)
+			if moot {
+				a.table.noteTrial(t, pb.TrialStage_TRIAL_ENDED, func() {})
+			}
+			return moot
+		})
+	}
+	if slices.ContainsFunc(a.unended, outlastsOthers) {
+		a.setAlarm(a.uptime() + suspectFor)
+	}
+}
+
+func (a *incarnation) mayComeAgain(t *pb.Trial) bool {
+	if t.Input == pb.TrialInput_REQUEST_INPUT {
+		return a.before(a.suspectUntil)
+	}
+	return len(a.view.Owed(func(c *tesselv1.Commitment) bool {
+		return t.Suspect == 0 && c.OpenedAt <= a.inherited || t.Suspect == commitmentSuspect(c.Id)
+	})) > 0
 }

@@ -1,7 +1,9 @@
 package host_test
 
 import (
+	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host"
 )
 
 // leaveOnTrial gives subjects a journal, a queued request and no host, and leaves each with some trials that never ended.
@@ -157,5 +160,108 @@ func TestTheHandlerOfACancelThatKeepsKillingItsHostIsSetAside(t *testing.T) {
 			require.True(t, s.dieInOutcome(s.start("doomed")))
 		}
 		require.False(t, s.dieInOutcome(s.start("spared")))
+	})
+}
+
+// liveUntil starts a host that dies in the first step that is deadly, and otherwise when it has done some work.
+func (s *site) liveUntil(work func(*node), options ...func(*host.Config)) bool {
+	var died atomic.Bool
+	n := s.start("doomed", options...)
+	n.setRefuse(func(c *pb.Command) *pb.Result {
+		if events := entryOf(c).Events; !died.Load() && (len(events) == 0 || string(events[0].Data) != "deadly") {
+			return nil
+		}
+		died.Store(true)
+		n.answers.shut()
+		return pb.Accepted
+	})
+	work(n)
+	s.chosen.Store(nil)
+	n.Close()
+	s.fence(n, true)
+	return died.Load()
+}
+
+func retryOf(s script) *tesselv1.SendRequest {
+	request := s.to(box)
+	request.Retry = true
+	return request
+}
+
+func TestADeadlyRequestIsSetAsideWhateverElseItsSubjectDoes(t *testing.T) {
+	for name, sound := range map[string]func(*site, *node){
+		"first attempts": func(_ *site, n *node) { n.begin(script{}.to(box)) },
+		"retries":        func(_ *site, n *node) { n.begin(retryOf(script{})) },
+		"its inbox":      func(s *site, _ *node) { s.post(queued(fmt.Sprint(lanes.Add(1)), script{}, time.Hour)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				work := func(n *node) {
+					for i := range 25 {
+						sound(s, n)
+						if pass(300 * time.Millisecond); i == 4 {
+							n.begin(retryOf(script{Note: "deadly"}))
+						}
+					}
+				}
+				for range limits.Trials {
+					require.True(t, s.liveUntil(work))
+				}
+				require.False(t, s.liveUntil(work))
+			})
+		})
+	}
+}
+
+// slowWithPayload takes longer over a call that has a payload.
+type slowWithPayload struct{ *crane }
+
+func (p slowWithPayload) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if sleep(ctx, 300*time.Millisecond); len(c.Promise.Data) > 0 {
+		sleep(ctx, 3*time.Second)
+	}
+	return p.crane.Do(ctx, c)
+}
+
+func TestADeadlyOutcomeHandlerIsSetAsideThoughOthersEndFirst(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const repeat = tesselv1.Repeat_DEDUPLICATED
+		slow := func(c *host.Config) {
+			declaring(repeat)(c)
+			c.Kinds[0].Performers["lift"] = slowWithPayload{s.crane}
+		}
+		owe := func(n *node, data []byte) {
+			n.begin(script{Opens: []*tesselv1.Promise{{Action: "lift", Repeat: repeat, Data: data}}}.to(box))
+		}
+		work := func(n *node) {
+			for range 100 {
+				owe(n, nil)
+				pass(200 * time.Millisecond)
+			}
+		}
+		require.True(t, s.liveUntil(func(n *node) {
+			owe(n, script{Note: "deadly"}.data())
+			work(n)
+		}, slow))
+		for range limits.Trials {
+			require.True(t, s.liveUntil(work, slow))
+		}
+		require.False(t, s.liveUntil(work, slow))
+	})
+}
+
+func TestTheTrialsOfARequestThatIsNotSentAgainAreForgotten(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		for range 3 {
+			require.True(t, s.liveUntil(func(n *node) {
+				n.begin(retryOf(script{Note: "deadly"}))
+				pass(5 * time.Second)
+			}))
+		}
+		s.liveUntil(func(n *node) {
+			n.save(box, script{})
+			pass(time.Minute)
+		})
+		require.Empty(t, s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials)
 	})
 }

@@ -15,7 +15,13 @@ import (
 // keptHosts bounds a trial's row. Those that it drops count as dead.
 const keptHosts = 32
 
-func trialKey(t *pb.Trial) rowKey { return trialTable.of(t.Subject).number(uint64(t.Input)) }
+func trialKey(t *pb.Trial) rowKey {
+	key := trialTable.of(t.Subject).number(uint64(t.Input))
+	if t.Suspect != 0 {
+		return key.number(t.Suspect)
+	}
+	return key
+}
 
 func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	refused := cmp.Or(checkSubject(t.Subject), checkSize("the trial", t.SizeVT(), limits.ReasonBytes))
@@ -34,18 +40,25 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	same := last != nil && last.Id == t.Id
 	switch {
 	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
+		isNew := last == nil
+		if isNew && t.Suspect != 0 {
+			last = read[pb.Trial](m.view, trialKey(&pb.Trial{Subject: t.Subject, Input: t.Input}))
+		}
 		if t.Count != last.GetCount()+1 {
 			return wrongState("%s has had %d trials that did not end", t.Subject, last.GetCount())
 		}
 		t.InboxFloor, t.Hosts, t.Marking = h.InboxFloor, latest(last.GetHosts(), t.Hosts), latest(last.GetMarking(), t.Marking)
 		m.write(trialKey(t), t)
-		if last == nil {
+		if isNew {
 			m.memo.trialsOf(t.Subject).Add(1)
 		}
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
 		m.memo.trialsOf(t.Subject).Add(-1)
+	case t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && same && last.Count == t.Count:
+		last.Count, last.Hosts = last.Count-1, last.Hosts[:max(len(last.Hosts)-1, 0)]
+		m.write(trialKey(t), last)
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
 		last.Marking, last.Alibis = nil, nil

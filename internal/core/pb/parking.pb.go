@@ -87,6 +87,8 @@ const (
 	TrialStage_TRIAL_ENDED TrialStage = 1
 	// So many have failed to end that the subject is set aside.
 	TrialStage_TRIAL_SET_ASIDE TrialStage = 2
+	// No handler ran, so the count is as it was before the trial.
+	TrialStage_TRIAL_WITHDRAWN TrialStage = 3
 )
 
 // Enum value maps for TrialStage.
@@ -95,11 +97,13 @@ var (
 		0: "TRIAL_BEGUN",
 		1: "TRIAL_ENDED",
 		2: "TRIAL_SET_ASIDE",
+		3: "TRIAL_WITHDRAWN",
 	}
 	TrialStage_value = map[string]int32{
 		"TRIAL_BEGUN":     0,
 		"TRIAL_ENDED":     1,
 		"TRIAL_SET_ASIDE": 2,
+		"TRIAL_WITHDRAWN": 3,
 	}
 )
 
@@ -154,8 +158,11 @@ type Trial struct {
 	Alibis []uint64 `protobuf:"fixed64,11,rep,packed,name=alibis,proto3" json:"alibis,omitempty"`
 	// When the subject was set aside, by its host's wall clock.
 	SetAsideUnixMs int64 `protobuf:"varint,12,opt,name=set_aside_unix_ms,json=setAsideUnixMs,proto3" json:"set_aside_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, a digest of the one request or commitment that is on trial. It has a count of its own,
+	// which goes on from that of the sort's trial that named none.
+	Suspect       uint64 `protobuf:"fixed64,13,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
@@ -272,11 +279,18 @@ func (x *Trial) GetSetAsideUnixMs() int64 {
 	return 0
 }
 
+func (x *Trial) GetSuspect() uint64 {
+	if x != nil {
+		return x.Suspect
+	}
+	return 0
+}
+
 var File_tessel_cluster_parking_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\x86\x03\n" +
+	"\x1ctessel/cluster/parking.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\"\xa0\x03\n" +
 	"\x05Trial\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x120\n" +
 	"\x05input\x18\x02 \x01(\x0e2\x1a.tessel.cluster.TrialInputR\x05input\x12\x0e\n" +
@@ -291,19 +305,21 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\amarking\x18\n" +
 	" \x03(\x06R\amarking\x12\x16\n" +
 	"\x06alibis\x18\v \x03(\x06R\x06alibis\x12)\n" +
-	"\x11set_aside_unix_ms\x18\f \x01(\x03R\x0esetAsideUnixMs*g\n" +
+	"\x11set_aside_unix_ms\x18\f \x01(\x03R\x0esetAsideUnixMs\x12\x18\n" +
+	"\asuspect\x18\r \x01(\x06R\asuspect*g\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +
 	"\rREQUEST_INPUT\x10\x01\x12\x0f\n" +
 	"\vCHECK_INPUT\x10\x02\x12\x11\n" +
 	"\rJOURNAL_INPUT\x10\x03\x12\x11\n" +
-	"\rOUTCOME_INPUT\x10\x04*C\n" +
+	"\rOUTCOME_INPUT\x10\x04*X\n" +
 	"\n" +
 	"TrialStage\x12\x0f\n" +
 	"\vTRIAL_BEGUN\x10\x00\x12\x0f\n" +
 	"\vTRIAL_ENDED\x10\x01\x12\x13\n" +
-	"\x0fTRIAL_SET_ASIDE\x10\x02B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x0fTRIAL_SET_ASIDE\x10\x02\x12\x13\n" +
+	"\x0fTRIAL_WITHDRAWN\x10\x03B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_parking_proto_rawDescOnce sync.Once

@@ -35,6 +35,7 @@ func (m *Trial) CloneVT() *Trial {
 	r.InboxFloor = m.InboxFloor
 	r.Survivors = m.Survivors
 	r.SetAsideUnixMs = m.SetAsideUnixMs
+	r.Suspect = m.Suspect
 	if rhs := m.Builds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -101,6 +102,12 @@ func (m *Trial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspect != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Suspect))
+		i--
+		dAtA[i] = 0x69
 	}
 	if m.SetAsideUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAsideUnixMs))
@@ -253,6 +260,9 @@ func (m *Trial) SizeVT() (n int) {
 	}
 	if m.SetAsideUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetAsideUnixMs))
+	}
+	if m.Suspect != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -621,6 +631,16 @@ func (m *Trial) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			m.Suspect = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspect = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1014,6 +1034,16 @@ func (m *Trial) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			m.Suspect = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspect = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
