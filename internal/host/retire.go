@@ -60,6 +60,7 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 	for until := h.clock.Uptime() + turnsWait; t.takingTurns() && h.clock.Uptime() < until && ctx.Err() == nil; {
 		syncx.Sleep(ctx, time.Millisecond)
 	}
+	t.withdrawTrials()
 	// Commands keep their order, so the steps in flight are saved first.
 	return run, h.Fence(ctx, shard, &pb.Fence{Run: run, Yield: true})
 }

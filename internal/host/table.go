@@ -28,6 +28,8 @@ type table struct {
 	receipts     receipts
 	// snapshotting is this shard's part of the host's.
 	snapshotting atomic.Int64
+	// openTrials has the notes of the trials that have begun and not ended.
+	openTrials sync.Map
 	// clockMovedAt is an uptime.
 	clockMovedAt atomic.Int64
 	// standbysSweptTo belongs to the sweep.

@@ -198,6 +198,7 @@ func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial))
 	begun.note.Hosts = []*tesselv1.Host{h.self}
 	// A failover has thousands of first trials, so those leave no mark.
 	if last.GetCount() == 0 {
+		t.openTrials.Store(note, nil)
 		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) })
 		return begun
 	}
@@ -218,6 +219,7 @@ func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial))
 			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run on trial", "subject", note.Subject, "deaths", deaths)
 		}
 		noted := make(chan *trial, 1)
+		t.openTrials.Store(note, nil)
 		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { noted <- begun })
 		if await(h.ctx, noted) != nil {
 			h.mark(begun)
@@ -245,9 +247,20 @@ func (h *Host) mark(t *trial) {
 }
 
 // conclude says that a trial's handlers have returned.
-func (t *table) conclude(ended *trial) {
+func (t *table) conclude(ended *trial) { t.finishTrial(ended, pb.TrialStage_TRIAL_ENDED) }
+
+func (t *table) finishTrial(ended *trial, how pb.TrialStage) {
+	t.openTrials.Delete(ended.note)
 	ended.unmark()
-	t.noteTrial(ended.note, pb.TrialStage_TRIAL_ENDED, ended.makeWay)
+	t.noteTrial(ended.note, how, ended.makeWay)
+}
+
+// withdrawTrials keeps a planned stop from counting as a death.
+func (t *table) withdrawTrials() {
+	for note := range t.openTrials.Range {
+		t.openTrials.Delete(note)
+		t.noteTrial(note.(*pb.Trial), pb.TrialStage_TRIAL_WITHDRAWN, func() {})
+	}
 }
 
 // errAwaitsTrial ends a fetch whose trial follows an earlier one. That may be long in coming, so the load gives up its place meanwhile.
@@ -328,8 +341,7 @@ func (a *incarnation) endTrial() {
 		a.suspected &^= 1 << t.note.Input
 	}
 	if a.trial = nil; !t.used && t.note.Suspect != 0 && t.follows != nil {
-		t.unmark()
-		a.table.noteTrial(t.note, pb.TrialStage_TRIAL_WITHDRAWN, t.makeWay)
+		a.table.finishTrial(t, pb.TrialStage_TRIAL_WITHDRAWN)
 	} else {
 		a.unended = without(a.unended, t.follows)
 		a.table.conclude(t)

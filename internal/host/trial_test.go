@@ -265,3 +265,23 @@ func TestTheTrialsOfARequestThatIsNotSentAgainAreForgotten(t *testing.T) {
 		require.Empty(t, s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials)
 	})
 }
+
+func TestAHostThatStopsDuringATrialIsNoDeath(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(queued("q", script{Note: "sound", Sleep: 12 * time.Second}, time.Hour))
+		for range limits.Trials + 1 {
+			n := s.start("stopped")
+			pass(5 * time.Second)
+			s.chosen.Store(nil)
+			n.Retire(0)
+			_, err := n.Yield(t.Context(), 0)
+			require.NoError(t, err)
+			n.commands.shut() // Its process ends.
+			n.Close()
+			s.fence(n, true)
+		}
+		s.start("spared")
+		pass(20 * time.Second)
+		require.Equal(t, []string{"sound"}, s.notes(box))
+	})
+}

@@ -38,6 +38,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	h := m.head(t.Subject)
 	h.excuse(last)
 	same := last != nil && last.Id == t.Id
+	withdrawn := t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && same && last.Count == t.Count
 	switch {
 	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
 		isNew := last == nil
@@ -52,11 +53,11 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		if isNew {
 			m.memo.trialsOf(t.Subject).Add(1)
 		}
-	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil:
+	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil, withdrawn && last.Count <= 1:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
 		m.remove(trialKey(t))
 		m.memo.trialsOf(t.Subject).Add(-1)
-	case t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && same && last.Count == t.Count:
+	case withdrawn:
 		last.Count, last.Hosts = last.Count-1, last.Hosts[:max(len(last.Hosts)-1, 0)]
 		m.write(trialKey(t), last)
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:

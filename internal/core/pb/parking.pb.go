@@ -87,7 +87,7 @@ const (
 	TrialStage_TRIAL_ENDED TrialStage = 1
 	// So many have failed to end that the subject is set aside.
 	TrialStage_TRIAL_SET_ASIDE TrialStage = 2
-	// No handler ran, so the count is as it was before the trial.
+	// No handler ran, or its host was stopped, so the count is as it was before the trial.
 	TrialStage_TRIAL_WITHDRAWN TrialStage = 3
 )
 
