@@ -211,11 +211,13 @@ func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial))
 		begun.note.Marking = []uint64{h.self.Boot}
 	}
 	h.goroutines.Go(func() {
-		if deaths := last.Deaths(); deaths > 0 && pause {
-			begun.makeWay = t.awaitRoomForTrial(deaths)
+		if deaths := last.Deaths(); deaths > 0 {
+			begun.makeWay = t.awaitRoomForTrial(deaths, pause)
 			if begun.makeWay == nil {
 				return
 			}
+		}
+		if deaths := last.Deaths(); deaths > 0 && pause {
 			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run on trial", "subject", note.Subject, "deaths", deaths)
 		}
 		noted := make(chan *trial, 1)
@@ -300,14 +302,14 @@ func (l *load) resumeOnTrial() {
 
 func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 
-// awaitRoomForTrial returns once a pause has passed, and few enough other trials run. After a second death the
+// awaitRoomForTrial returns once any pause has passed, and few enough other trials run. After a second death the
 // shard must also be steady. It returns nil if the host closes first.
-func (t *table) awaitRoomForTrial(deaths uint32) (makeWay func()) {
+func (t *table) awaitRoomForTrial(deaths uint32, pause bool) (makeWay func()) {
 	h, share := t.host, int64(1)
 	for range deaths - 1 {
 		share = min(share*trialsNarrowBy, mostTrials)
 	}
-	for quick := steadyWrite; syncx.Sleep(h.ctx, trialBackoff.After(int(deaths))); quick = min(2*quick, aloneFor) {
+	for quick := steadyWrite; !pause || syncx.Sleep(h.ctx, trialBackoff.After(int(deaths))); quick, pause = min(2*quick, aloneFor), true {
 		if h.trialRoom.Acquire(h.ctx, share) != nil {
 			return nil
 		}
