@@ -131,4 +131,4 @@ func (a *incarnation) SiteTime(own time.Time) time.Time {
 }
 
 // OutboxFull implements decide.Host.
-func (a *incarnation) OutboxFull() bool { return a.before(a.outboxFullUntil) }
+func (a *incarnation) OutboxFull() bool { return a.before(a.outboxFullUntil) && !a.answering }

@@ -43,7 +43,7 @@ func TestARetryOfAParkedRequestDoesNotRunItsHandler(t *testing.T) {
 		require.Equal(t, tesselv1.Status_QUEUED, a.send(hangs.named(box, "q")).Status)
 		require.Zero(t, time.Since(began))
 		require.EqualValues(t, 1, a.Stalled().HungHandlers)
-		pass(hangs.Sleep)
+		pass(2 * hangs.Sleep)
 	})
 }
 

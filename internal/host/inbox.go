@@ -21,6 +21,8 @@ type inbox struct {
 	wakes, wakesRead   uint32
 	moreItems, reading bool
 	asked              *question
+	// answering says that a message is being decided, for which the shard has more room in the outbox.
+	answering bool
 	// Until heldUntil, the item at the sequence held waits for a check.
 	held      uint64
 	heldUntil time.Duration
@@ -138,7 +140,9 @@ func (a *incarnation) stepInbox() bool {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
 	f := a.draftStep(item.Sequence)
+	a.answering = item.GetMessage() != nil
 	a.draft.Take(item, needed)
+	a.answering = false
 	if entry := &a.draft.Step().Entry; entry.Parked != nil {
 		a.noteParked(item, entry.Position)
 	} else if item.GetRequest() != nil {

@@ -170,13 +170,13 @@ func TestAHungHandlerIsNamedAndThenLeftBehind(t *testing.T) {
 		require.EqualValues(t, refusal.HandlerHung, s.describe(box).Parked[0].Failure.Code)
 		requireCode(t, refusal.HandlerHung, a.send(script{Sleep: time.Hour}.to(box)))
 		pass(30 * time.Minute)
-		require.EqualValues(t, 2, a.Stalled().HungHandlers)
+		require.EqualValues(t, 3, a.Stalled().HungHandlers, "the timer has one more try")
 
 		pass(time.Hour)
 		require.Zero(t, a.Stalled().HungHandlers)
 		require.Equal(t, []string{"on"}, s.notes(box), "what a handler decides after it was given up is dropped")
 		require.Zero(t, s.crane.tries.Load())
-		require.EqualValues(t, 1, s.describe(box).Parked[0].Failures)
+		require.EqualValues(t, 2, s.describe(box).Parked[0].Failures)
 	})
 }
 

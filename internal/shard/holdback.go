@@ -18,7 +18,7 @@ func (m *Machine) mayHoldBack(h *head) bool {
 func (u usage) overHalf(limit usage) bool { return 2*u.items > limit.items || 2*u.bytes > limit.bytes }
 
 func (d *draft) holdBack() *pb.Result {
-	if full := d.outboxOverflow(); full != nil {
+	if full := d.outboxOverflow(false); full != nil {
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: full, HeldBack: true}
 	}
 	return nil

@@ -94,14 +94,16 @@ func (d *draft) draftMessages() {
 	}
 }
 
-func (d *draft) checkOutboxRoom() *tesselv1.Refusal {
+// checkOutboxRoom gives a step that takes a message twice the room. Otherwise callers could fill two
+// subjects that answer each other, and neither could take the message that would let the other send.
+func (m *Machine) checkOutboxRoom(d *draft) *tesselv1.Refusal {
 	if d.byTractor {
 		return nil
 	}
-	return d.outboxOverflow()
+	return d.outboxOverflow(m.format >= 4 && d.taken.GetMessage() != nil)
 }
 
-func (d *draft) outboxOverflow() *tesselv1.Refusal {
+func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 	var growth usage
 	for _, out := range d.parcels {
 		// There is at most one unclaim for each claim, and a cancellation must not wait.
@@ -110,8 +112,11 @@ func (d *draft) outboxOverflow() *tesselv1.Refusal {
 			growth.bytes += int64(out.parcel.SizeVT())
 		}
 	}
-	return checkRoom("undelivered messages and claims", usage{d.head.OutboxItems, d.head.OutboxBytes},
-		growth, usage{limits.OutboxItems, limits.OutboxBytes})
+	limit := usage{limits.OutboxItems, limits.OutboxBytes}
+	if answering {
+		limit.add(limit)
+	}
+	return checkRoom("undelivered messages and claims", usage{d.head.OutboxItems, d.head.OutboxBytes}, growth, limit)
 }
 
 func (m *Machine) commitParcels(d *draft) {

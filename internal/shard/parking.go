@@ -18,6 +18,9 @@ import (
 // lastLimitRetry is the longest wait after a failure for want of room, which passes with no new code.
 const lastLimitRetry = 30 * time.Second
 
+// hungRetry is the wait for the one more try of a handler that hung, which may have met a passing stall.
+const hungRetry = 2 * time.Minute
+
 // catchUp is how much of a queue goes back to the inbox at a time, once its first item is decided.
 var catchUp = page{items: 256, bytes: 256 << 10}
 
@@ -63,6 +66,7 @@ func (m *Machine) commitTake(d *draft) {
 
 func (m *Machine) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry) {
 	sender, row := SenderOf(item), m.parkedRow(h, item)
+	hungBefore := refusal.Is(row.Failure, refusal.HandlerHung)
 	row.Command, row.Failure, row.Failures, row.Since = entry.Parked.Cause.Command, entry.Parked.Failure, row.Failures+1, cmp.Or(row.Since, entry.Time)
 	discarded := row.Item.Discard != nil
 	var later []uint64
@@ -82,16 +86,18 @@ func (m *Machine) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry)
 	if discarded {
 		m.offer(h, sender, row.Id, catchUp)
 	} else {
-		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, m.nextTry(row), entry.Run)
+		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, m.nextTry(row, hungBefore), entry.Run)
 	}
 }
 
 // nextTry is by the shard's clock.
-func (m *Machine) nextTry(row *tesselv1.Parked) uint64 {
+func (m *Machine) nextTry(row *tesselv1.Parked, hungBefore bool) uint64 {
 	var at uint64
 	switch {
-	case refusal.Is(row.Failure, refusal.HandlerHung):
+	case refusal.Is(row.Failure, refusal.HandlerHung) && (hungBefore || m.format < 4):
 		at = noRetry // Each try would cost its host a goroutine, and perhaps a core.
+	case refusal.Is(row.Failure, refusal.HandlerHung):
+		at = m.clock + uint64(hungRetry.Milliseconds())
 	case row.Failure.Retryable():
 		at = m.retryAfter(row.Failures, lastLimitRetry)
 	default:
