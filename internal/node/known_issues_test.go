@@ -16,7 +16,6 @@ import (
 )
 
 func TestATimerWhoseHandlerHungOnceIsTriedAgain(t *testing.T) {
-	knownbug.Expect(t, "it waits for an operator")
 	synctest.Test(t, func(t *testing.T) {
 		var tries atomic.Int32
 		k := tessel.Define[int]("alarm")
