@@ -10,6 +10,7 @@
 An unused trial is withdrawn. The holder drops a count once its commitment is settled, or its request has not come for those 30 s.
 
 **Cost.** One more write ahead of each turn with a retry in that time. After a death on trial, one ahead of each retry, each inherited outcome, and every request of the first 5 s.
+With a power cut and then a kill under 10,000 requests a second, the longest waits were 10, 18 and 60 s, against 11, 11 and 45 s before. The machine was overloaded, so that shows only that it may be slower.
 A subject that is evicted meanwhile forgets its suspicion, so a death may then go uncounted.
 
 **Not taken.** A trial for each retry from the start would make every failover of a busy subject take a write for each request in flight.

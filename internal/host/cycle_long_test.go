@@ -1,3 +1,5 @@
+//go:build long
+
 package host_test
 
 import (
@@ -18,13 +20,12 @@ func TestSubjectsThatAnswerEachOtherDrainTheirFullOutboxes(t *testing.T) {
 			return script{Messages: []*tesselv1.Message{{To: to, Command: "run", Data: data}}}
 		}
 		answer := append(script{}.data(), strings.Repeat(" ", 300_000)...)
-		fill := func() (saved bool) {
+		fill := func() {
 			for from, to := range map[string]string{box: other, other: box} {
-				for a.send(telling(to, telling(from, answer).data()).to(from)).Status == tesselv1.Status_SAVED {
-					saved = true
+				for saved := true; saved; {
+					saved = a.send(telling(to, telling(from, answer).data()).to(from)).Status == tesselv1.Status_SAVED
 				}
 			}
-			return saved
 		}
 		s.stuck.Store(true)
 		fill()
