@@ -10,3 +10,18 @@
 Waking by subject would not do: the subjects that wait are the ones that grow. Longer polls would keep two goroutines for each waiter.
 
 A tractor's waiters still poll one by one. The site bounds those at 32 for each tractor.
+
+## Still open: a failover at the full limit
+
+A model ran 7,500 requests a second three more times, on three servers of two cores and a machine with a load of 45 to 110. Each figure is one run.
+
+| Run | Other subjects' longest wait | Their requests that failed |
+| --- | --- | --- |
+| No fault, and no server was taken for silent | 0.18 s | 0 |
+| No fault, but servers were taken for silent 32 times | 3.2 s | 8 |
+| One server frozen for 0.6 s | 1.8 s | 2 |
+| The same, with requests that do not wait, in a fourth run | 0.65 s | 0 |
+
+So waiting is cheap, and a failover with waiters is not. The likely cause, from a profile and by reading: a client sends all that a silent server held again at once, each is looked up,
+and every waiter's commitment is read anew. That load may silence the next server. Why the first fell silent is not known; a collection took up to 0.4 s.
+The retries need pacing, behind new requests. That was not built. `client.TestRequestsThatAwaitedALostServerHoldUpNoNewOne` shows only the client's part, and is expected to fail.
