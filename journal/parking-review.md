@@ -32,5 +32,5 @@ at 10,000 or at 50,000 a second. At 10,000 the longest wait was 787 ms before an
 
 - Callers are anonymous, so one caller's queued requests can still fill an inbox, or the half of the parked room that all callers share. Others are refused with a code, and messages wait with their senders.
 - A request that reaches a tractor through its site waits behind a parked one of its lane, even if it did not ask to be queued. Letting it pass would break the lane's order once it is told `QUEUED`. The manual now says so.
-- A tractor sets nothing aside. A handler that hangs there shows at the site only once it is given up.
+- A handler that hangs on a tractor shows at the site only once it is given up.
 - A state's encoder that hangs is named, but not given up.

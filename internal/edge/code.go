@@ -20,8 +20,8 @@ type ownCode struct {
 
 	mu   sync.Mutex
 	host *host.Host
-	// lacks is from the last look at what the subject needs. stopped is from the host, and stands
-	// until the process ends, since the shard may not list the event that stopped it.
+	// lacks is from the last look at what the subject needs. stopped is from the host. For an event it
+	// stands until the process ends, since the shard may not list that.
 	lacks, stopped string
 }
 
@@ -60,12 +60,14 @@ func (c *ownCode) hungHandlers() uint32 {
 }
 
 // compare reports whether the verdict has changed.
-func (c *ownCode) compare(needs kind.Forms) (changed bool) {
+func (c *ownCode) compare(id string, needs kind.Forms) (changed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	before := c.lacks
-	c.lacks = kind.CannotRead(c.described.Kinds[0], needs)
-	return c.lacks != before
+	before := cmp.Or(c.stopped, c.lacks)
+	if c.lacks = kind.CannotRead(c.described.Kinds[0], needs); c.host.Reconsider(id) {
+		c.stopped = ""
+	}
+	return cmp.Or(c.stopped, c.lacks) != before
 }
 
 // checkNeeds finds out whether the tractor can read a subject that it does not hold.
@@ -77,7 +79,7 @@ func (s *steward) checkNeeds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if changed := s.code.compare(answer.GetNeeds().GetForms()); !changed {
+	if changed := s.code.compare(s.cfg.Subject, answer.GetNeeds().GetForms()); !changed {
 		return nil
 	}
 	s.session.Announce()

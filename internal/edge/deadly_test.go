@@ -9,7 +9,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // deadly is a kind whose every handler lasts until the test has killed its tractor.
@@ -32,7 +31,6 @@ func (s deadlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal 
 }
 
 func TestATractorSetsAsideARequestThatKeepsKillingIt(t *testing.T) {
-	knownbug.Expect(t, "it is still tried")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.kill()
@@ -56,5 +54,9 @@ func TestATractorSetsAsideARequestThatKeepsKillingIt(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.Less(t, deaths, 12, "it is still tried")
+		require.Empty(t, tr.events())
+
+		// It was kept, for a release that can run it.
+		tr.start().await("it has run", func() bool { return len(tr.events()) == 1 })
 	})
 }

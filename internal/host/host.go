@@ -90,6 +90,8 @@ type Host struct {
 	tables      []*table
 	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
 	unreadable, stopped refusal.Recent
+	// lacksEvent says that a subject was unreadable for no action's sake.
+	lacksEvent atomic.Bool
 	// unperformed has those that owe an action which this host has no performer for.
 	unperformed refusal.Recent
 

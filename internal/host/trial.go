@@ -64,7 +64,8 @@ type suspicion struct {
 	unended []*pb.Trial
 	trial   *trial
 	// paused holds the inputs for which a trial has had the pause that follows a death.
-	paused inputs
+	paused  inputs
+	onBoard boardTrial
 }
 
 type trial struct {
@@ -109,7 +110,7 @@ func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
 	t.submit(&pb.Command{Command: &pb.Command_Trial{Trial: note}}, func(*pb.Result) { then() })
 }
 
-// suspect looks at a subject that this host is about to take up. A tractor runs no other subject that it could spare.
+// suspect looks at a subject that this host is about to take up. For a tractor, see boardTrial.
 func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
 	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || image.AnotherFell || len(image.Trials) > 0 || h.young()) {
@@ -166,6 +167,9 @@ func (a *incarnation) mayDoChores() bool {
 
 // mayDecide reports whether handlers may run on an input now. If not, it arranges for a turn in which they may.
 func (a *incarnation) mayDecide(input pb.TrialInput, suspect uint64) bool {
+	if a.table.host.provisional != nil {
+		return input != pb.TrialInput_INBOX_INPUT || a.mayTakeOnBoard()
+	}
 	return a.suspected&(1<<input) == 0 || a.onTrial(input, suspect)
 }
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -16,6 +17,9 @@ func (a *incarnation) checkReadable(needs kind.Forms) error {
 		return nil
 	}
 	h := a.table.host
+	if !slices.ContainsFunc(needs, (*tesselv1.Form).GetAction) {
+		h.lacksEvent.Store(true)
+	}
 	h.unreadable.Note(a.id, why, a.uptime())
 	return refusal.New(refusal.Stopped, "%s cannot read %s: %s", h.self.Name, a.id, why)
 }
@@ -40,4 +44,13 @@ func (h *Host) Unreadable() (kinds []*tesselv1.Unreadable) {
 		kinds = kind.Tally(kinds, &tesselv1.Unreadable{Kind: parsed.Kind, Subjects: 1, Subject: id, Reason: why})
 	}
 	return kinds
+}
+
+// Reconsider takes a tractor's subject off that list, and reports true, unless an event put it there. An action may have been settled since.
+func (h *Host) Reconsider(id string) bool {
+	if h.lacksEvent.Load() {
+		return false
+	}
+	h.unreadable.Forget(id)
+	return true
 }
