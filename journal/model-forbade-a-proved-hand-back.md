@@ -6,7 +6,7 @@
 
 **Cause.** The model was older than the rule that [what is proved never to have started is released again](releasing-again.md). No seed had reached the case. The shard's rule is unchanged.
 
-**Fix.** The model allows it only in the step that takes that run's report on that commitment.
+**Fix.** The model allows it only in the step that takes a report on that very release.
 
 **Cost.** None.
 

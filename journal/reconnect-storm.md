@@ -51,7 +51,7 @@ On [separate machines](separate-machines.md#the-triple-storms-slow-end) a few tr
 | 4 ms | 4 to 15 | 20.9 s | 17 ms, 39 ms |
 | By the jitter, which gave 10 to 20 ms | 10 to 24 | 9.4 s | 20 ms, 72 ms |
 
-It was reverted in 2d3f56f. At the brief's load the sync is well within its limit and the bystanders' p99 is not, so this trades the wrong way.
+It was reverted in 2d3f56f. At the required load the sync is well within its limit and the bystanders' p99 is not, so this trades the wrong way.
 
 ## Memory
 

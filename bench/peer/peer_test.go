@@ -26,7 +26,7 @@ func postgresBin(t *testing.T) string {
 		return bin
 	}
 	bin, remove, err := InstallPostgres(t.Context())
-	if errors.Is(err, exec.ErrNotFound) {
+	if errors.Is(err, exec.ErrNotFound) && os.Getenv("TESSEL_NEED_POSTGRES") == "" {
 		t.Skip("this needs micromamba, or PostgreSQL's bin folder in POSTGRES_BIN")
 	}
 	require.NoError(t, err)

@@ -69,6 +69,24 @@ func TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal(t *testing.T) {
 	}
 }
 
+// A large snapshot that is on its way puts the next one off, so only the count of small ones is exact.
+func TestSnapshotsOfStepsThatDoNotWaitCostNoMoreThanTheJournal(t *testing.T) {
+	for padding, want := range map[int]struct{ least, most uint64 }{0: {13, 13}, 1 << 20: {1, 3}} {
+		t.Run(strconv.Itoa(padding), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a, step := s.start("a", running(scripted{padding: padding})), script{Note: "x", Pad: 100_000}
+				for range 39 {
+					a.begin(step.to(box))
+				}
+				a.save(box, step)
+				synctest.Wait()
+				require.GreaterOrEqual(t, a.Stats().Snapshots, want.least)
+				require.LessOrEqual(t, a.Stats().Snapshots, want.most)
+			})
+		})
+	}
+}
+
 func TestAnEventThatCannotBeAppliedStopsOnlyItsSubject(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		fill(s, 1, script{Note: "new"})

@@ -79,9 +79,6 @@ func TestAServerThatHasJustStartedTakesItsShareOfAFailover(t *testing.T) {
 		s.Kill("s3")
 		s.Start("s3")
 		time.Sleep(4 * time.Second)
-		// If an entry were on its way as s1 died, s3 might have the longer log, and would have to lead.
-		s.Net.Cut(fault.Anyone, "s1")
-		time.Sleep(7 * time.Millisecond)
 		s.Kill("s1")
 		time.Sleep(time.Second)
 		load.Verify()

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -86,15 +87,17 @@ func keepStalling(s *nodetest.Site, tasks *syncx.Group, a, b string, meanGap tim
 	})
 }
 
-// limps are the ways for s1 to be slow. Each lasts until its tasks stop.
-var limps = map[string]struct {
+// limp is a way for s1 to be slow. It lasts until its tasks stop.
+type limp struct {
 	begin  func(*sickSite, *syncx.Group)
 	reason string
 	// avoidedAfter is when the site's p99 must be back.
 	avoidedAfter time.Duration
 	// mayBeFenced says that the server falls quiet for long enough to be a suspect.
 	mayBeFenced bool
-}{
+}
+
+var limps = map[string]limp{
 	"late packets": {func(s *sickSite, tasks *syncx.Group) {
 		s.delay("s1", 40*time.Millisecond)
 		tasks.Go(func(ctx context.Context) { <-ctx.Done(); s.delay("s1", 0) })
@@ -117,30 +120,42 @@ var limps = map[string]struct {
 func TestASiteRoutesAroundASlowServer(t *testing.T) {
 	for name, limp := range limps {
 		for _, servers := range []int{3, 5} {
-			t.Run(fmt.Sprint(name, " on ", servers), func(t *testing.T) {
-				inSickSite(t, servers, func(t *testing.T, s *sickSite) {
-					s.stall(time.Millisecond, s.Servers()...)
-					checked, load, faults := s.StartLoad(12, time.Second), startTimedLoad(t, s.Client(), 0), syncx.NewGroup()
-					defer faults.Stop()
-					calm, _ := load.measure(time.Second)
-					limp.begin(s, faults)
-					time.Sleep(limp.avoidedAfter)
-					p99, longest := load.measure(3 * time.Second)
-					t.Logf("p99: %v when calm, and %v from %v on; longest wait: %v", calm, p99, limp.avoidedAfter, longest)
-					require.Less(t, p99, 2*calm)
-					require.Len(t, s.Await("a warning", warns("s1 is slow, so it has given up its work: "+limp.reason)).Warnings, 1)
-
-					faults.Stop()
-					load.tasks.Stop()
-					status := s.Await("its return to work", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s1").Leads > 0 })
-					require.Empty(t, status.Warnings)
-					if !limp.mayBeFenced {
-						require.Zero(t, nodetest.Host(status, "s1").FencedWrites, "its subjects should leave by planned moves")
-					}
-					checked.Verify()
-				})
-			})
+			t.Run(fmt.Sprint(name, " on ", servers), func(t *testing.T) { routeAround(t, servers, limp, limp.mayBeFenced) })
 		}
+	}
+}
+
+func routeAround(t *testing.T, servers int, limp limp, mayBeFenced bool) {
+	inSickSite(t, servers, func(t *testing.T, s *sickSite) {
+		s.stall(time.Millisecond, s.Servers()...)
+		checked, load, faults := s.StartLoad(12, time.Second), startTimedLoad(t, s.Client(), 0), syncx.NewGroup()
+		defer faults.Stop()
+		calm, _ := load.measure(time.Second)
+		limp.begin(s, faults)
+		time.Sleep(limp.avoidedAfter)
+		p99, longest := load.measure(3 * time.Second)
+		t.Logf("p99: %v when calm, and %v from %v on; longest wait: %v", calm, p99, limp.avoidedAfter, longest)
+		require.Less(t, p99, 2*calm)
+		require.Len(t, s.Await("a warning", warns("s1 is slow, so it has given up its work: "+limp.reason)).Warnings, 1)
+
+		faults.Stop()
+		load.tasks.Stop()
+		status := s.Await("its return to work", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s1").Leads > 0 })
+		require.Empty(t, status.Warnings)
+		if !mayBeFenced {
+			require.Zero(t, nodetest.Host(status, "s1").FencedWrites, "its subjects should leave by planned moves")
+		}
+		checked.Verify()
+	})
+}
+
+// Which packets are lost is left to chance, and about two tries in three end in a fence.
+func TestAServerThatLosesPacketsLeavesByPlannedMoves(t *testing.T) {
+	knownbug.Expect(t, "its subjects should leave by planned moves")
+	for try := 0; try < 30 && !t.Failed(); try++ {
+		t.Run(fmt.Sprint(try), func(t *testing.T) {
+			t.Run("on 3", func(t *testing.T) { routeAround(t, 3, limps["lost packets"], false) })
+		})
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestALookupFindsARequestThatWasRoutedBeforeAWorkerJoined(t *testing.T) {
@@ -50,4 +52,44 @@ func TestALookupFindsARequestThatWasRoutedBeforeAWorkerJoined(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestARequestThatALookupDeniedDuringACutIsNotSavedAfterIt(t *testing.T) {
+	knownbug.Expect(t, "it was not found, and then saved")
+	for name, held := range map[string]bool{"its subject is held": true, "it takes its subject up": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const subject = "s/log/gate"
+				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+				s.Adjust = func(cfg *node.Config) {
+					if cfg.Kinds = nil; cfg.Name == "w1" {
+						hosted := builtin.Log(nil).Hosted()
+						hosted.Kind = ponderous{hosted.Kind}
+						cfg.DataDir, cfg.Kinds = "", []kind.Hosted{hosted}
+					}
+				}
+				s.Found().Start("w1")
+				time.Sleep(time.Second)
+				api := s.Direct("s1")
+				if held {
+					_, err := api.Send(t.Context(), nodetest.Append(subject, "first"))
+					require.NoError(t, err)
+				}
+				req := nodetest.Append(subject, "ponder")
+				req.RequestId, req.QueueSeconds = "slow", 2
+				_, err := api.Send(t.Context(), req)
+				require.Error(t, err)
+
+				lookup := &tesselv1.GetOutcomeRequest{Subject: subject, RequestId: "slow"}
+				s.Net.CutBoth("w1", fault.Anyone)
+				time.Sleep(2 * time.Second)
+				_, err = api.GetOutcome(t.Context(), lookup)
+				during, _ := apiwire.FromStatus(err)
+				s.Net.HealAll()
+				time.Sleep(time.Minute)
+				after, _ := api.GetOutcome(t.Context(), lookup)
+				require.False(t, during.GetCode() == string(refusal.NotFound) && after.GetStatus() == tesselv1.Status_SAVED, "it was not found, and then saved")
+			})
+		})
+	}
 }

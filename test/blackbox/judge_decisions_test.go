@@ -13,6 +13,7 @@ func (j *judgement) decisions() {
 		j.holds(!o.Acknowledged, "a decision that was overtaken is refused", "%+v", o)
 	}
 	for _, s := range j.Stays {
+		j.holds(!s.SameRun || s.Pin == s.At, "the later decision stands", "%+v", s)
 		for position := s.From + 1; position <= s.To; position++ {
 			// A drain moves a subject too, but not by way of its inbox.
 			e := j.at(wanderer, position).GetEntry()

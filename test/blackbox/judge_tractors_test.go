@@ -39,7 +39,8 @@ func (j *judgement) tractors() {
 				j.holds(kept && a.Via == nameOf(subject), "a provisional step is saved or listed as rejected", "%v", a)
 			}
 		}
-		j.verdict(tries)
+		listed := slices.ContainsFunc(j.Endings[subject].Rejected, func(r *pb.RejectedStep) bool { return tagOf(r.Entry) == tag })
+		j.verdict(tries, listed)
 	}
 	j.withdrawals()
 }
@@ -52,12 +53,14 @@ func (j *judgement) diskLostAfter(tractor string, t time.Duration) bool {
 
 // verdict checks that a request is not said to be rejected once it is known to be saved, and
 // that it is in the journal only if another attempt than the rejected one may have put it there.
-func (j *judgement) verdict(tries []attempt) {
+// listed says that a step of the request is among the rejected ones.
+func (j *judgement) verdict(tries []attempt, listed bool) {
 	steps, provisional, refuted, saved, late := 0, false, false, false, false
 	for _, a := range tries {
 		// A tractor that loses its subject refuses those who still wait, and their steps are rejected.
 		// That cannot excuse a verdict on a provisional step from before, or this attempt would have got its result.
-		lost := !provisional && a.Receipt.Refusal.GetCode() == "moving" && a.Via == nameOf(j.Requests[a.Tag].Subject)
+		lost := !provisional && a.Receipt.Refusal.GetCode() == "moving" && a.Via == nameOf(j.Requests[a.Tag].Subject) &&
+			(listed || j.diskLostAfter(a.Via, a.Start))
 		if a.Verb == send && (!retryable(a.Receipt) || lost) {
 			steps++
 		}
@@ -81,12 +84,13 @@ func TestWhichVerdictsOfRejectedAreTrueOfARequestInTheJournal(t *testing.T) {
 		rejected    = answer(lookUp, &pb.Receipt{Status: pb.Status_REJECTED})
 		saved       = answer(send, &pb.Receipt{Status: pb.Status_SAVED})
 	)
+	listed := true
 	isTrue := func(tries ...attempt) bool {
 		j := &judgement{
 			record: &record{Requests: map[string]request{tag: {Subject: subject}}},
 			broken: map[rule][]string{}, applied: map[rule]parts{}, handled: map[string][]*pb.Entry{tag: {{}}},
 		}
-		j.verdict(tries)
+		j.verdict(tries, listed)
 		return len(j.broken) == 0
 	}
 	require.True(t, isTrue(provisional, rejected, saved))
@@ -94,6 +98,8 @@ func TestWhichVerdictsOfRejectedAreTrueOfARequestInTheJournal(t *testing.T) {
 	require.False(t, isTrue(provisional, rejected))
 	require.False(t, isTrue(provisional, lost, rejected))
 	require.False(t, isTrue(lost, saved, rejected))
+	listed = false
+	require.False(t, isTrue(lost, rejected, saved), "no step of it was rejected")
 }
 
 // withdrawals checks that a stream takes back a provisional entry before it gives another in its place.

@@ -76,26 +76,26 @@ func (s *system) changeMind(ctx context.Context, rng *rand.Rand) {
 			continue
 		}
 		start := s.now()
-		if from := s.positionOnceAt(ctx, second.To); from > 0 {
+		if from := s.onceAt(ctx, second.To); from.GetPosition() > 0 {
 			if delayed {
 				note(s.recorder, &s.Overtaken, overtaken{first.String(), s.move(first) == nil})
 			}
 			pause(ctx, between(rng, 500, 3000))
 			if d, err := ask(s.near(wanderer).subjects.Describe, &pb.DescribeRequest{Subject: wanderer}); err == nil {
-				note(s.recorder, &s.Stays, stay{second.To, from, d.Position})
+				note(s.recorder, &s.Stays, stay{second.To, from.Position, d.Position, d.Epoch == from.Epoch && d.Holder != nil, d.PinnedTo})
 			}
 		}
 		note(s.recorder, &s.Faults, fault{s.since(start), "move after a change of mind", wanderer})
 	}
 }
 
-// positionOnceAt waits briefly for the wanderer to be pinned to a host with no move pending, and otherwise gives 0.
-func (s *system) positionOnceAt(ctx context.Context, host string) uint64 {
+// onceAt waits briefly for the wanderer to be pinned to a host with no move pending, and otherwise gives nil.
+func (s *system) onceAt(ctx context.Context, host string) *pb.Description {
 	for looks := 0; looks < 10 && pause(ctx, 100*time.Millisecond); looks++ {
 		d, err := ask(s.near(wanderer).subjects.Describe, &pb.DescribeRequest{Subject: wanderer})
 		if err == nil && d.InboxCount == 0 && d.PinnedTo == host {
-			return d.Position
+			return d
 		}
 	}
-	return 0
+	return nil
 }

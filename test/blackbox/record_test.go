@@ -129,6 +129,9 @@ type overtaken struct {
 type stay struct {
 	At       string
 	From, To uint64
+	// SameRun says that one run held the subject all the while, and Pin is its pin at the end.
+	SameRun bool
+	Pin     string
 }
 
 // stray is the answer to a lookup of a request's id under another subject.

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -42,6 +43,7 @@ type modelCommitment struct {
 	state   tesselv1.CommitmentState
 	granted bool
 	run     uint64
+	release *tesselv1.Release
 	// givenUp says that the run has reported that it will never start the action.
 	givenUp bool
 }
@@ -125,7 +127,7 @@ func (m *model) step(step *pb.Step, inbox []*tesselv1.InboxItem) {
 		m.handled[key] = true
 	}
 	for _, change := range entry.Commitments {
-		m.change(s, change, entry.Run, taken)
+		m.change(s, change, entry, taken)
 	}
 	for _, message := range entry.Messages {
 		pair := [2]string{step.Subject, message.To}
@@ -160,8 +162,8 @@ func (m *model) authorize(s *modelSubject, entry *tesselv1.Entry) {
 	s.epoch, s.holder = entry.Epoch, entry.Run
 }
 
-func (m *model) change(s *modelSubject, change *Change, writer uint64, taken *tesselv1.InboxItem) {
-	c := s.find(change.Id)
+func (m *model) change(s *modelSubject, change *Change, entry *tesselv1.Entry, taken *tesselv1.InboxItem) {
+	c, writer := s.find(change.Id), entry.Run
 	if promise := change.GetOpen(); promise != nil {
 		require.Nil(m.t, c, "an id was used twice")
 		s.commitments = append(s.commitments, &modelCommitment{id: change.Id, key: promise.Key, state: open})
@@ -176,12 +178,12 @@ func (m *model) change(s *modelSubject, change *Change, writer uint64, taken *te
 		m.keys[c.key], c.granted = c, true
 	case change.GetRelease():
 		require.True(m.t, c.state == open && c.run == 0 && (c.key == "" || c.granted), "%+v was released", c)
-		c.run = writer
+		c.run, c.release = writer, &tesselv1.Release{Run: writer, Epoch: entry.Epoch, Position: entry.Position}
 	case change.GetHandBack():
 		report := taken.GetReport()
-		proved := report.GetUnstarted() && report.Commitment == c.id && report.Release.GetRun() == c.run
+		proved := report.GetUnstarted() && report.Commitment == c.id && shard.SameRelease(report.Release, c.release)
 		require.True(m.t, c.state == open && (c.run == writer || c.givenUp) || c.state == inDoubt && proved, "%+v was handed back", c)
-		c.state, c.run, c.givenUp = open, 0, false
+		c.state, c.run, c.release, c.givenUp = open, 0, nil, false
 	case change.GetDoubt() != "":
 		require.True(m.t, c.run != 0 && (heard || c.state == inDoubt || m.ended[c.run] || taken.GetRunEnded().GetRun() == c.run), "%+v was doubted", c)
 		c.state = inDoubt

@@ -20,8 +20,8 @@ const lastSteps = scenario.GiveUpAfter / 2
 const clocksAskedEvery = time.Second
 
 // demandReceipts fails unless the caller of each of the last steps was told that
-// it is saved. The one other right answer is that a queued request expired, if a
-// server came back meanwhile, after which that may go by wall clocks, and those of two servers were far out.
+// it is saved. The one other right answer is that a queued request expired, if two
+// servers came back meanwhile, so that its shard may have been off and gone by wall clocks, and those of two servers were far out.
 func demandReceipts(job *runner.Job, servers []*machine) error {
 	manifest, err := job.Record.Manifest()
 	if err != nil {
@@ -32,10 +32,10 @@ func demandReceipts(job *runner.Job, servers []*machine) error {
 		return err
 	}
 	sinceStart := func(at record.Time) time.Duration { return time.Duration(at - manifest.Start) }
-	var restarts []time.Duration
-	for _, server := range servers {
+	restarts := make([][]time.Duration, len(servers))
+	for i, server := range servers {
 		for _, at := range server.starts {
-			restarts = append(restarts, sinceStart(record.TimeOf(at)))
+			restarts[i] = append(restarts[i], sinceStart(record.TimeOf(at)))
 		}
 	}
 	unsaved := slices.DeleteFunc(sent, func(step record.Sent) bool {
@@ -74,9 +74,14 @@ func readCalls(evidence *record.Record) (sent []record.Sent, answers map[record.
 	return sent, answers, err
 }
 
-// wallClocksMisled is given the times at which servers really started, whatever had stopped them.
-func wallClocksMisled(plan *scenario.Plan, restarts []time.Duration, from, to time.Duration) bool {
-	restart := slices.ContainsFunc(restarts, func(at time.Duration) bool { return from <= at && at <= to })
+// wallClocksMisled is given the times at which each server really started, whatever had stopped it.
+func wallClocksMisled(plan *scenario.Plan, restarts [][]time.Duration, from, to time.Duration) bool {
+	restarted := 0
+	for _, starts := range restarts {
+		if slices.ContainsFunc(starts, func(at time.Duration) bool { return from <= at && at <= to }) {
+			restarted++
+		}
+	}
 	var servers, subjects []uint32 // Each subject stands for the server that ran it, which may be any.
 	for _, hit := range plan.Hits {
 		if hit.Fault.Verb == scenario.Clock && hit.Fault.By.Abs() >= lastSteps && hit.At <= to && from <= hit.Until+clocksAskedEvery {
@@ -84,5 +89,5 @@ func wallClocksMisled(plan *scenario.Plan, restarts []time.Duration, from, to ti
 		}
 	}
 	slices.Sort(servers)
-	return restart && len(slices.Compact(servers))+len(subjects) > 1
+	return restarted > 1 && len(slices.Compact(servers))+len(subjects) > 1
 }

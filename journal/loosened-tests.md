@@ -1,0 +1,40 @@
+# Tests that had been loosened
+
+When a fault test fails, the system is fixed. A test that is wrong is replaced by one as strict. A model that wrote none of these changes compared each with what it replaced, and ran the strict form where there was one.
+
+## Changes from before 72dbc1e
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| A backlog with no room takes 24 s, where it took 12. | Looser. The least rate was [lowered for callers' sake](callers-first.md#the-least-rate-was-too-high), and the test followed. | The old bound is a known issue, `replica.TestABacklogWithNoRoomEndsAsSoonAsInEarlierReleases`. |
+| A server that loses packets may be fenced. | Looser. The old assertion failed 8 runs of 12 on three servers, and 1 of 12 on five. A packet that waits for TCP's timeout makes the server a suspect before it is found slow. | A known issue, `node.TestAServerThatLosesPacketsLeavesByPlannedMoves`. |
+| The seeded days excuse an early expiry after two wrong clocks and any restart. | Looser than the manual, which counts wall clocks only after all of a shard's replicas were off. | Two servers must have restarted. With no excuse, seed 5049077 fails, on a power cut that nothing can time. |
+| They excuse a timer that is up to a second early. | Looser. | [Undone](timers-early-by-a-round-trip.md). |
+| They excuse a save that follows a lookup's `not_found`, if the entry's time is early enough. | Looser, and it covers a wrong answer. | A known issue, [with a test of its own](a-lookup-denied-a-silent-hosts-request.md). The excuse should go with the fix. |
+| They wait for a stand-in's history before they take two more disks. | Looser, and left. Without the wait they can take both copies of a segment while the status says that it has only two. | The wait goes by the status, so a status that is wrong still fails the day. CI's 49 such days also passed without it. |
+| Two tests of restores use a new client. | Looser. | The old client has a test that is [expected to fail](a-dead-link-across-a-restore.md). |
+| The test of a failover beside a server that has just started cuts the leader off before killing it. | Looser, since no entry was then on its way. | The cut is gone. The test passed 240 runs of 240 without it. |
+| The upgrade tests skip in a shallow clone. | Looser. | They fail, and CI fetches the history. |
+| The black-box check does not watch `pinned_to`. | The first rule was wrong, since a pin may end with its host. The second would have missed a pin that was dropped. | The pin must stay for as long as the same run holds the subject. |
+| It takes a tractor's `moving` for an attempt whose step may have been rejected. | Looser than it need be: any such refusal excused a false `REJECTED`. | A step of that request must be listed as rejected, unless the tractor lost its disk. |
+| It passes over the commitments of rejected steps. | As strict. They must still be listed as cancelled, and never start. | |
+
+## Changes since
+
+Every line that a test or judge lost was read. Most follow a signature or a format's number, or ask for more. These needed thought.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The shard's model | It allows a [proved hand-back](model-forbade-a-proved-hand-back.md). | Looser than the shard, since it compared only runs. It now compares releases. |
+| `TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal` | It waits for each step. | Looser, since no steps overlapped. `TestSnapshotsOfStepsThatDoNotWaitCostNoMoreThanTheJournal` has the old load. |
+| `World.Drain` | It finishes a cancel that a claim waits for. | As strict. Every queue must still empty. |
+| `TestACopyForAGroupThatSavesKeepsToTheRateUnderANewLeader` | It holds the first copy back. | As strict. It is about the new leader's copy, and has the same limit. |
+| `TestABackupToTheArchiveAddsTheSegmentsThatItLost` | The backup names its gap, and succeeds. | As strict. A caller that cannot be told must still be refused. |
+| `TestCallersShutOutNeitherEachOtherNorMessages` | A third caller finds room. | Stricter, with the same share and total. |
+| The tests of restores, and the black-box check | What ran under a chosen key needs a ruling. | As strict. The old answer [could be false](check-fulfilled-a-rival.md). |
+| `TestAQueuedRequestExpiresAfterItsTimeAndNoSooner`, `TestUnfinishedBodiesAreBoundedInAll` | Each expects another code. | As strict, since each names one. |
+| The shard's tables in memory | They allow a scan within the requests' table. | As strict. The store's model now checks such scans. |
+
+## Skips
+
+The comparison with PostgreSQL skipped without `micromamba`, which CI needs only if SeaweedFS is missing. In CI it now fails. The other skips are for a flag, a system that is not Linux, a file system without direct writes, or a known issue.
