@@ -17,7 +17,7 @@ When a fault test fails, the system is fixed. A test that is wrong is replaced b
 | The upgrade tests skip in a shallow clone. | Looser. | They fail, and CI fetches the history. |
 | The black-box check does not watch `pinned_to`. | The first rule was wrong, since a pin may end with its host. The second would have missed a pin that was dropped. | The pin must stay for as long as the same run holds the subject. |
 | It takes a tractor's `moving` for an attempt whose step may have been rejected. | Looser than it need be: any such refusal excused a false `REJECTED`. | A step of that request must be listed as rejected, unless the tractor lost its disk. |
-| It passes over the commitments of rejected steps. | As strict. They must still be listed as cancelled, and never start. | |
+| It passes over the commitments of rejected steps. | As strict. They must still be listed as cancelled, and never start. The exception is a step that only a restored site rejects, which went with the lost history. | |
 
 ## Changes since
 
@@ -27,12 +27,15 @@ Every line that a test or judge lost was read. Most follow a signature or a form
 | --- | --- | --- |
 | The shard's model | It allows a [proved hand-back](model-forbade-a-proved-hand-back.md). | Looser than the shard, since it compared only runs. It now compares releases. |
 | `TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal` | It waits for each step. | Looser, since no steps overlapped. `TestSnapshotsOfStepsThatDoNotWaitCostNoMoreThanTheJournal` has the old load. |
+| `TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead` | It waited a second before going offline. | Looser. The wait is gone, and it passed 140 runs of 140. |
 | `World.Drain` | It finishes a cancel that a claim waits for. | As strict. Every queue must still empty. |
 | `TestACopyForAGroupThatSavesKeepsToTheRateUnderANewLeader` | It holds the first copy back. | As strict. It is about the new leader's copy, and has the same limit. |
 | `TestABackupToTheArchiveAddsTheSegmentsThatItLost` | The backup names its gap, and succeeds. | As strict. A caller that cannot be told must still be refused. |
 | `TestCallersShutOutNeitherEachOtherNorMessages` | A third caller finds room. | Stricter, with the same share and total. |
 | The tests of restores, and the black-box check | What ran under a chosen key needs a ruling. | As strict. The old answer [could be false](check-fulfilled-a-rival.md). |
 | `TestAQueuedRequestExpiresAfterItsTimeAndNoSooner`, `TestUnfinishedBodiesAreBoundedInAll` | Each expects another code. | As strict, since each names one. |
+| `TestAHungHandlerIsNamedAndThenLeftBehind`, `TestARetryOfAParkedRequestDoesNotRunItsHandler` | A hung item has one more try. | As strict. The counts are exact, and the longer wait follows the last assertion. |
+| The known issues of a dead crane and of a restore's unread segments | Each has a harder case. | As strict. Each old case is a test that passes. |
 | The shard's tables in memory | They allow a scan within the requests' table. | As strict. The store's model now checks such scans. |
 
 ## Skips

@@ -135,9 +135,7 @@ func TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead(t *testing.
 		y.archiveHistory(tr.subject)
 		objects.Set(hungArchive)
 		tr.undock()
-		tr.awaitHolding()
-		time.Sleep(time.Second)
-		tr.goOffline()
+		tr.awaitHolding().goOffline()
 		for _, req := range ashore {
 			receipt, _ := tr.Send(y.ctx, req)
 			require.Zero(t, receipt.GetPosition(), "it must not run again")
