@@ -92,7 +92,8 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch boo
 	h := a.table.host
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
 	defer cancel()
-	if !ownEpoch && h.StillAtWork(ctx, &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun()}) {
+	ask := &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun(), Repeated: c.Repeats > 0}
+	if (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
 		action.checks.give(1)
 		a.tell(func() { a.checked(c, false, nil) })
 		return
@@ -103,7 +104,10 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch boo
 	})
 }
 
-// StillAtWork reports whether the host that had a release is heard, and has not ended its call. A check could then close a key that is in use.
+// AnyHost asks Config.Inquire about all other hosts at once.
+const AnyHost = ""
+
+// StillAtWork reports whether a host that had a release is heard, and has not ended its call. A check could then close a key that is in use.
 func (h *Host) StillAtWork(ctx context.Context, ask *pb.AskAtWork) bool {
 	here := make(chan bool, 1)
 	h.AtWork(ask.Subject, ask.Commitment, func(atWork bool) { here <- atWork })
@@ -118,6 +122,8 @@ func (h *Host) StillAtWork(ctx context.Context, ask *pb.AskAtWork) bool {
 		return answer.GetAtWork() || ctx.Err() != nil
 	case h.inquire == nil:
 		return false
+	case ask.Repeated:
+		return h.inquire(ctx, AnyHost, ask.Subject, ask.Commitment) || ctx.Err() != nil
 	default:
 		answer, err := h.cluster.Query(ctx, shard, &pb.Query{Relaxed: true, Query: &pb.Query_Run{Run: ask.Run}})
 		other := answer.GetRun().GetHost()

@@ -173,3 +173,57 @@ func TestActionsGoOnWhileEveryFlushIsSlow(t *testing.T) {
 		require.EqualValues(t, 10, rings.Load())
 	})
 }
+
+func TestACheckAfterARepeatWaitsForTheHostOfAnEarlierCall(t *testing.T) {
+	t.Parallel()
+	for _, takeovers := range [][]string{{"yard1"}, {"yard2"}, {"yard2", "yard3"}} {
+		synctest.Test(t, func(t *testing.T) {
+			var calls, checks atomic.Int32
+			porches := tessel.Define[int]("porch")
+			ring := tessel.Action[int, int](porches, "ring", nil).Deduplicated()
+			tessel.Command(porches, "visit", func(d *tessel.Decision, _, n int) error {
+				if n > 0 {
+					ring.Owe(d, n)
+				}
+				return nil
+			})
+			bound, err := porches.Bind(ring.With(tessel.Performer[int]{
+				Do: func(ctx context.Context, _ tessel.Call[int]) ([]byte, error) {
+					if calls.Add(1) > 1 {
+						return nil, tessel.Failed(errors.New("the first call is under way"))
+					}
+					syncx.Sleep(ctx, 50*time.Second)
+					return nil, errors.New("no reply")
+				},
+				Check: func(context.Context, tessel.Call[int]) ([]byte, error) {
+					checks.Add(1)
+					return nil, nil
+				},
+			}))
+			require.NoError(t, err)
+			site := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3)
+			site.Adjust = func(cfg *node.Config) { cfg.Kinds = []kind.Hosted{bound.Hosted()} }
+			c := site.Found().Client()
+			takeOver := func(to string) {
+				_, err := c.Admin().TakeOverSubject(t.Context(), &tesselv1.TakeOverSubjectRequest{Subject: porch, To: to, Reason: "a drill"})
+				require.NoError(t, err)
+			}
+			_, err = c.Send(t.Context(), &tesselv1.SendRequest{Subject: porch, Command: "visit", Data: []byte("0")})
+			require.NoError(t, err)
+			takeOver("yard1")
+			receipt, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: porch, Command: "visit", Data: []byte("1")})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			for _, to := range takeovers {
+				takeOver(to)
+				time.Sleep(20 * time.Second)
+			}
+			require.Greater(t, calls.Load(), int32(1))
+			require.Zero(t, checks.Load(), takeovers)
+			time.Sleep(70 * time.Second)
+			owed, err := c.API().GetCommitment(t.Context(), &tesselv1.GetCommitmentRequest{Subject: porch, Id: receipt.Commitments[0]})
+			require.NoError(t, err)
+			require.Equal(t, tesselv1.Basis_LOOKUP, owed.Settlement.GetBasis())
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host"
 )
 
 // inquiryTime bounds the wait for another host's answer.
@@ -78,8 +79,31 @@ func (q *inquiries) wayTo(host string) string {
 }
 
 // ask is host.Config.Inquire.
-func (q *inquiries) ask(ctx context.Context, host, subject, commitment string) bool {
-	return q.put(ctx, &pb.Inquiry{Asked: host, Subject: subject, Commitment: commitment})
+func (q *inquiries) ask(ctx context.Context, name, subject, commitment string) bool {
+	names := []string{name}
+	if name == host.AnyHost {
+		names = q.others()
+	}
+	answers := make(chan bool, len(names))
+	for _, name := range names {
+		go func() { answers <- q.put(ctx, &pb.Inquiry{Asked: name, Subject: subject, Commitment: commitment}) }()
+	}
+	atWork := false
+	for range names {
+		atWork = <-answers || atWork
+	}
+	return atWork
+}
+
+// others lists the hosts that are heard, here or by a server.
+func (q *inquiries) others() (names []string) {
+	for name, member := range q.node.roster.View().Heard {
+		if names = append(names, name); member.Class == tesselv1.HostClass_SERVER {
+			names = append(names, member.Hears...)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == q.node.roster.Name() })
 }
 
 // put puts a question to a host. One that is heard, here or by a server, and does not answer may be at work.

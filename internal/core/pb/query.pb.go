@@ -2344,7 +2344,9 @@ type AskAtWork struct {
 	Subject    string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Commitment string                 `protobuf:"bytes,2,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	// The run that it was released to.
-	Run           uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	// It was released to others before, and nothing says to whom, so every host is asked.
+	Repeated      bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2398,6 +2400,13 @@ func (x *AskAtWork) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *AskAtWork) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 // WatchSettlements asks which of a shard's commitments were settled since an earlier answer, or else how some stand.
@@ -2807,13 +2816,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\areceipt\x18\x03 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
 	"ageSeconds\x12\x1c\n" +
-	"\tcontested\x18\x05 \x01(\bR\tcontested\"W\n" +
+	"\tcontested\x18\x05 \x01(\bR\tcontested\"s\n" +
 	"\tAskAtWork\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x02 \x01(\tR\n" +
 	"commitment\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\"q\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1a\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\"q\n" +
 	"\x10WatchSettlements\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x123\n" +
