@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
 
@@ -164,14 +165,51 @@ func kept(points []point, now time.Time) (keep []point) {
 	return keep
 }
 
+// keepBeforeLosses adds to keep the last point before each abandonment, which may have the only copy of what was given up.
+func (c Catalog) keepBeforeLosses(ctx context.Context, points, keep []point, later *pb.BackupProgress) ([]point, error) {
+	doomed := func(i int) bool { return i >= 0 && !slices.Contains(keep, points[i]) }
+	for i, p := range slices.Backward(points) {
+		if !doomed(i) && !doomed(i-1) {
+			continue
+		}
+		progress, err := c.load(ctx, "points/"+p.String())
+		if archive.IsBad(err) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if doomed(i) && abandonedBetween(progress, later) {
+			keep = append(keep, p)
+		}
+		later = progress
+	}
+	return keep, nil
+}
+
+// abandonedBetween reports whether a shard was forced on between two points.
+func abandonedBetween(earlier, later *pb.BackupProgress) bool {
+	for shard, from := range earlier.Marks[:min(len(earlier.Marks), len(later.Marks))] {
+		to := later.Marks[shard]
+		if multiraft.ForcedBetween(multiraft.Mark{Index: from.Index, Term: from.Term}, multiraft.Mark{Index: to.Index, Term: to.Term}, earlier.Cut.GetTaken().AsTime()) {
+			return true
+		}
+	}
+	return false
+}
+
 // prunePoints touches only the continuous backup of this very site, and returns the points that are left of all.
-func (c Catalog) prunePoints(ctx context.Context, siteID uint64, now time.Time) (left []point, _ error) {
+func (c Catalog) prunePoints(ctx context.Context, latest *pb.BackupProgress, now time.Time) (left []point, _ error) {
 	all, err := c.points(ctx)
 	if err != nil {
 		return nil, err
 	}
-	others := func(p point) bool { return !p.series.continuous || p.series.siteID != siteID }
-	keep := kept(slices.DeleteFunc(slices.Clone(all), others), now)
+	others := func(p point) bool { return !p.series.continuous || p.series.siteID != latest.SiteId }
+	own := slices.DeleteFunc(slices.Clone(all), others)
+	keep, err := c.keepBeforeLosses(ctx, own, kept(own, now), latest)
+	if err != nil {
+		return nil, err
+	}
 	for _, p := range all {
 		if others(p) || slices.Contains(keep, p) {
 			left = append(left, p)
@@ -184,7 +222,7 @@ func (c Catalog) prunePoints(ctx context.Context, siteID uint64, now time.Time) 
 
 // prune also deletes this site's parts that no point needs, unless their series may still be under way. latest was just published.
 func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.Time) error {
-	left, err := c.prunePoints(ctx, latest.SiteId, now)
+	left, err := c.prunePoints(ctx, latest, now)
 	if err != nil {
 		return err
 	}

@@ -158,3 +158,31 @@ func TestASeriesBeginsAfterTheLastThoughTheClockGoesBack(t *testing.T) {
 		require.Greater(t, newest, first, "or the older one would prune its parts")
 	})
 }
+
+func TestTheLastCutBeforeAnAbandonmentIsKept(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		catalog := y.withArchive(objects, true)
+		y.found().Kill("yard3")
+		y.fill(12)
+		y.send(named("voice"), order{Note: "abandoned"})
+		time.Sleep(backup.MostLoss)
+		y.Kill("yard1", "yard2")
+		before := listed(t, catalog)
+		last := before[len(before)-1].Name
+		y.Start("yard3")
+		y.abandonDisks("yard1", "yard2")
+		y.fill(12)
+		time.Sleep(2 * time.Minute)
+		y.restart()
+		time.Sleep(time.Minute)
+		require.Empty(t, y.notes(named("voice")))
+		after := listed(t, catalog)
+		require.Equal(t, last, after[0].Name)
+		require.Less(t, len(after), 15, "later cuts are pruned as before")
+		require.NoError(t, verify(t.Context(), catalog, last))
+		require.NoError(t, verify(t.Context(), catalog, ""))
+		y.RestoreFrom(objects, last)
+		require.Equal(t, []string{"abandoned"}, y.notes(named("voice")))
+	})
+}
