@@ -10,10 +10,12 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/verify"
@@ -63,6 +65,7 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
 		subjectCommand(), commitmentCommand(), parkedCommand(), journalGroup(), feedCommand(),
 		statusCommand(), hostCommand(), serverCommand(), backupCommand(), benchCommand())
+	root.PersistentPreRunE = refuseEmptyFlags
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
@@ -80,6 +83,21 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 		fmt.Fprintf(errOut, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
 	return code
+}
+
+// clearsSetting annotates a flag whose empty value undoes a setting of the file or the environment.
+const clearsSetting = "clears-setting"
+
+// refuseEmptyFlags keeps a script's unset variable from widening a selection, or from choosing another site, backup or folder.
+func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		list, isList := flag.Value.(pflag.SliceValue)
+		empty := flag.Value.String() == "" || isList && len(list.GetSlice()) == 0
+		if _, clears := flag.Annotations[clearsSetting]; empty && !clears && !slices.Contains([]string{"reason", "by", "credential"}, flag.Name) {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	return err
 }
 
 // failure marks an error that came after the command line was accepted.

@@ -58,6 +58,7 @@ func settingsFlags(cmd *cobra.Command, settings []config.Setting) func() (string
 			flags.Bool(s.Flag(), false, help)
 		} else {
 			flags.String(s.Flag(), "", help)
+			flags.Lookup(s.Flag()).Annotations = map[string][]string{clearsSetting: nil}
 		}
 	}
 	return func() (string, config.Flags) {

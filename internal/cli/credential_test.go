@@ -39,11 +39,12 @@ func TestAMistakenClusterLeavesNoFiles(t *testing.T) {
 		"n/s=a,b,c":                              "ASCII",
 		"north=a,b,c --site north=d,e,f":         "repeats a site",
 		"north=a,a,a --api-port 65535":           "65535",
-		"north=a,b,c --operator=":                "operator",
 		"north=a,b,c --site south=d,e --dir two": "at least 3",
 	} {
 		requireRun(t, "cluster init --site "+sites, exitFailed, want)
 	}
+	requireRun(t, "cluster init --site north=a,b,c --operator=", exitUsage, "--operator is empty")
+	requireRun(t, "cluster init --site north=a,b,c --dir=", exitUsage, "--dir is empty")
 	left, err := os.ReadDir(".")
 	require.NoError(t, err)
 	require.Empty(t, left)
@@ -52,7 +53,7 @@ func TestAMistakenClusterLeavesNoFiles(t *testing.T) {
 func TestAClusterNeedsAnEmptyFolderHoweverItIsNamed(t *testing.T) {
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.WriteFile("notes", nil, 0o600))
-	for _, dir := range []string{".", ""} {
+	for _, dir := range []string{".", "./"} {
 		requireRun(t, "cluster init --site north=a,b,c --dir="+dir, exitFailed, ". is not empty")
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -60,7 +59,7 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 	cmd.Flags().DurationVar(&r.Timeout, "timeout", defaultTimeout, "how long to keep trying each call, unless its answer is arriving")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		addresses, err := servers()
-		if err = cmp.Or(refuseEmptyFlags(cmd.Flags()), err); err != nil {
+		if err != nil {
 			return err
 		}
 		if r.Timeout <= 0 {
@@ -74,18 +73,6 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 		return action(func(*cobra.Command, []string) error { return r.report(run(cmd.Context(), r, args)) })(cmd, args)
 	}
 	return cmd
-}
-
-// refuseEmptyFlags keeps a script's unset variable from widening a selection, or from choosing another site, server or id.
-func refuseEmptyFlags(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(flag *pflag.Flag) {
-		list, isList := flag.Value.(pflag.SliceValue)
-		empty := flag.Value.String() == "" || isList && len(list.GetSlice()) == 0
-		if empty && !slices.Contains([]string{"reason", "by", "credential"}, flag.Name) {
-			err = fmt.Errorf("--%s is empty", flag.Name)
-		}
-	})
-	return err
 }
 
 func (r *remote) describe(ctx context.Context, subject string) (*tesselv1.Description, error) {

@@ -55,9 +55,6 @@ func sendCommand() *cobra.Command {
 		if *await < 0 || *await > limits.AwaitSettlement {
 			return fmt.Errorf("--await must be from 0 to %v", limits.AwaitSettlement)
 		}
-		if *id == "" && cmd.Flags().Changed("id") { // With a random one in its place, a retry would run again.
-			return errors.New("--id must not be empty")
-		}
 		if *queue < 0 || *queue > limits.QueueTime {
 			return fmt.Errorf("--queue must be from 0 to %v", limits.QueueTime)
 		}
