@@ -45,12 +45,31 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 	case !slices.Contains(cfg.founders(), cfg.Name):
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
 	}
-	data, err := datadir.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, cfg.owner(), rand.Uint64()|1)
+	// A server that waited for a site only assumed its layout.
+	owner := cfg.owner()
+	owner.Layout = cmp.Or(datadir.StoredLayout(cfg.Env.FS, cfg.DataDir), owner.Layout)
+	data, err := datadir.Open(cfg.Env.FS, cfg.DataDir, cfg.Env.Machine, owner, rand.Uint64()|1)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, data.Close()) }()
-	return data.Restore(func() error { return cfg.fill(ctx, data, from) })
+	return data.Restore(cfg.leftByWaiting(data), func() error {
+		if err := data.SetLayout(cfg.owner().Layout); err != nil {
+			return err
+		}
+		return cfg.fill(ctx, data, from)
+	})
+}
+
+// leftByWaiting lists what a server writes before it belongs to any site, if the folder is such a one's.
+// A map or a log is not among those, so a folder that has either is still refused.
+func (c *Config) leftByWaiting(data *datadir.Folder) []string {
+	segments, err := c.Env.FS.List(data.Path(segmentFolder))
+	if data.SiteID != 0 || !data.Has("unused") || len(segments) > 0 || err != nil {
+		return nil
+	}
+	return []string{storeFolder, segmentFolder, datadir.WordFile, "unused", "ballast", "probe", "following",
+		"lifetimes", "lifetimes.new", "lifetimes.old", "lifetimes.spare"}
 }
 
 func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Reader) error {

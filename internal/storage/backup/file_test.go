@@ -155,3 +155,32 @@ func TestARestoredSiteWaitsIfItsOnlyCopyIsLost(t *testing.T) {
 		require.Equal(t, "kept", y.notes(named("a"))[0])
 	})
 }
+
+func TestARestoreTakesTheFolderOfAServerThatWaitedForASite(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().send(named("a"), order{Note: "kept"})
+		file := y.Backup()
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		adjust, dir := y.Adjust, ""
+		y.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.FoundsOnWord, cfg.Shards, dir = true, 0, cfg.DataDir
+		}
+		y.Start("yard2", "yard3", "yard1")
+		time.Sleep(time.Minute)
+		y.Kill("yard1")
+		for _, name := range []string{"yard.backup", "segments/history"} {
+			disk := y.Disks["yard1"]
+			other, err := disk.Create(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			require.NoError(t, other.Close())
+			require.ErrorContains(t, y.TryRestore("yard1", file), "is not empty")
+			require.NoError(t, disk.Remove(disk.PathJoin(dir, name)))
+		}
+		require.NoError(t, y.TryRestore("yard1", file))
+		y.Start("yard1")
+		y.AwaitHealth()
+		require.Equal(t, []string{"kept"}, y.notes(named("a")))
+	})
+}

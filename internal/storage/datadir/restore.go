@@ -13,12 +13,13 @@ import (
 const restoringFile = "restoring"
 
 // Restore has fill write to an empty folder, or to one whose restore was cut short.
-// No server starts on the folder unless fill succeeds.
-func (f *Folder) Restore(fill func() error) error {
+// No server starts on the folder unless fill succeeds. spare names what may be there all the same, and is deleted.
+func (f *Folder) Restore(spare []string, fill func() error) error {
 	names, err := f.content()
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(spare, name) })
 	if len(names) > 0 && !slices.Contains(names, restoringFile) {
 		return fmt.Errorf("the data folder %s is not empty: it holds %s", f.dir, names[0])
 	}
