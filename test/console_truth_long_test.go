@@ -230,3 +230,22 @@ func TestConsoleMarksOneSubjectAsSeenForADoubleClick(t *testing.T) {
 	}
 	require.Equal(t, 1, act(b, chromedp.Evaluate[int](`localStorage.length`)))
 }
+
+func TestConsoleFollowsAJournalThroughARestore(t *testing.T) {
+	const subject = "yard/log/a"
+	s, b := startSite(t), startBrowser(t)
+	s.append(subject, `{"events":[{"type":"kept"}]}`)
+	path := s.takeBackup(t)
+	for range 60 {
+		s.append(subject, `{"events":[{"type":"undone"}]}`)
+	}
+	journal := card("What it did")
+	b.open(s.Servers[0].API, subjectPage(subject))
+	b.awaitText(journal, "undone", "live")
+	s.loseDisks()
+	run(t, 0, s.restoreCommand(path)...)
+	s.startServers()
+	s.append(subject, `{"events":[{"type":"afterwards"}]}`)
+	b.awaitText(journal, "kept", "afterwards", "live")
+	require.NotContains(t, b.text(journal), "undone")
+}

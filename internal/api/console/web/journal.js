@@ -97,6 +97,11 @@ export class Journal {
       if (stream.signal.aborted || this.#signal.aborted) return;
       // A tractor that is offline has only the end of its journal.
       if (error.code === 'offline' && !fromHead) return this.#follow(true);
+      // A restore or an abandonment has taken back entries that are shown, so the journal is read afresh.
+      if (error.code === 'wrong_cursor') {
+        [this.#head, this.#saved, this.#provisional] = [0, [], []];
+        this.#draw();
+      }
       fill(this.#status, badge('reconnecting', 'warn'));
       this.card.fail(error);
       await rest(1000);
